@@ -1,0 +1,13 @@
+//! Every source of nondeterminism that node and client code may use.
+//!
+//! Code above this crate spawns tasks, reads the wall clock and draws random numbers through [`process`], reaches the
+//! disk through [`FileSystem`] and the network through [`Transport`], and measures time with `tokio::time`. The same
+//! code therefore runs on an operating system and in the deterministic simulation.
+
+pub mod file_system;
+pub mod process;
+pub mod record;
+pub mod transport;
+
+pub use file_system::{File, FileSystem, OpenMode};
+pub use transport::{Lane, TransferProgress, Transport, TransportError};

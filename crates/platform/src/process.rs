@@ -1,0 +1,60 @@
+//! Tasks, blocking work, the wall clock, randomness and process termination.
+
+use std::future::Future;
+use std::sync::LazyLock;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+static COMPUTE_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count()));
+
+/// Spawns a task that ends with the current process.
+pub fn spawn<F>(future: F) -> JoinHandle<F::Output>
+where
+    F: Future + Send + 'static,
+    F::Output: Send + 'static,
+{
+    tokio::spawn(future)
+}
+
+/// Runs file-system calls off the async workers. `work` completes even if the caller is cancelled.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Runs CPU-bound `work` off the async workers, with at most one such call per core at a time.
+pub async fn run_compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = COMPUTE_PERMITS.acquire().await;
+    run_blocking(move || {
+        let _permit = permit;
+        work()
+    })
+    .await
+}
+
+/// Returns the number of cores that the process may use.
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the wall clock, which may be skewed or jump. It may affect timing only.
+pub fn get_unix_millis() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Returns a cryptographically secure random number.
+pub fn generate_random_u64() -> u64 {
+    rand::random()
+}
+
+/// Stops the process at once, after a fault such as an fsync error that leaves its disk state unknown.
+pub fn abort_process(reason: &str) -> ! {
+    tracing::error!(reason, "stopping the process");
+    std::process::exit(1)
+}

@@ -1,0 +1,42 @@
+//! Binary serialization: MessagePack for messages, with a format version and a checksum for stored records.
+//!
+//! A record is `BLAKE3 of the remainder (32 bytes) | format version (u32, little-endian) | MessagePack`.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    #[error("record is truncated or its checksum does not match")]
+    Corrupt,
+    #[error("record has format version {actual}, but this release reads version {expected}")]
+    UnsupportedFormat { actual: u32, expected: u32 },
+    #[error("cannot decode message: {0}")]
+    Malformed(#[from] rmp_serde::decode::Error),
+}
+
+/// Encodes `value` with field names, so that a later release can add fields that have defaults.
+pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).expect("serialization into a vector cannot fail")
+}
+
+pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {
+    Ok(rmp_serde::from_slice(encoded)?)
+}
+
+pub fn encode_record<T: Serialize + ?Sized>(format_version: u32, value: &T) -> Vec<u8> {
+    let body = [&format_version.to_le_bytes()[..], &encode_message(value)].concat();
+    [blake3::hash(&body).as_bytes(), &body[..]].concat()
+}
+
+pub fn decode_record<T: DeserializeOwned>(format_version: u32, encoded: &[u8]) -> Result<T, RecordError> {
+    let (checksum, body) = encoded.split_first_chunk::<32>().ok_or(RecordError::Corrupt)?;
+    if blake3::hash(body) != *checksum {
+        return Err(RecordError::Corrupt);
+    }
+    let (version_bytes, message) = body.split_first_chunk::<4>().ok_or(RecordError::Corrupt)?;
+    match u32::from_le_bytes(*version_bytes) {
+        actual if actual == format_version => decode_message(message),
+        actual => Err(RecordError::UnsupportedFormat { actual, expected: format_version }),
+    }
+}
