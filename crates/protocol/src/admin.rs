@@ -1,0 +1,134 @@
+//! Bodies of the endpoints that operators and auditors use.
+//!
+//! | Request | Role | Response |
+//! |---|---|---|
+//! | `POST /v1/cluster` with a [`Genesis`] | bootstrap token | 204; idempotent |
+//! | `PUT /v1/weights/{stripe}/{hash}` with raw f32 | operator | 204, once it is durable on a majority |
+//! | `POST /v1/cluster/open` | operator | 204; opens the first round |
+//! | `GET /v1/status` | operator | [`crate::status::ClusterStatus`]; needs no quorum |
+//! | `POST /v1/actions` with an [`ActionRequest`] | operator | [`ActionRecord`] |
+//! | `GET /v1/actions` | operator, auditor | list of [`ActionRecord`] |
+//! | `GET /v1/accounts` | operator | list of [`AccountInfo`] |
+//! | `GET /v1/sites/{name}/receipts?from_version=V&to_version=V` | operator, auditor | list of [`crate::Receipt`] |
+//! | `GET /v1/rounds/{round}` | operator, auditor | [`crate::round::RoundRecord`] |
+//! | `GET /v1/submissions/{id}/manifest` | auditor | [`crate::Manifest`] |
+//! | `GET /v1/submissions/{id}/chunks/{stripe}` | auditor | the stored chunk |
+//! | `POST /v1/consensus/resume` | operator | 204; needs no quorum |
+//!
+//! Operators and auditors may also use the read endpoints of [`crate::api`].
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::layout::LayoutSpec;
+use crate::{Hash, ModelLayout, NodeSpec, Settings, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Site,
+    Operator,
+    Auditor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountState {
+    #[default]
+    Active,
+    Suspended,
+    /// Final, unless the token is rotated.
+    Revoked,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountSpec {
+    pub name: String,
+    pub role: Role,
+    /// The hash of the token's UTF-8 bytes. The cluster never stores a token.
+    pub token_hash: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountInfo {
+    pub name: String,
+    pub role: Role,
+    pub state: AccountState,
+}
+
+/// The first ledger entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Genesis {
+    pub cluster_id: String,
+    #[schema(value_type = LayoutSpec)]
+    pub layout: ModelLayout,
+    /// The hash of each stripe of the imported model.
+    pub stripe_hashes: Vec<Hash>,
+    pub nodes: Vec<NodeSpec>,
+    pub accounts: Vec<AccountSpec>,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "action", rename_all = "snake_case")]
+pub enum AdminAction {
+    /// Refused if the round is empty. Succeeds without effect if it is already closed.
+    CloseRound {
+        round: Version,
+    },
+    PauseRounds,
+    ResumeRounds,
+    /// The round duration and the policy apply from the next round on.
+    UpdateSettings {
+        settings: Settings,
+    },
+    PinVersion {
+        version: Version,
+    },
+    UnpinVersion {
+        version: Version,
+    },
+    /// Publishes the open round, if it has submissions, and then the weights of `version` as a round of its own.
+    RevertModel {
+        version: Version,
+    },
+    AddAccounts {
+        accounts: Vec<AccountSpec>,
+    },
+    SetAccountState {
+        name: String,
+        state: AccountState,
+    },
+    RotateToken {
+        name: String,
+        token_hash: Hash,
+    },
+    AddNode {
+        node: NodeSpec,
+    },
+    /// Moves the node's stripes and its vote to other nodes.
+    DrainNode {
+        name: String,
+    },
+    /// Drains the node, then removes it.
+    RemoveNode {
+        name: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActionRequest {
+    /// Chosen at random by the client. A retry with the same id returns the first result.
+    pub request_id: u64,
+    pub action: AdminAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActionRecord {
+    pub request_id: u64,
+    pub operator: String,
+    pub time_ms: u64,
+    pub action: AdminAction,
+    /// The version that a close or a revert publishes.
+    pub version: Option<Version>,
+}

@@ -1,0 +1,94 @@
+//! Bodies of the endpoints that sites use. Every request carries `Authorization: Bearer TOKEN`.
+//!
+//! | Request | Response |
+//! |---|---|
+//! | `GET /v1/cluster` | [`ClusterInfo`] |
+//! | `GET /v1/liveness` | [`Liveness`] |
+//! | `GET /v1/model` | [`crate::ModelLayout`] |
+//! | `GET /v1/round?min_version=V&wait_ms=T` | [`RoundInfo`], as soon as version `V` is published or after `T` |
+//! | `GET /v1/versions/{latest or V}?experts=3,17&min_version=V&wait_ms=T` | [`VersionManifest`] |
+//! | `GET /v1/weights/{stripe}/{hash}?held=HASH&format=bf16` | the encoded stripe |
+//! | `POST /v1/submissions` with a [`crate::Manifest`] | [`SubmissionState`] |
+//! | `PUT /v1/submissions/{id}/chunks/{stripe}` with the chunk | 204, once it is durable on a majority |
+//! | `POST /v1/submissions/{id}/commit?base_version=V` | [`SubmissionState`] |
+//! | `GET /v1/submissions/{id}?base_version=V` | [`SubmissionState`] |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
+
+/// Request header: the node applies the ledger up to this index before it handles the request.
+/// Response header: the index that the node had applied. A client sends the highest that it has seen.
+pub const LOG_INDEX_HEADER: &str = "moefed-log-index";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeEndpoint {
+    pub id: NodeId,
+    pub name: String,
+    pub api_address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterInfo {
+    pub cluster_id: String,
+    pub nodes: Vec<NodeEndpoint>,
+    pub placement_epoch: u64,
+    /// The replicas of each stripe, in order of preference. An outdated list costs time only.
+    pub stripe_replicas: Vec<Vec<NodeId>>,
+}
+
+/// The answering node's view of which nodes are down. It needs no quorum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Liveness {
+    pub down_nodes: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RoundInfo {
+    /// The latest published version, read linearizably.
+    pub version: Version,
+    pub open_round: Version,
+    /// Time until the open round's deadline; absent while rounds are paused.
+    pub remaining_ms: Option<u64>,
+    pub server_time_ms: u64,
+    pub settings: Settings,
+    /// Changes whenever [`ClusterInfo`] does.
+    pub placement_epoch: u64,
+    pub down_nodes: BTreeSet<NodeId>,
+}
+
+/// The hashes of a version's stripes. Without `experts` it lists every expert; with `experts=` none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VersionManifest {
+    pub version: Version,
+    pub gate: Vec<Hash>,
+    pub frozen: Vec<Hash>,
+    pub experts: BTreeMap<ExpertIndex, Vec<Hash>>,
+    pub round: RoundInfo,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WeightsFormat {
+    #[default]
+    F32,
+    /// The master weights rounded to bf16. The response is the BLAKE3 hash of the rounded f32 values, then their
+    /// encoding against the rounded held stripe. Frozen stripes are not available in this format.
+    Bf16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum SubmissionState {
+    /// Upload `missing_stripes`, then commit.
+    Pending { missing_stripes: Vec<StripeIndex> },
+    Decided {
+        receipt: Receipt,
+        /// Chunks of an acknowledged, unpublished submission that no replica holds any more: upload them again.
+        #[serde(default)]
+        lost_stripes: Vec<StripeIndex>,
+    },
+}

@@ -1,0 +1,292 @@
+//! The mapping from tensors to stripes.
+//!
+//! A group (the gate, one expert, or the frozen tensors) is the concatenation of its tensors' slices in name order,
+//! split into stripes of nearly equal length. The mapping is a pure function of [`LayoutSpec`], which the ledger
+//! stores, so it must never change for a given `format`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+use utoipa::ToSchema;
+
+use crate::limits::{MAX_EXPERT_COUNT, MAX_STRIPE_BYTES, MAX_STRIPE_COUNT, MAX_TENSOR_COUNT};
+use crate::{ExpertIndex, StripeIndex, TensorInfo, TensorRole};
+
+pub const LAYOUT_FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid model layout: {0}")]
+pub struct LayoutError(pub String);
+
+/// How a group is split into stripes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Striping {
+    pub max_stripe_bytes: u32,
+    /// The stripe count is rounded up to a multiple of this value. Four stripes of three replicas cover 12 nodes evenly.
+    pub stripe_count_multiple: u32,
+    /// The rounding stops where it would make stripes smaller than this.
+    pub min_stripe_bytes: u32,
+}
+
+impl Default for Striping {
+    fn default() -> Self {
+        Self { max_stripe_bytes: 2 << 20, stripe_count_multiple: 4, min_stripe_bytes: 32 << 10 }
+    }
+}
+
+impl Striping {
+    fn count_stripes(&self, word_count: u64) -> u64 {
+        let required_count = word_count.div_ceil(u64::from(self.max_stripe_bytes / 4));
+        let rounded_count = required_count.next_multiple_of(self.stripe_count_multiple.into());
+        rounded_count.min(word_count / u64::from(self.min_stripe_bytes / 4)).max(required_count)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LayoutSpec {
+    pub format: u32,
+    pub expert_count: u32,
+    pub striping: Striping,
+    pub tensors: Vec<TensorInfo>,
+    /// The checkpoint's safetensors metadata, which exports repeat.
+    #[serde(default)]
+    pub metadata: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Group {
+    Gate,
+    Expert(ExpertIndex),
+    /// Frozen and local tensors. Their stripes hold raw bytes, not f32 values, and never receive chunks.
+    Frozen,
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Gate => formatter.write_str("the gate"),
+            Self::Expert(expert) => write!(formatter, "expert {expert}"),
+            Self::Frozen => formatter.write_str("the frozen tensors"),
+        }
+    }
+}
+
+/// A contiguous part of one tensor within one stripe. Offsets and lengths count 32-bit words.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Slice {
+    pub tensor_index: usize,
+    pub tensor_offset: u64,
+    pub stripe_range: Range<usize>,
+    /// The expert whose router row this slice is part of.
+    pub router_row: Option<ExpertIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stripe {
+    pub group: Group,
+    pub parameter_count: usize,
+    /// In order, without gaps.
+    pub slices: Vec<Slice>,
+}
+
+/// A validated [`LayoutSpec`] with its stripes. It is serialized as the spec alone.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "LayoutSpec")]
+pub struct ModelLayout {
+    spec: LayoutSpec,
+    stripes: Vec<Stripe>,
+}
+
+impl Serialize for ModelLayout {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.spec.serialize(serializer)
+    }
+}
+
+/// The part of a tensor that belongs to one group, before it is split into stripes.
+struct Extent {
+    tensor_index: usize,
+    words: Range<u64>,
+    router_row: Option<ExpertIndex>,
+}
+
+impl TryFrom<LayoutSpec> for ModelLayout {
+    type Error = LayoutError;
+
+    fn try_from(mut spec: LayoutSpec) -> Result<Self, LayoutError> {
+        spec.tensors.sort_by(|left, right| left.name.cmp(&right.name));
+        validate_spec(&spec).map_err(LayoutError)?;
+        let mut stripes = Vec::new();
+        for (group, extents) in collect_extents(&spec).map_err(LayoutError)? {
+            append_stripes(&mut stripes, group, extents, &spec.striping).map_err(LayoutError)?;
+        }
+        let layout = Self { spec, stripes };
+        let mut groups = std::iter::once(Group::Gate).chain(layout.iterate_experts().map(Group::Expert));
+        match groups.find(|group| layout.iterate_group_stripes(*group).len() == 0) {
+            Some(group) => Err(LayoutError(format!("{group} has no parameters"))),
+            None => Ok(layout),
+        }
+    }
+}
+
+fn validate_spec(spec: &LayoutSpec) -> Result<(), String> {
+    let Striping { max_stripe_bytes, stripe_count_multiple, min_stripe_bytes } = spec.striping;
+    if spec.format != LAYOUT_FORMAT {
+        return Err(format!("format is {}, but this release reads format {LAYOUT_FORMAT}", spec.format));
+    }
+    if !(1..=MAX_EXPERT_COUNT).contains(&spec.expert_count) {
+        return Err(format!("expert_count is {}, expected 1 to {MAX_EXPERT_COUNT}", spec.expert_count));
+    }
+    if spec.tensors.len() > MAX_TENSOR_COUNT {
+        return Err(format!("{} tensors exceed the limit of {MAX_TENSOR_COUNT}", spec.tensors.len()));
+    }
+    if !(4..=MAX_STRIPE_BYTES).contains(&max_stripe_bytes) || min_stripe_bytes < 4 || stripe_count_multiple == 0 {
+        return Err(format!(
+            "{:?} needs stripe sizes of 4 to {MAX_STRIPE_BYTES} bytes and a positive multiple",
+            spec.striping
+        ));
+    }
+    if let Some(pair) = spec.tensors.windows(2).find(|pair| pair[0].name == pair[1].name) {
+        return Err(format!("tensor {} appears twice", pair[0].name));
+    }
+    match spec.tensors.iter().find(|tensor| tensor.role.is_merged() && !tensor.dtype.is_trainable()) {
+        Some(tensor) => Err(format!(
+            "tensor {} has dtype {:?}, which cannot be merged; make it frozen or local",
+            tensor.name, tensor.dtype
+        )),
+        None => Ok(()),
+    }
+}
+
+fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, String> {
+    const MAX_EXTENT_COUNT: u64 = 8 * MAX_TENSOR_COUNT as u64;
+    let mut extents = BTreeMap::<Group, Vec<Extent>>::new();
+    let mut extent_count = 0;
+    for (tensor_index, tensor) in spec.tensors.iter().enumerate() {
+        let (first_expert, row_count) = match tensor.role {
+            TensorRole::Expert { expert } => (expert.0, 1),
+            TensorRole::FusedExperts { first_expert } | TensorRole::Router { first_expert } => {
+                let row_count = tensor.shape.first().filter(|row_count| **row_count > 0);
+                (first_expert.0, *row_count.ok_or_else(|| format!("tensor {} has no expert axis", tensor.name))?)
+            }
+            TensorRole::Shared | TensorRole::Frozen | TensorRole::Local => (0, 1),
+        };
+        let last_expert = u64::from(first_expert).saturating_add(row_count - 1);
+        if last_expert >= spec.expert_count.into() {
+            return Err(format!(
+                "tensor {} with shape {:?} refers to expert {last_expert}, but the model has {} experts",
+                tensor.name, tensor.shape, spec.expert_count
+            ));
+        }
+        extent_count += row_count;
+        if extent_count > MAX_EXTENT_COUNT {
+            return Err(format!("tensors and per-expert rows exceed the limit of {MAX_EXTENT_COUNT}"));
+        }
+        let row_length = tensor.get_word_count() / row_count;
+        for row in 0..row_count {
+            let expert = ExpertIndex(first_expert + row as u32);
+            let (group, router_row) = match tensor.role {
+                TensorRole::Expert { .. } | TensorRole::FusedExperts { .. } => (Group::Expert(expert), None),
+                TensorRole::Router { .. } => (Group::Gate, Some(expert)),
+                TensorRole::Shared => (Group::Gate, None),
+                TensorRole::Frozen | TensorRole::Local => (Group::Frozen, None),
+            };
+            let words = row * row_length..(row + 1) * row_length;
+            extents.entry(group).or_default().push(Extent { tensor_index, words, router_row });
+        }
+    }
+    Ok(extents)
+}
+
+fn append_stripes(
+    stripes: &mut Vec<Stripe>,
+    group: Group,
+    extents: Vec<Extent>,
+    striping: &Striping,
+) -> Result<(), String> {
+    let word_count = extents.iter().fold(0u64, |sum, extent| sum.saturating_add(extent.words.end - extent.words.start));
+    let stripe_count = striping.count_stripes(word_count.min(1 << 60));
+    if stripe_count > (MAX_STRIPE_COUNT - stripes.len()) as u64 {
+        return Err(format!("{group} takes the model beyond the limit of {MAX_STRIPE_COUNT} stripes"));
+    }
+    let mut extents = extents.into_iter().filter(|extent| !extent.words.is_empty()).peekable();
+    for index in 0..stripe_count {
+        let parameter_count = (word_count * (index + 1) / stripe_count - word_count * index / stripe_count) as usize;
+        let mut slices = Vec::new();
+        let mut position = 0;
+        while position < parameter_count {
+            let extent = extents.peek_mut().expect("the extents hold word_count words");
+            let length = (extent.words.end - extent.words.start).min((parameter_count - position) as u64);
+            slices.push(Slice {
+                tensor_index: extent.tensor_index,
+                tensor_offset: extent.words.start,
+                stripe_range: position..position + length as usize,
+                router_row: extent.router_row,
+            });
+            position += length as usize;
+            extent.words.start += length;
+            extents.next_if(|extent| extent.words.is_empty());
+        }
+        stripes.push(Stripe { group, parameter_count, slices });
+    }
+    Ok(())
+}
+
+impl ModelLayout {
+    pub fn new(expert_count: u32, tensors: Vec<TensorInfo>, striping: Striping) -> Result<Self, LayoutError> {
+        LayoutSpec { format: LAYOUT_FORMAT, expert_count, striping, tensors, metadata: BTreeMap::new() }.try_into()
+    }
+
+    pub fn get_spec(&self) -> &LayoutSpec {
+        &self.spec
+    }
+
+    /// Returns the tensors in name order, which [`Slice::tensor_index`] refers to.
+    pub fn get_tensors(&self) -> &[TensorInfo] {
+        &self.spec.tensors
+    }
+
+    pub fn get_expert_count(&self) -> u32 {
+        self.spec.expert_count
+    }
+
+    pub fn iterate_experts(&self) -> impl ExactSizeIterator<Item = ExpertIndex> + use<> {
+        (0..self.spec.expert_count).map(ExpertIndex)
+    }
+
+    pub fn get_stripe_count(&self) -> usize {
+        self.stripes.len()
+    }
+
+    pub fn iterate_stripes(&self) -> impl ExactSizeIterator<Item = StripeIndex> + Clone + use<> {
+        (0..self.stripes.len() as u32).map(StripeIndex)
+    }
+
+    /// Panics if `stripe` is not below [`Self::get_stripe_count`].
+    pub fn get_stripe(&self, stripe: StripeIndex) -> &Stripe {
+        &self.stripes[stripe.to_usize()]
+    }
+
+    /// Yields nothing for an unknown expert.
+    pub fn iterate_group_stripes(&self, group: Group) -> impl ExactSizeIterator<Item = StripeIndex> + Clone + use<> {
+        let start = self.stripes.partition_point(|stripe| stripe.group < group);
+        let end = self.stripes.partition_point(|stripe| stripe.group <= group);
+        (start as u32..end as u32).map(StripeIndex)
+    }
+
+    /// Returns the stripes of the gate and of `experts`: what a submission for those experts uploads.
+    pub fn list_submission_stripes(&self, experts: impl IntoIterator<Item = ExpertIndex>) -> Vec<StripeIndex> {
+        let groups = std::iter::once(Group::Gate).chain(experts.into_iter().map(Group::Expert));
+        groups.flat_map(|group| self.iterate_group_stripes(group)).collect()
+    }
+
+    /// Returns the tensor that holds word `position` of `stripe`, with the word's offset in that tensor.
+    pub fn locate_parameter(&self, stripe: StripeIndex, position: usize) -> (&TensorInfo, u64) {
+        let slices = &self.get_stripe(stripe).slices;
+        let slice = &slices[slices.partition_point(|slice| slice.stripe_range.end <= position)];
+        (&self.spec.tensors[slice.tensor_index], slice.tensor_offset + (position - slice.stripe_range.start) as u64)
+    }
+}

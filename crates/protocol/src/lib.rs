@@ -1,0 +1,23 @@
+//! The types that nodes and clients exchange. This crate performs no I/O.
+
+pub mod admin;
+pub mod api;
+pub mod config;
+pub mod error;
+pub mod identifiers;
+pub mod layout;
+pub mod limits;
+pub mod placement;
+pub mod round;
+pub mod settings;
+pub mod status;
+pub mod submission;
+pub mod tensor;
+
+pub use error::{ApiError, ErrorCode};
+pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, Version};
+pub use layout::{Group, ModelLayout};
+pub use placement::{NodeSpec, Placement, StripePlacement};
+pub use settings::{GateWeighting, MergePolicy, Settings};
+pub use submission::{ChunkInfo, Encoding, Manifest, Receipt, RefusalReason, TokenCounts, Verdict};
+pub use tensor::{Dtype, TensorInfo, TensorRole};

@@ -1,0 +1,35 @@
+//! Fixed limits on input. Anything beyond them is refused before it is processed.
+
+use crate::ApiError;
+
+/// A delta's magnitude must be below this value.
+pub const MAX_ABS_DELTA: f32 = 1024.0;
+pub const MAX_EXPERT_COUNT: u32 = 65_536;
+pub const MAX_TENSOR_COUNT: usize = 262_144;
+pub const MAX_STRIPE_COUNT: usize = 262_144;
+pub const MAX_STRIPE_BYTES: u32 = 4 << 20;
+/// Limit on a JSON request body, other than the one that creates a cluster.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const MAX_GENESIS_BYTES: usize = 64 << 20;
+pub const MAX_NAME_LENGTH: usize = 64;
+pub const MAX_PENDING_PER_BASE: usize = 2;
+pub const REPLICA_COUNT: usize = 3;
+
+/// Returns the largest valid encoding of a stripe with `parameter_count` parameters: raw f32 and a header.
+pub const fn get_max_chunk_bytes(parameter_count: usize) -> usize {
+    4 * parameter_count + 64
+}
+
+/// Checks the name of a site, account, node or zone. Valid names are safe in paths, URLs and metric labels.
+pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character));
+    if is_valid {
+        return Ok(());
+    }
+    Err(ApiError::invalid_input(format!(
+        "{kind} name {name:.80?} must have 1 to {MAX_NAME_LENGTH} characters from A-Z, a-z, 0-9, '-', '_' and '.', \
+         and begin with a letter or digit"
+    )))
+}

@@ -1,0 +1,43 @@
+//! The permanent record of a round.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Hash, MergePolicy, SubmissionId, TokenCounts, Version};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Contribution {
+    pub submission_id: SubmissionId,
+    pub site: String,
+    pub base_version: Version,
+    pub tokens: TokenCounts,
+    pub encoded_bytes: u64,
+    pub committed_at_ms: u64,
+}
+
+/// Times are Unix milliseconds on the clock of the node that proposed the entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RoundRecord {
+    pub round: Version,
+    pub policy: MergePolicy,
+    pub contributions: Vec<Contribution>,
+    /// Set if the round republished the weights of this version.
+    pub reverted_to: Option<Version>,
+    pub opened_at_ms: u64,
+    /// When the close was due: the deadline, or the time of the operator's command.
+    pub due_at_ms: Option<u64>,
+    pub closed_at_ms: Option<u64>,
+    pub published_at_ms: Option<u64>,
+    /// How far a late publication of the previous round moved this round's deadline.
+    pub deadline_extension_ms: u64,
+    /// The hash of the concatenated stripe hashes of the published version.
+    pub version_hash: Option<Hash>,
+}
+
+pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {
+    let mut hasher = blake3::Hasher::new();
+    for hash in stripe_hashes {
+        hasher.update(&hash.0);
+    }
+    hasher.finalize().into()
+}

@@ -1,0 +1,87 @@
+//! The state of a running cluster, as operators see it.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ExpertIndex, NodeId, Settings, StripeIndex, SubmissionId, Version};
+
+/// A chunk that a closed round needs and that no reachable replica holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct LostChunk {
+    pub submission_id: SubmissionId,
+    pub stripe: StripeIndex,
+}
+
+/// The state of one node's replicas. Counters start at zero when the process starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct ShardReport {
+    /// The node has compared its store with a current ledger, and its last repair pass left nothing missing.
+    pub is_reconciled: bool,
+    pub missing_blob_count: u64,
+    /// At most 100.
+    pub lost_chunks: Vec<LostChunk>,
+    /// Stripes that are moving to this node and are complete on it, each with the epoch that began the move.
+    pub completed_moves: Vec<(StripeIndex, u64)>,
+    /// Disk space for new submissions, after what pending ones, the ledger and publication need.
+    pub unreserved_bytes: i64,
+    pub available_bytes: u64,
+    pub stored_bytes: u64,
+    pub sum_bytes: u64,
+    /// The chunk bytes that the node holds for each open, closing or retained round.
+    pub round_chunk_bytes: Vec<(Version, u64)>,
+    pub received_chunk_bytes: u64,
+    pub served_weights_bytes: u64,
+    pub repaired_blob_count: u64,
+    pub corrupt_blob_count: u64,
+    pub hash_mismatch_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: Option<String>,
+    pub is_reachable: bool,
+    /// The node answered just now, has caught up, has nothing to repair and holds its role in the ledger group.
+    pub ready: bool,
+    pub is_voter: bool,
+    pub is_draining: bool,
+    pub stripe_count: usize,
+    pub shard: Option<ShardReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StripeStatus {
+    /// Absent if every replica is down.
+    pub leader: Option<String>,
+    pub replicas: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExpertStatus {
+    pub index: ExpertIndex,
+    pub stripes: Vec<StripeStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    pub version: Version,
+    pub open_round: Version,
+    /// The round that is closed and not yet published.
+    pub closing_round: Option<Version>,
+    pub remaining_ms: Option<u64>,
+    pub is_paused: bool,
+    pub acknowledged_count: usize,
+    pub pending_count: usize,
+    pub retained_versions: Vec<Version>,
+    pub pinned_versions: Vec<Version>,
+    pub settings: Settings,
+    /// Absent without a quorum.
+    pub ledger_leader: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub gate: Vec<StripeStatus>,
+    pub experts: Vec<ExpertStatus>,
+    /// One sentence for each condition that delays rounds or needs an operator.
+    pub problems: Vec<String>,
+}

@@ -1,0 +1,175 @@
+//! A submission's manifest, and the receipt that decides it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::limits::get_max_chunk_bytes;
+use crate::{ApiError, ExpertIndex, Hash, ModelLayout, StripeIndex, SubmissionId, Version};
+
+/// How a site encodes its deltas. The merge is exact over the decoded values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Encoding {
+    #[default]
+    Lossless,
+    Raw,
+    Bf16,
+    Int8,
+}
+
+impl std::str::FromStr for Encoding {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
+/// The tokens that a submission routed to each of its experts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(transparent)]
+pub struct TokenCounts(pub BTreeMap<ExpertIndex, u32>);
+
+impl TokenCounts {
+    pub fn iterate_experts(&self) -> impl ExactSizeIterator<Item = ExpertIndex> {
+        self.0.keys().copied()
+    }
+
+    pub fn get_total(&self) -> u64 {
+        self.0.values().copied().map(u64::from).sum()
+    }
+
+    pub fn validate(&self, layout: &ModelLayout, max_token_count: u32) -> Result<(), ApiError> {
+        if self.0.is_empty() {
+            return Err(ApiError::invalid_input("the token counts name no expert"));
+        }
+        for (expert, count) in &self.0 {
+            if expert.0 >= layout.get_expert_count() {
+                let last_expert = layout.get_expert_count() - 1;
+                return Err(ApiError::invalid_input(format!("unknown expert {expert}: expected 0 to {last_expert}")));
+            }
+            if !(1..=max_token_count).contains(count) {
+                return Err(ApiError::invalid_input(format!(
+                    "the token count of expert {expert} is {count}, expected 1 to {max_token_count}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChunkInfo {
+    pub stripe: StripeIndex,
+    /// The hash of the encoded bytes.
+    pub hash: Hash,
+    pub length: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Manifest {
+    pub cluster_id: String,
+    pub site: String,
+    pub base_version: Version,
+    pub tokens: TokenCounts,
+    /// One chunk for each stripe of the gate and of the experts in `tokens`, in stripe order.
+    pub chunks: Vec<ChunkInfo>,
+    pub nonce: u64,
+}
+
+impl Manifest {
+    /// Hashes the fields in declaration order, with little-endian integers and a u64 length before each sequence.
+    pub fn compute_id(&self) -> SubmissionId {
+        let mut hasher = blake3::Hasher::new_derive_key("moefed manifest 1");
+        for text in [&self.cluster_id, &self.site] {
+            hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
+        }
+        hasher.update(&self.base_version.0.to_le_bytes()).update(&(self.tokens.0.len() as u64).to_le_bytes());
+        for (expert, count) in &self.tokens.0 {
+            hasher.update(&expert.0.to_le_bytes()).update(&count.to_le_bytes());
+        }
+        hasher.update(&(self.chunks.len() as u64).to_le_bytes());
+        for chunk in &self.chunks {
+            hasher.update(&chunk.stripe.0.to_le_bytes()).update(&chunk.hash.0).update(&chunk.length.to_le_bytes());
+        }
+        SubmissionId(hasher.update(&self.nonce.to_le_bytes()).finalize().into())
+    }
+
+    pub fn find_chunk(&self, stripe: StripeIndex) -> Option<&ChunkInfo> {
+        self.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe).ok().map(|index| &self.chunks[index])
+    }
+
+    pub fn get_encoded_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| u64::from(chunk.length)).sum()
+    }
+
+    /// Checks the counts, and that the chunks are exactly those that the counts require.
+    pub fn validate(&self, layout: &ModelLayout, max_token_count: u32) -> Result<(), ApiError> {
+        self.tokens.validate(layout, max_token_count)?;
+        let expected_stripes = layout.list_submission_stripes(self.tokens.iterate_experts());
+        if self.chunks.len() != expected_stripes.len() {
+            return Err(ApiError::invalid_input(format!(
+                "the manifest lists {} chunks, but the gate and its experts have {} stripes",
+                self.chunks.len(),
+                expected_stripes.len()
+            )));
+        }
+        for (chunk, expected_stripe) in self.chunks.iter().zip(expected_stripes) {
+            let stripe = layout.get_stripe(expected_stripe);
+            if chunk.stripe != expected_stripe {
+                return Err(ApiError::invalid_input(format!(
+                    "the manifest lists stripe {} where stripe {expected_stripe} of {} is expected",
+                    chunk.stripe, stripe.group
+                )));
+            }
+            let max_length = get_max_chunk_bytes(stripe.parameter_count);
+            if !(1..=max_length).contains(&(chunk.length as usize)) {
+                return Err(ApiError::invalid_input(format!(
+                    "the chunk for stripe {expected_stripe} of {} has {} bytes, expected 1 to {max_length}",
+                    stripe.group, chunk.length
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Accepted,
+    /// The base was out of date, and the submission counts in a later round at full weight.
+    Deferred,
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// The site already has an acknowledged submission for this base.
+    Duplicate,
+    UnknownBase,
+    StaleBase,
+    /// The site began two later submissions for this base.
+    Superseded,
+    /// The base became too stale before the commit.
+    Expired,
+}
+
+/// The final decision on a submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    pub status: Verdict,
+    pub submission_id: SubmissionId,
+    pub site: String,
+    pub base_version: Version,
+    /// The round that counts the submission; absent if it was refused.
+    pub round: Option<Version>,
+    pub reason: Option<RefusalReason>,
+    /// For a duplicate, the receipt of the submission that counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(no_recursion)]
+    pub original: Option<Box<Receipt>>,
+}
