@@ -1,0 +1,58 @@
+//! Exit statuses, and the mapping from errors to them.
+
+use std::fmt::Display;
+use std::process::ExitCode;
+
+use moefed_protocol::layout::LayoutError;
+use serde::Serialize;
+
+use crate::context::print_line;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(dead_code)]
+pub enum ExitStatus {
+    Success = 0,
+    Failure = 1,
+    BadInput = 2,
+    Refused = 3,
+    Unavailable = 4,
+}
+
+impl From<ExitStatus> for ExitCode {
+    fn from(status: ExitStatus) -> Self {
+        Self::from(status as u8)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct CommandError {
+    status: ExitStatus,
+    message: String,
+}
+
+/// Returns an error that ends the process with `status`.
+pub fn create_error(status: ExitStatus, message: impl Display) -> anyhow::Error {
+    CommandError { status, message: message.to_string() }.into()
+}
+
+/// Prints `error` to standard error and, if `is_json`, to standard output too. Returns its exit status.
+pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitStatus {
+    let status = error.chain().find_map(classify_error).unwrap_or(ExitStatus::Failure);
+    let message = format!("{error:#}");
+    let message = message.trim_start_matches("error: ").trim_end();
+    eprintln!("error: {message}");
+    if is_json {
+        // The message is already on standard error, so a failed write loses nothing.
+        let _ = print_line(&serde_json::json!({"error": message, "kind": status}).to_string());
+    }
+    status
+}
+
+fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatus> {
+    if let Some(error) = error.downcast_ref::<CommandError>() {
+        return Some(error.status);
+    }
+    error.is::<LayoutError>().then_some(ExitStatus::BadInput)
+}

@@ -1,0 +1,56 @@
+//! The `moefed` binary: parses the arguments, runs one command and maps its result to an exit status.
+//!
+//! With `--json`, standard output is exactly one JSON object, for errors too. Logs and progress go to standard error.
+
+mod commands;
+mod context;
+mod exit;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::context::Context;
+use crate::exit::ExitStatus;
+
+/// Fault-tolerant federated training of mixture-of-experts models.
+#[derive(Parser)]
+#[command(name = "moefed", version, after_help = AFTER_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+const AFTER_HELP: &str = "\
+Examples:
+  moefed demo
+  moefed cluster start --data-dir run --model model.safetensors
+  moefed status --config run/admin.toml
+
+Exit status: 0 success, 1 failure or a failed check, 2 bad usage or input, 3 refused, 4 unavailable until --timeout.";
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
+            return exit::report_error(&exit::create_error(ExitStatus::BadInput, error), true).into();
+        }
+        Err(error) => error.exit(),
+    };
+    let context = arguments.context;
+    logging::install_subscriber(context.log_format, arguments.command.get_default_log_filter());
+    run_command(arguments.command, &context).unwrap_or_else(|error| exit::report_error(&error, context.json)).into()
+}
+
+fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
+    // A node holds several sockets for each site, which exceeds the usual soft limit of 1,024.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command.run(context));
+    runtime.shutdown_background();
+    result
+}
