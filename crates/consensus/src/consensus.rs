@@ -1,0 +1,146 @@
+//! The public handle of one node.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_platform::{FileSystem, Transport};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::forwarding::encode_command;
+use crate::membership::MAX_LAG_ENTRY_COUNT;
+use crate::node::Node;
+use crate::{ConsensusConfig, ConsensusError, StateMachine};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsensusStatus {
+    /// `None` while this node hears no leader, or leads without a quorum.
+    pub leader: Option<u32>,
+    pub is_leader: bool,
+    /// The node has caught up, holds the whole archive, is in its desired role, and sees no membership change in
+    /// progress. It is then safe to restart the next node.
+    pub has_seat: bool,
+    /// The nodes without which this restarted node cannot resume, unless [`Consensus::resume_on_majority`] is called.
+    pub waiting_for: Vec<u32>,
+    /// Empty while the node is recovering.
+    pub voters: Vec<u32>,
+    pub term: u64,
+    pub applied_index: u64,
+    /// The size of the log's files.
+    pub log_bytes: u64,
+    pub snapshot_bytes: u64,
+    pub missing_archive_record_count: u64,
+}
+
+/// One node of a replicated state machine. Its tasks run until the process ends.
+pub struct Consensus<M: StateMachine> {
+    node: Arc<Node<M>>,
+}
+
+impl<M: StateMachine> Clone for Consensus<M> {
+    fn clone(&self) -> Self {
+        Self { node: self.node.clone() }
+    }
+}
+
+impl<M: StateMachine> Consensus<M> {
+    /// Loads the directory and returns without waiting for any peer.
+    pub async fn start(
+        config: ConsensusConfig,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, ConsensusError> {
+        Ok(Self { node: Node::start(config, file_system, transport).await? })
+    }
+
+    /// Creates the cluster with the members that `first_command` produces, and commits that command.
+    ///
+    /// Every seed and voter must answer that it has no cluster. If the command produces no voter when applied to an
+    /// empty state, nothing is created, and its response is returned with index 0. A failed call can be repeated.
+    pub async fn create_cluster(&self, first_command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
+        self.node.create_cluster(first_command).await
+    }
+
+    /// Commits `command` through the leader and returns its response and log index, within the request timeout.
+    /// This node may not have applied it yet. After an error the command may still commit.
+    pub async fn propose(&self, command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
+        self.node.propose_command(encode_command(&command)?).await
+    }
+
+    /// Returns, within the request timeout, once this node has applied every entry committed before the call.
+    pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
+        self.node.wait_for_read_barrier().await
+    }
+
+    /// Calls `reader` with the local state and its log index. Without a read barrier the state can be of any age:
+    /// after a restart it can be older than one that an earlier process read. No entry is applied meanwhile.
+    pub fn read<T>(&self, reader: impl FnOnce(&M, u64) -> T) -> T {
+        self.node.storage.state.read_machine(reader)
+    }
+
+    pub fn subscribe_applied(&self) -> watch::Receiver<u64> {
+        self.node.storage.state.subscribe_applied()
+    }
+
+    /// Waits without a timeout.
+    pub async fn wait_for_applied(&self, index: u64) {
+        self.node.wait_for_applied(index).await
+    }
+
+    /// Returns the latest value that an applied entry archived under `key`. A corrupt copy is fetched from a peer.
+    pub async fn read_archive(&self, key: &str) -> Result<Option<Vec<u8>>, ConsensusError> {
+        Ok(self.node.read_archive_record(key).await?.map(Vec::from))
+    }
+
+    pub fn subscribe_leader(&self) -> watch::Receiver<Option<u32>> {
+        self.node.leader.leader_id.subscribe()
+    }
+
+    pub fn get_status(&self) -> ConsensusStatus {
+        let (node, storage) = (&self.node, &self.node.storage);
+        let leader = node.leader.get_leader();
+        let mut status = ConsensusStatus {
+            leader,
+            is_leader: leader == Some(node.config.node_id),
+            waiting_for: if leader.is_none() { node.recovery.list_awaited_nodes() } else { Vec::new() },
+            term: storage.log.get_ballot().map_or(0, |ballot| ballot.term),
+            applied_index: storage.state.get_applied_index(),
+            log_bytes: storage.log.get_file_bytes(),
+            snapshot_bytes: storage.state.get_snapshot_bytes(),
+            missing_archive_record_count: storage.archive.get_missing_count() as u64,
+            ..ConsensusStatus::default()
+        };
+        let Some(raft) = node.raft.get() else { return status };
+        let metrics = raft.server_metrics().borrow_watched().clone();
+        let membership = metrics.membership_config.membership();
+        status.voters = membership.voter_ids().collect();
+        let is_membership_settled = membership.get_joint_config().len() == 1
+            && metrics.membership_config == metrics.committed_membership_config;
+        let members = self.read(|machine, _| machine.list_members());
+        let is_in_desired_role = (members.iter()).any(|member| {
+            member.node_id == node.config.node_id && member.is_voter == status.voters.contains(&member.node_id)
+        });
+        let committed_index = node.leader.get_contact().and_then(|contact| contact.committed).map_or(0, |id| id.index);
+        status.has_seat = leader.is_some()
+            && node.has_caught_up.load(Ordering::Relaxed)
+            && status.applied_index + MAX_LAG_ENTRY_COUNT >= committed_index
+            && status.missing_archive_record_count == 0
+            && is_membership_settled
+            && is_in_desired_role;
+        status
+    }
+
+    /// Resumes without the voters in [`ConsensusStatus::waiting_for`]. The caller confirms that no disk was restored
+    /// from an older image. Nodes whose directory was empty or corrupt do not count toward the majority. Does nothing
+    /// if the cluster runs or can resume unaided.
+    pub async fn resume_on_majority(&self) -> Result<(), ConsensusError> {
+        self.node.resume_on_majority().await
+    }
+
+    /// Serves `POST /peer/consensus/<operation>`.
+    pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ConsensusError> {
+        self.node.handle_request(operation, &body).await
+    }
+}

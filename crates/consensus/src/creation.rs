@@ -1,0 +1,81 @@
+//! The explicit creation of a cluster. A node with an empty directory never creates one by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::errors::{InitializeError, RaftError};
+use tokio::time::sleep;
+
+use crate::forwarding::encode_command;
+use crate::node::Node;
+use crate::raft_types::{Membership, Peer};
+use crate::{ConsensusError, Member, StateMachine};
+
+const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl<M: StateMachine> Node<M> {
+    pub async fn create_cluster(&self, first_command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
+        let encoded = encode_command(&first_command)?;
+        let mut trial_machine = M::default();
+        let response = trial_machine.apply(0, first_command, &mut Vec::new());
+        let members = trial_machine.list_members();
+        if !members.iter().any(|member| member.is_voter) {
+            return Ok((response, 0));
+        }
+        if self.are_all_peers_empty(&members).await? {
+            self.initialize_raft(&members).await?;
+        } else {
+            // An earlier attempt may have ended between the initialization and the first command.
+            self.wait_for_read_barrier().await?;
+            if self.storage.state.read_machine(|machine, _| !machine.list_members().is_empty()) {
+                return Err(ConsensusError::AlreadyCreated);
+            }
+        }
+        self.propose_command(encoded).await
+    }
+
+    /// Returns false if a node has a log, and fails if a seed or a future voter that could have one does not answer.
+    async fn are_all_peers_empty(&self, members: &[Member]) -> Result<bool, ConsensusError> {
+        let voter_addresses = members.iter().filter(|member| member.is_voter).map(|member| &member.peer_address);
+        let addresses: BTreeSet<String> = self.config.seed_addresses.iter().chain(voter_addresses).cloned().collect();
+        let results = futures::future::join_all(addresses.iter().map(|address| self.fetch_report(address))).await;
+        let has_log = results.iter().flatten().any(|report| report.log.last_log_id.is_some());
+        if has_log || self.storage.log.get_last_log_id().is_some() {
+            return Ok(false);
+        }
+        match results.into_iter().find_map(Result::err) {
+            None => Ok(true),
+            Some(error) => Err(ConsensusError::Unavailable(format!(
+                "every seed and voter must confirm that it has no cluster: {}",
+                error.into_cause()
+            ))),
+        }
+    }
+
+    /// Starts with all the desired voters, so that the first command is as durable as any other.
+    async fn initialize_raft(&self, members: &[Member]) -> Result<(), ConsensusError> {
+        let mut nodes: BTreeMap<u32, Peer> = (members.iter())
+            .map(|member| {
+                (member.node_id, Peer { address: member.peer_address.clone(), is_electable: member.is_voter })
+            })
+            .collect();
+        // Only this node has the first entry, so it must be a voter until the leader has converged.
+        let own_peer = Peer { address: self.config.peer_address.clone(), is_electable: true };
+        nodes.entry(self.config.node_id).or_insert(own_peer).is_electable = true;
+        let voter_ids = nodes.iter().filter(|(_, peer)| peer.is_electable).map(|(node_id, _)| *node_id).collect();
+        let membership = Membership::new(vec![voter_ids], nodes).expect("every voter is one of the nodes");
+        self.recovery.waive_promises();
+        let initialize = async {
+            while self.raft.get().is_none() {
+                sleep(START_POLL_INTERVAL).await;
+            }
+            match self.get_raft()?.initialize(membership).await {
+                // A concurrent creation got here first, and the state machine decides between the two commands.
+                Ok(()) | Err(RaftError::APIError(InitializeError::NotAllowed(_))) => Ok(()),
+                Err(error) => Err(ConsensusError::from_cause(error)),
+            }
+        };
+        let result = tokio::time::timeout(self.config.tuning.request_timeout, initialize).await;
+        result.unwrap_or_else(|_| Err(ConsensusError::from_cause("the disk is full or stalled")))
+    }
+}

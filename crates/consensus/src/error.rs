@@ -1,0 +1,42 @@
+//! The errors of the public API.
+
+use std::path::PathBuf;
+
+use moefed_platform::record::RecordError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConsensusError {
+    /// A retry may succeed. A proposal that ends with this error may still commit.
+    #[error("the ledger is unavailable: {0}")]
+    Unavailable(String),
+    #[error("the cluster has already been created")]
+    AlreadyCreated,
+    #[error("the command has {actual_bytes} bytes, but the limit is {limit_bytes}")]
+    CommandTooLarge { actual_bytes: usize, limit_bytes: usize },
+    #[error("invalid peer request: {0}")]
+    InvalidRequest(String),
+    #[error("invalid consensus configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot access {}: {source}", path.display())]
+    Io { path: PathBuf, source: std::io::Error },
+    #[error("cannot read {}: {source}", path.display())]
+    Format { path: PathBuf, source: RecordError },
+}
+
+impl ConsensusError {
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+
+    pub(crate) fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    /// Returns the message without the prefix of `Unavailable`, for use inside another message.
+    pub(crate) fn into_cause(self) -> String {
+        match self {
+            Self::Unavailable(cause) => cause,
+            other => other.to_string(),
+        }
+    }
+}

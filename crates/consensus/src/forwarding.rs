@@ -1,0 +1,145 @@
+//! Proposals and read barriers: executed here on the leader, and sent to the leader from any other node.
+//!
+//! A request in flight is abandoned as soon as another leader is known, so a paused leader costs one election.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use moefed_platform::record::{decode_message, encode_message};
+use openraft::ReadPolicy;
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::peer::{GetReadIndex, Propose, Request};
+use crate::raft_types::EncodedCommand;
+use crate::{ConsensusError, MAX_COMMAND_BYTES, StateMachine};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// A leader whose disk is this far behind refuses proposals and hands over the leadership.
+pub(crate) const MAX_UNFLUSHED_BYTES: u64 = 64 << 20;
+
+/// Shares one read-index query among all callers that arrived before it started.
+#[derive(Default)]
+pub(crate) struct ReadIndexBatcher {
+    started_count: AtomicU64,
+    /// The sequence number and result of the latest successful query.
+    latest: tokio::sync::Mutex<(u64, u64)>,
+}
+
+impl ReadIndexBatcher {
+    async fn run_query(&self, query: impl Future<Output = Result<u64, ConsensusError>>) -> Result<u64, ConsensusError> {
+        let started_before_arrival = self.started_count.load(Ordering::SeqCst);
+        let mut latest = self.latest.lock().await;
+        if latest.0 <= started_before_arrival {
+            let sequence_number = self.started_count.fetch_add(1, Ordering::SeqCst) + 1;
+            *latest = (sequence_number, query.await?);
+        }
+        Ok(latest.1)
+    }
+}
+
+pub(crate) fn encode_command(command: &impl serde::Serialize) -> Result<EncodedCommand, ConsensusError> {
+    let encoded = encode_message(command);
+    if encoded.len() > MAX_COMMAND_BYTES {
+        return Err(ConsensusError::CommandTooLarge { actual_bytes: encoded.len(), limit_bytes: MAX_COMMAND_BYTES });
+    }
+    Ok(EncodedCommand(encoded.into()))
+}
+
+impl<M: StateMachine> Node<M> {
+    pub async fn propose_command(&self, command: EncodedCommand) -> Result<(M::Response, u64), ConsensusError> {
+        let request = Propose(command);
+        let (response, index) = self.call_leader(&request, || self.write_command(request.0.clone())).await?;
+        Ok((decode_message(&response).map_err(ConsensusError::from_cause)?, index))
+    }
+
+    pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
+        let request_timeout = self.config.tuning.request_timeout;
+        let barrier = async {
+            let query = self.call_leader(&GetReadIndex, || self.get_read_index());
+            let index = self.barrier_batcher.run_query(query).await?;
+            self.wait_for_applied(index).await;
+            Ok(index)
+        };
+        timeout(request_timeout, barrier).await.unwrap_or_else(|_| {
+            Err(ConsensusError::Unavailable(match self.leader.get_leader() {
+                Some(leader_id) => format!("no read barrier from leader {leader_id} within {request_timeout:?}"),
+                None => self.describe_missing_leader(),
+            }))
+        })
+    }
+
+    pub async fn wait_for_applied(&self, index: u64) {
+        let mut applied = self.storage.state.subscribe_applied();
+        applied.wait_for(|applied_index| *applied_index >= index).await.expect("the node owns the sender");
+    }
+
+    /// Commits `command` if this node is the leader.
+    pub async fn write_command(&self, command: EncodedCommand) -> Result<(Bytes, u64), ConsensusError> {
+        if self.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
+            return Err(ConsensusError::from_cause("the leader's disk is full or stalled"));
+        }
+        let response = self.get_raft()?.client_write(command).await.map_err(ConsensusError::from_cause)?;
+        Ok((response.data, response.log_id.index))
+    }
+
+    /// Returns an index that covers every entry committed before the call, if a quorum confirms this node as leader.
+    pub async fn get_read_index(&self) -> Result<u64, ConsensusError> {
+        let raft = self.get_raft()?;
+        let query = async {
+            let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+            Ok(linearizer.map_err(ConsensusError::from_cause)?.read_log_id().index())
+        };
+        self.quorum_check_batcher.run_query(query).await
+    }
+
+    /// Sends `request` to the leader, or runs `execute_locally` on the leader, with retries until the timeout.
+    async fn call_leader<R: Request, F: Future<Output = Result<R::Response, ConsensusError>>>(
+        &self,
+        request: &R,
+        execute_locally: impl Fn() -> F,
+    ) -> Result<R::Response, ConsensusError> {
+        let request_timeout = self.config.tuning.request_timeout;
+        let call_once = async |leader_id| {
+            if leader_id == self.config.node_id {
+                return execute_locally().await;
+            }
+            let contact = self.leader.get_contact().expect("another leader is known only from its messages");
+            self.network.client.send_request(&contact.address, Some(leader_id), request, request_timeout).await
+        };
+        let mut leader = self.leader.leader_id.subscribe();
+        let mut last_cause = None;
+        let attempts = async {
+            loop {
+                let Some(leader_id) = leader.wait_for(Option::is_some).await.ok().and_then(|id| *id) else {
+                    unreachable!("the node owns the sender")
+                };
+                let result = tokio::select! {
+                    biased;
+                    result = call_once(leader_id) => result,
+                    _ = leader.wait_for(|id| id.is_some_and(|id| id != leader_id)) => continue,
+                };
+                match result {
+                    Ok(response) => return response,
+                    Err(error) => last_cause = Some(error.into_cause()),
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let outcome = timeout(request_timeout, attempts).await;
+        outcome.map_err(|_| {
+            ConsensusError::Unavailable(match self.leader.get_leader() {
+                Some(id) => last_cause.unwrap_or(format!("no response from leader {id} within {request_timeout:?}")),
+                None => self.describe_missing_leader(),
+            })
+        })
+    }
+
+    fn describe_missing_leader(&self) -> String {
+        match self.recovery.list_awaited_nodes().as_slice() {
+            [] => format!("node {} knows no leader", self.config.node_id),
+            node_ids => format!("node {} has restarted and waits for nodes {node_ids:?}", self.config.node_id),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! A replicated state machine on Raft that tolerates empty, rolled-back and corrupt disks on a minority of voters.
+//!
+//! [`Consensus`] is the handle. A command travels from `forwarding` to the leader, through openraft and `network` to
+//! the `handler` of every node, and into `storage`. A process takes no part in Raft until `recovery` has bounded what
+//! its predecessor may have promised.
+
+mod archive_repair;
+mod config;
+mod consensus;
+mod creation;
+mod error;
+mod forwarding;
+mod handler;
+mod leadership;
+mod membership;
+mod network;
+mod node;
+mod peer;
+mod raft_types;
+mod recovery;
+mod runtime;
+mod state_machine;
+mod storage;
+
+pub use config::{ConsensusConfig, MAX_COMMAND_BYTES, MAX_PEER_BODY_BYTES, Tuning};
+pub use consensus::{Consensus, ConsensusStatus};
+pub use error::ConsensusError;
+pub use state_machine::{Member, StateMachine};

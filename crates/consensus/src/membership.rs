@@ -1,0 +1,114 @@
+//! The leader's convergence to the membership that the state machine desires.
+//!
+//! Replacing a voter takes four committed steps: add the new node as a learner, mark it electable once it has caught
+//! up, change the voters, and unmark or remove the old node. Only a leader that is a voter takes a step, so the leader
+//! and every possible candidate are always marked electable. Recovery depends on that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, RaftMetrics};
+use tokio::time::{sleep, timeout};
+
+use crate::forwarding::MAX_UNFLUSHED_BYTES;
+use crate::node::{MAINTENANCE_INTERVAL, Node, RaftHandle};
+use crate::raft_types::{Membership, Peer, Types};
+use crate::{Member, StateMachine};
+
+/// A node that is at most this many entries behind has caught up.
+pub(crate) const MAX_LAG_ENTRY_COUNT: u64 = 512;
+
+#[derive(Debug, PartialEq)]
+enum Step {
+    SetNodes(BTreeMap<u32, Peer>),
+    SetVoters(BTreeSet<u32>),
+    TransferLeadership(u32),
+}
+
+/// Returns the next step from `current` toward `desired`. `current_ids` are the nodes that respond and have caught up.
+fn plan_step(current: &Membership, desired: &[Member], leader_id: u32, current_ids: &BTreeSet<u32>) -> Option<Step> {
+    if let [_, new_voter_ids] = current.get_joint_config().as_slice() {
+        return Some(Step::SetVoters(new_voter_ids.clone()));
+    }
+    let voter_ids: BTreeSet<u32> = current.voter_ids().collect();
+    if !voter_ids.contains(&leader_id) {
+        return voter_ids.intersection(current_ids).next().copied().map(Step::TransferLeadership);
+    }
+    let desired_voter_ids: BTreeSet<u32> =
+        desired.iter().filter(|member| member.is_voter).map(|member| member.node_id).collect();
+    if desired_voter_ids.is_empty() {
+        return None;
+    }
+    let can_change_voters = desired_voter_ids.difference(&voter_ids).all(|node_id| current_ids.contains(node_id))
+        && 2 * desired_voter_ids.intersection(current_ids).count() > desired_voter_ids.len();
+    let current_nodes: BTreeMap<u32, Peer> = current.nodes().map(|(node_id, peer)| (*node_id, peer.clone())).collect();
+    let mut nodes = current_nodes.clone();
+    nodes.retain(|node_id, _| voter_ids.contains(node_id));
+    for member in desired {
+        let is_electable = voter_ids.contains(&member.node_id) || (member.is_voter && can_change_voters);
+        nodes.insert(member.node_id, Peer { address: member.peer_address.clone(), is_electable });
+    }
+    if nodes != current_nodes {
+        return Some(Step::SetNodes(nodes));
+    }
+    (can_change_voters && desired_voter_ids != voter_ids).then_some(Step::SetVoters(desired_voter_ids))
+}
+
+impl<M: StateMachine> Node<M> {
+    pub async fn converge_membership(&self, raft: &RaftHandle<M>) {
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            if !raft.is_leader() {
+                continue;
+            }
+            let metrics = raft.metrics().borrow_watched().clone();
+            let Some(step) = self.choose_step(&metrics) else { continue };
+            tracing::info!(?step, "changing the ledger's membership");
+            let change = match step {
+                Step::SetNodes(nodes) => ChangeMembers::ReplaceAllNodes(nodes),
+                Step::SetVoters(voter_ids) => ChangeMembers::ReplaceAllVoters(voter_ids),
+                Step::TransferLeadership(node_id) => {
+                    // `monitor_leadership` handles a stopped Raft.
+                    let _ = raft.trigger().transfer_leader(node_id).await;
+                    sleep(self.config.tuning.election_timeout).await;
+                    continue;
+                }
+            };
+            let last_membership_log_id = *metrics.membership_config.log_id();
+            let preconditions = [
+                Precondition::LastMembershipLogId { last_membership_log_id },
+                Precondition::CommittedLeaderId { committed_leader_id: metrics.vote.leader_id },
+            ];
+            let result = raft.change_membership_if(change, true, preconditions);
+            if let Ok(Err(error)) = timeout(self.config.tuning.request_timeout, result).await {
+                tracing::info!(%error, "the membership change will be retried");
+            }
+        }
+    }
+
+    fn choose_step(&self, metrics: &RaftMetrics<Types>) -> Option<Step> {
+        let has_applied_earlier_terms = metrics.last_applied?.leader_id == metrics.vote.leader_id;
+        if !has_applied_earlier_terms || metrics.membership_config != metrics.committed_membership_config {
+            return None;
+        }
+        let (leader_id, membership) = (self.config.node_id, metrics.membership_config.membership());
+        let required_index = metrics.local_committed.next_index().saturating_sub(MAX_LAG_ENTRY_COUNT).max(1);
+        let is_responding = |node_id| {
+            let acknowledged_at = metrics.heartbeat.as_ref().and_then(|times| *times.get(node_id)?);
+            acknowledged_at.is_some_and(|time| time.elapsed() < self.config.tuning.election_timeout)
+        };
+        let mut current_ids: BTreeSet<u32> = (metrics.replication.as_ref()?.iter())
+            .filter(|(node_id, matching)| matching.next_index() >= required_index && is_responding(node_id))
+            .map(|(node_id, _)| *node_id)
+            .collect();
+        if self.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
+            let last_log_id = self.storage.log.get_last_log_id();
+            let matching = metrics.replication.as_ref()?;
+            let has_whole_log = |node_id: &u32| matching.get(node_id) == Some(&last_log_id);
+            return membership.voter_ids().find(has_whole_log).map(Step::TransferLeadership);
+        }
+        current_ids.insert(leader_id);
+        let desired = self.storage.state.read_machine(|machine, _| machine.list_members());
+        plan_step(membership, &desired, leader_id, &current_ids)
+    }
+}

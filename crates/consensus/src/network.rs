@@ -1,0 +1,164 @@
+//! openraft's outgoing requests, with their timeouts and the pacing of learners.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::{Instant, sleep_until};
+
+use crate::ConsensusError;
+use crate::config::PAGE_BYTES;
+use crate::peer::{PeerClient, PreVote, Request, SnapshotPage};
+use crate::raft_types::{Peer, Snapshot, Types, Vote, get_entry_bytes};
+
+/// Covers an fsync on a saturated disk. A request that times out is sent again and loses no progress.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+const SNAPSHOT_PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The slowest transfer that is not taken for a failure.
+const MIN_BYTES_PER_SECOND: f64 = 1e6;
+/// Limits replication to all learners together to 4,000 requests a second; the entries in between form batches.
+const LEARNER_REQUEST_SPACING: Duration = Duration::from_micros(250);
+
+/// What the rest of the node tells the connections.
+#[derive(Default)]
+pub(crate) struct NetworkControl {
+    /// Stops the leader's messages, so that followers that hear it but cannot answer it elect another.
+    pub is_muted: AtomicBool,
+    pub learner_count: AtomicU32,
+}
+
+#[derive(Clone)]
+pub(crate) struct Network {
+    pub client: PeerClient,
+    pub control: Arc<NetworkControl>,
+}
+
+pub(crate) struct Connection {
+    network: Network,
+    target_id: u32,
+    target: Peer,
+    is_for_heartbeats: bool,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Connection;
+
+    async fn new_client(&mut self, target_id: u32, target: &Peer) -> Connection {
+        Connection { network: self.clone(), target_id, target: target.clone(), is_for_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, target_id: u32, target: &Peer) -> Connection {
+        Connection { is_for_heartbeats: true, ..self.new_client(target_id, target).await }
+    }
+}
+
+fn add_transfer_time(timeout: Duration, byte_count: usize) -> Duration {
+    timeout + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
+
+impl Connection {
+    async fn send_request<R: Request>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, Unreachable<Types>> {
+        let response = self.network.client.send_request(&self.target.address, Some(self.target_id), request, timeout);
+        response.await.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn send_snapshot(&self, vote: Vote, encoded: Bytes) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        for offset in (0..encoded.len()).step_by(PAGE_BYTES) {
+            let end = encoded.len().min(offset + PAGE_BYTES);
+            let is_last = end == encoded.len();
+            let page = SnapshotPage { vote, offset: offset as u64, data: encoded.slice(offset..end), is_last };
+            let timeout = add_transfer_time(SNAPSHOT_PAGE_TIMEOUT, if is_last { encoded.len() } else { PAGE_BYTES });
+            if let Some(vote) = self.send_request(&page, timeout).await? {
+                return Ok(SnapshotResponse::new(vote));
+            }
+        }
+        Err(Unreachable::new(&ConsensusError::from_cause("the peer did not install the snapshot")))
+    }
+
+    /// Returns the shortest time between two appends. A read barrier makes openraft send a heartbeat to every node,
+    /// although only the voters' responses count.
+    fn get_append_spacing(&self) -> Duration {
+        match (self.target.is_electable, self.is_for_heartbeats) {
+            (true, _) => Duration::ZERO,
+            (false, true) => self.network.client.config.tuning.heartbeat_interval,
+            (false, false) => LEARNER_REQUEST_SPACING * self.network.control.learner_count.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Connection {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.network.control.is_muted.load(Ordering::Relaxed) {
+            return Err(Unreachable::new(&ConsensusError::from_cause("the leader has lost its quorum")).into());
+        }
+        let timeout = match self.is_for_heartbeats {
+            // One lost heartbeat must leave time for another before the follower campaigns.
+            true => self.network.client.config.tuning.election_timeout * 5 / 8,
+            false => add_transfer_time(APPEND_TIMEOUT, request.entries.iter().map(get_entry_bytes).sum()),
+        };
+        let next_request_at = Instant::now() + self.get_append_spacing();
+        let response = self.send_request(&request, timeout).await?;
+        // Waiting after the response, not before the request, sends an entry to an idle learner at once.
+        if Instant::now() < next_request_at {
+            sleep_until(next_request_at).await;
+        }
+        Ok(response.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send_request(&request, VOTE_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send_request(&PreVote(request), APPEND_TIMEOUT).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.send_request(&request, APPEND_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            response = self.send_snapshot(vote, snapshot.snapshot) => Ok(response?),
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! What a process does before it takes part in Raft. It cannot tell whether its disk was rolled back, so it asks its
+//! peers for bounds on the votes and acknowledgements that it may have forgotten, in one of two ways:
+//!
+//! - **Fence.** The leader commits a new entry without this node. No campaign that holds a forgotten vote can win
+//!   after that, and every forgotten acknowledgement that matters precedes the entry.
+//! - **Poll.** When no leader has a quorum, every electable node reports its state (see [`rule`]).
+//!
+//! The node then promises the bounding ballot and starts Raft. Until its log reaches the bounding log id, its *floor*,
+//! it does not campaign and votes only for logs that reach it. `tests/recovery_model` checks the protocol.
+
+mod rule;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use moefed_platform::process;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use self::rule::{LogSummary, Report};
+use self::rule::{PromiseBounds, Reports};
+use crate::node::Node;
+use crate::peer::{CommitFence, GetReport, TrustDisk};
+use crate::raft_types::LogId;
+use crate::{ConsensusError, StateMachine};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Recovery {
+    incarnation: u64,
+    /// What the directory held at the start.
+    stored_log: LogSummary,
+    /// `None` before the bounds are known and after the log has reached the floor.
+    floor: Mutex<Option<LogId>>,
+    /// Set when the node is known to have forgotten nothing.
+    is_waived: watch::Sender<bool>,
+    awaited_node_ids: Mutex<Vec<u32>>,
+    /// The latest leader or candidate that contacted this node. It may be none of the seeds.
+    sender_address: Mutex<Option<String>>,
+    sender_arrival: Notify,
+}
+
+impl Recovery {
+    pub fn new(stored_log: LogSummary) -> Self {
+        Self {
+            incarnation: process::generate_random_u64(),
+            stored_log,
+            floor: Mutex::default(),
+            is_waived: watch::Sender::new(false),
+            awaited_node_ids: Mutex::default(),
+            sender_address: Mutex::default(),
+            sender_arrival: Notify::new(),
+        }
+    }
+
+    /// Fails if this node must not vote for a log that ends at `last_log_id`.
+    pub fn check_floor(&self, last_log_id: Option<LogId>) -> Result<(), ConsensusError> {
+        match *self.floor.lock() {
+            Some(floor) if last_log_id < Some(floor) => {
+                Err(ConsensusError::Unavailable(format!("the candidate's log ends before {floor}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn record_sender(&self, address: &str) {
+        *self.sender_address.lock() = Some(address.to_owned());
+        self.sender_arrival.notify_one();
+    }
+
+    pub fn waive_promises(&self) {
+        self.is_waived.send_replace(true);
+    }
+
+    pub fn list_awaited_nodes(&self) -> Vec<u32> {
+        self.awaited_node_ids.lock().clone()
+    }
+
+    async fn wait_for_waiver(&self) {
+        self.is_waived.subscribe().wait_for(|is_waived| *is_waived).await.expect("this value owns the sender");
+    }
+}
+
+impl<M: StateMachine> Node<M> {
+    /// Returns when the node may start Raft.
+    pub async fn recover_promises(&self) {
+        tokio::select! {
+            biased;
+            () = self.recovery.wait_for_waiver() => {}
+            bounds = self.find_bounds() => {
+                *self.recovery.floor.lock() = Some(bounds.floor);
+                self.storage.log.raise_ballot(bounds.ballot).await;
+            }
+        }
+        self.recovery.awaited_node_ids.lock().clear();
+    }
+
+    pub fn has_reached_floor(&self) -> bool {
+        self.recovery.check_floor(self.storage.log.get_last_log_id()).is_ok()
+    }
+
+    /// Returns when the log has durably reached the floor. A polled floor can be an entry that its only holder never
+    /// flushed, so the floor is computed again for as long as there is no leader.
+    pub async fn wait_for_floor(&self) {
+        let wait_for_log = async {
+            while !self.has_reached_floor() {
+                sleep(MIN_POLL_INTERVAL).await;
+            }
+        };
+        let lower_floor = async {
+            loop {
+                sleep(self.config.tuning.election_timeout).await;
+                if self.leader.get_leader().is_none()
+                    && let Some(bounds) = self.try_find_bounds().await
+                {
+                    let mut floor = self.recovery.floor.lock();
+                    *floor = floor.min(Some(bounds.floor));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_log => {}
+            () = self.recovery.wait_for_waiver() => {}
+            () = lower_floor => {}
+        }
+        *self.recovery.floor.lock() = None;
+        self.recovery.awaited_node_ids.lock().clear();
+        self.storage.log.mark_complete().await;
+    }
+
+    async fn find_bounds(&self) -> PromiseBounds {
+        let started_at = Instant::now();
+        loop {
+            if let Some(bounds) = self.try_find_bounds().await {
+                return bounds;
+            }
+            sleep(MIN_POLL_INTERVAL).await;
+            let backoff = (started_at.elapsed() / 8).min(MAX_POLL_INTERVAL);
+            let _ = timeout(backoff, self.recovery.sender_arrival.notified()).await;
+        }
+    }
+
+    async fn try_find_bounds(&self) -> Option<PromiseBounds> {
+        let first_reports = self.collect_reports().await;
+        if let Some(leader) = first_reports.values().find(|report| report.is_leader) {
+            self.recovery.awaited_node_ids.lock().clear();
+            let fence = self.network.client.send_request(&leader.address, None, &CommitFence, FENCE_TIMEOUT).await;
+            return fence.ok().map(|floor| PromiseBounds { ballot: floor.leader_id, floor });
+        }
+        if rule::compute_bounds(&first_reports).is_none() {
+            *self.recovery.awaited_node_ids.lock() = rule::list_missing_nodes(&first_reports);
+            if self.config.assume_no_disk_rollback && self.storage.log.is_complete() {
+                self.recovery.waive_promises();
+            }
+            return None;
+        }
+        // A process that answers both polls was running between them, as the rule requires.
+        let second_polls = first_reports.values().map(|first| async {
+            self.fetch_report(&first.address).await.ok().filter(|second| second.incarnation == first.incarnation)
+        });
+        let second_reports = futures::future::join_all(second_polls).await.into_iter().flatten();
+        rule::compute_bounds(&second_reports.map(|report| (report.node_id, report)).collect())
+    }
+
+    /// Asks the seeds and every electable node that a report names. Returns early once a leader has answered, or the
+    /// reports suffice, so that a paused node delays nothing.
+    async fn collect_reports(&self) -> Reports {
+        let mut addresses = self.config.seed_addresses.clone();
+        addresses.push(self.config.peer_address.clone());
+        addresses.extend(self.recovery.sender_address.lock().clone());
+        let mut asked_addresses = BTreeSet::new();
+        let mut requests = FuturesUnordered::new();
+        let mut reports = Reports::new();
+        loop {
+            for address in addresses.drain(..).filter(|address| asked_addresses.insert(address.clone())) {
+                requests.push(async move { self.fetch_report(&address).await });
+            }
+            match requests.next().await {
+                None => return reports,
+                Some(Err(error)) => tracing::debug!(%error, "a peer did not report"),
+                Some(Ok(report)) => {
+                    let is_leader = report.is_leader;
+                    addresses.extend(report.log.electable_nodes.values().cloned());
+                    reports.insert(report.node_id, report);
+                    if is_leader || rule::compute_bounds(&reports).is_some() {
+                        return reports;
+                    }
+                }
+            }
+        }
+    }
+
+    pub async fn fetch_report(&self, address: &str) -> Result<Report, ConsensusError> {
+        if address == self.config.peer_address {
+            return timeout(REPORT_TIMEOUT, self.build_report()).await.map_err(ConsensusError::from_cause)?;
+        }
+        let report = self.network.client.send_request(address, None, &GetReport, REPORT_TIMEOUT).await?;
+        Ok(Report { address: address.to_owned(), ..report })
+    }
+
+    pub async fn build_report(&self) -> Result<Report, ConsensusError> {
+        let log = match self.raft.get() {
+            Some(raft) => {
+                raft.with_raft_state(LogSummary::from_raft_state).await.map_err(ConsensusError::from_cause)?
+            }
+            None => self.recovery.stored_log.clone(),
+        };
+        Ok(Report {
+            node_id: self.config.node_id,
+            address: self.config.peer_address.clone(),
+            incarnation: self.recovery.incarnation,
+            is_leader: self.leader.get_leader() == Some(self.config.node_id),
+            is_complete: self.storage.log.is_complete(),
+            log,
+        })
+    }
+
+    /// Tells every reachable node with a complete directory to trust it.
+    pub async fn resume_on_majority(&self) -> Result<(), ConsensusError> {
+        let reports = self.collect_reports().await;
+        if reports.values().any(|report| report.is_leader) || rule::compute_bounds(&reports).is_some() {
+            return Ok(());
+        }
+        if !rule::has_complete_quorum(&reports) {
+            let complete_ids: Vec<_> = reports.values().filter(|r| r.is_complete).map(|r| r.node_id).collect();
+            return Err(ConsensusError::Unavailable(format!(
+                "nodes {complete_ids:?} have their ledger, which is no majority of the voters; nodes {:?} are missing",
+                rule::list_missing_nodes(&reports)
+            )));
+        }
+        let requests = reports.values().filter(|report| report.is_complete).map(|report| async move {
+            if report.node_id == self.config.node_id {
+                return self.trust_disk(report.incarnation);
+            }
+            let request = TrustDisk { incarnation: report.incarnation };
+            self.network.client.send_request(&report.address, Some(report.node_id), &request, REPORT_TIMEOUT).await
+        });
+        futures::future::join_all(requests).await.into_iter().collect()
+    }
+
+    pub fn trust_disk(&self, incarnation: u64) -> Result<(), ConsensusError> {
+        if incarnation != self.recovery.incarnation {
+            return Err(ConsensusError::Unavailable(format!("node {} has restarted meanwhile", self.config.node_id)));
+        }
+        tracing::warn!("an operator confirmed that no disk was rolled back; resuming without the missing voters");
+        self.recovery.waive_promises();
+        Ok(())
+    }
+}

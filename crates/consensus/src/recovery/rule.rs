@@ -1,0 +1,92 @@
+//! The rule by which a restarted node bounds its forgotten promises when no leader has a quorum. No I/O.
+//!
+//! The reports must come from processes that were all running at one instant after the restart. Then every entry or
+//! ballot that a quorum had accepted is in the report of a node with an undamaged disk, and every candidate or leader
+//! that could still count a forgotten promise is itself among the reporters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::RaftState;
+use serde::{Deserialize, Serialize};
+
+use crate::raft_types::{Ballot, LogId, Types, list_electable_nodes};
+
+/// A node's Raft state, including what it has not flushed yet: a leader replicates an entry before flushing it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub ballot: Ballot,
+    pub last_log_id: Option<LogId>,
+    /// The addresses of the electable nodes in the log's latest membership and in its latest committed one.
+    pub electable_nodes: BTreeMap<u32, String>,
+    /// The voters of the latest membership: two sets during a change.
+    pub voter_sets: Vec<BTreeSet<u32>>,
+}
+
+impl LogSummary {
+    pub fn from_raft_state(state: &RaftState<Types>) -> Self {
+        let effective = state.membership_state.effective().membership();
+        let mut electable_nodes = list_electable_nodes(state.membership_state.committed().membership());
+        electable_nodes.extend(list_electable_nodes(effective));
+        Self {
+            ballot: state.vote_ref().leader_id,
+            last_log_id: state.log_ids.last().copied(),
+            electable_nodes,
+            voter_sets: effective.get_joint_config().clone(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub node_id: u32,
+    pub address: String,
+    /// A random number that identifies the reporting process.
+    pub incarnation: u64,
+    /// Whether the node leads and has recently heard from a quorum.
+    pub is_leader: bool,
+    /// False while the node knows that its directory was empty or corrupt and has not caught up since.
+    pub is_complete: bool,
+    pub log: LogSummary,
+}
+
+pub(crate) type Reports = BTreeMap<u32, Report>;
+
+/// Upper bounds of what earlier processes of a node have promised.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct PromiseBounds {
+    pub ballot: Ballot,
+    /// The node neither campaigns with nor votes for a log that ends below this id.
+    pub floor: LogId,
+}
+
+/// Returns the bounds if some log is the most recent among all the electable nodes that it names.
+///
+/// Every such log gives a safe floor. The lowest is taken, because a learner or a removed node can hold an
+/// uncommitted entry that no candidate has.
+pub(crate) fn compute_bounds(reports: &Reports) -> Option<PromiseBounds> {
+    let is_most_recent = |log: &&LogSummary| {
+        let is_not_ahead = |node_id| reports.get(node_id).is_some_and(|peer| peer.log.last_log_id <= log.last_log_id);
+        log.electable_nodes.keys().all(is_not_ahead)
+    };
+    let logs = reports.values().map(|report| &report.log);
+    let floor = logs.clone().filter(is_most_recent).filter_map(|log| log.last_log_id).min()?;
+    Some(PromiseBounds { ballot: logs.map(|log| log.ballot).max()?, floor })
+}
+
+fn find_most_recent_log(reports: &Reports) -> Option<&LogSummary> {
+    reports.values().map(|report| &report.log).max_by_key(|log| log.last_log_id)
+}
+
+/// Returns the electable nodes of the most recent log that have not reported.
+pub(crate) fn list_missing_nodes(reports: &Reports) -> Vec<u32> {
+    let electable_ids = find_most_recent_log(reports).into_iter().flat_map(|log| log.electable_nodes.keys());
+    electable_ids.filter(|node_id| !reports.contains_key(node_id)).copied().collect()
+}
+
+/// Returns whether the reporters with complete directories are a quorum of the most recent log's voters.
+pub(crate) fn has_complete_quorum(reports: &Reports) -> bool {
+    let is_complete = |node_id: &&u32| reports.get(node_id).is_some_and(|report| report.is_complete);
+    let has_majority = |voter_ids: &BTreeSet<u32>| 2 * voter_ids.iter().filter(is_complete).count() > voter_ids.len();
+    find_most_recent_log(reports)
+        .is_some_and(|log| log.last_log_id.is_some() && log.voter_sets.iter().all(has_majority))
+}

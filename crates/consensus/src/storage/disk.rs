@@ -1,0 +1,110 @@
+//! File access, and the policy for write errors: a full disk is retried, and any other error stops the process.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use moefed_platform::record::RecordError;
+use moefed_platform::{File, FileSystem, OpenMode, process};
+
+use crate::ConsensusError;
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub(super) struct Directory {
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+}
+
+impl Directory {
+    /// Creates `path` if it is missing, and makes the entries that a crashed process left in it durable.
+    pub fn open(file_system: Arc<dyn FileSystem>, path: PathBuf) -> Result<Self, ConsensusError> {
+        let directory = Self { file_system, path };
+        let result = directory.file_system.create_directory(&directory.path).and_then(|()| directory.sync());
+        result.map_err(|source| directory.describe_io_error("", source))?;
+        Ok(directory)
+    }
+
+    pub fn open_subdirectory(&self, name: &str) -> Result<Self, ConsensusError> {
+        Self::open(self.file_system.clone(), self.path.join(name))
+    }
+
+    pub fn lock(&self) -> Result<Box<dyn Send + Sync>, ConsensusError> {
+        self.file_system.lock_file(&self.path.join("lock")).map_err(|source| self.describe_io_error("lock", source))
+    }
+
+    /// Renames the subdirectory `source` to `destination`, whose previous contents are deleted.
+    pub fn replace_subdirectory(&self, source: &str, destination: &str) -> Result<(), ConsensusError> {
+        let destination_path = self.path.join(destination);
+        let has_destination = self.list_names()?.iter().any(|name| name == destination);
+        let removal = if has_destination { self.file_system.remove_directory(&destination_path) } else { Ok(()) };
+        removal
+            .and_then(|()| self.file_system.rename(&self.path.join(source), &destination_path))
+            .and_then(|()| self.sync())
+            .map_err(|error| self.describe_io_error(source, error))
+    }
+
+    pub fn list_names(&self) -> Result<Vec<String>, ConsensusError> {
+        self.file_system.list_directory(&self.path).map_err(|source| self.describe_io_error("", source))
+    }
+
+    pub fn read_file(&self, name: &str) -> Result<Vec<u8>, ConsensusError> {
+        self.file_system.read_file(&self.path.join(name)).map_err(|source| self.describe_io_error(name, source))
+    }
+
+    pub fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        self.file_system.open(&self.path.join(name), mode)
+    }
+
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.file_system.remove_file(&self.path.join(name))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file_system.sync_directory(&self.path)
+    }
+
+    /// Replaces the file `name` atomically and durably.
+    pub async fn write_file(&self, name: &str, contents: Bytes) {
+        let (file_system, path) = (self.file_system.clone(), self.path.join(name));
+        self.retry_while_full(move || file_system.write_file_atomically(&path, &contents)).await;
+    }
+
+    /// Runs `write`, which must be repeatable, until the disk has space for it.
+    pub async fn retry_while_full<T: Send + 'static>(
+        &self,
+        write: impl Fn() -> io::Result<T> + Send + Sync + 'static,
+    ) -> T {
+        let write = Arc::new(write);
+        let mut has_warned = false;
+        loop {
+            let attempt = write.clone();
+            match process::run_blocking(move || attempt()).await {
+                Ok(output) => return output,
+                Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(directory = %self.path.display(), "the disk is full; waiting for space");
+                    }
+                    tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;
+                }
+                Err(error) => process::abort_process(&format!("cannot write in {}: {error}", self.path.display())),
+            }
+        }
+    }
+
+    pub fn describe_io_error(&self, name: &str, source: io::Error) -> ConsensusError {
+        ConsensusError::Io { path: self.path.join(name), source }
+    }
+
+    pub fn describe_format_error(&self, name: &str, source: RecordError) -> ConsensusError {
+        ConsensusError::Format { path: self.path.join(name), source }
+    }
+}
+
+/// Wraps an fsync error so that it is never retried, whatever its kind: the kernel may have dropped the dirty pages.
+pub(super) fn wrap_sync_error(error: io::Error) -> io::Error {
+    io::Error::other(format!("fsync failed: {error}"))
+}

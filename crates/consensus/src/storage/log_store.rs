@@ -1,0 +1,225 @@
+//! openraft's log: reads come from memory, and one task writes all queued changes with one fsync (group commit).
+//!
+//! Changes become durable in the order in which they were made. Only a new ballot makes Raft's core task wait for the
+//! disk, so a slow disk delays no heartbeat.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_platform::process;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::log_segments::SegmentWriter;
+use super::log_state::{Change, LogState};
+use crate::config::PAGE_BYTES;
+use crate::raft_types::{Ballot, Entry, LogId, Types, Vote, get_entry_bytes};
+
+/// The commit and purge positions are written with the next frame, or after this long without one.
+const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(crate) struct LogStore {
+    shared: Arc<Mutex<Shared>>,
+    flush_request: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: LogState,
+    /// Whether the ballot's owner is known to have won. Not stored: a restarted node recognizes no leader.
+    is_ballot_elected: bool,
+    /// When this process last finished saving a ballot. `None` while it saves one.
+    ballot_saved_at: Option<Instant>,
+    queued_changes: Vec<Change>,
+    flush_callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    appended_bytes: u64,
+    flushed_bytes: u64,
+    file_bytes: u64,
+}
+
+impl Shared {
+    fn queue_change(&mut self, change: Change) {
+        self.queued_changes.push(change.clone());
+        self.state.apply_change(change);
+    }
+}
+
+impl LogStore {
+    pub(super) fn start(state: LogState, writer: SegmentWriter) -> Self {
+        let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
+        let shared = Shared { state, file_bytes, ballot_saved_at, ..Shared::default() };
+        let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
+        process::spawn(store.clone().run_writer(writer));
+        store
+    }
+
+    async fn run_writer(self, mut writer: SegmentWriter) {
+        let mut durable_hard_state = self.shared.lock().state.hard_state.clone();
+        loop {
+            let _ = timeout(IDLE_FLUSH_INTERVAL, self.flush_request.notified()).await;
+            let (hard_state, changes, callbacks, appended_bytes) = {
+                let mut shared = self.shared.lock();
+                let changes = std::mem::take(&mut shared.queued_changes);
+                let callbacks = std::mem::take(&mut shared.flush_callbacks);
+                (shared.state.hard_state.clone(), changes, callbacks, shared.appended_bytes)
+            };
+            if !changes.is_empty() || hard_state != durable_hard_state {
+                writer.write_frame(hard_state.clone(), changes).await;
+                durable_hard_state = hard_state;
+                let mut shared = self.shared.lock();
+                shared.flushed_bytes = appended_bytes;
+                shared.file_bytes = writer.get_file_bytes();
+            }
+            callbacks.into_iter().for_each(|callback| callback());
+        }
+    }
+
+    fn request_flush(&self, callback: impl FnOnce() + Send + 'static) {
+        self.shared.lock().flush_callbacks.push(Box::new(callback));
+        self.flush_request.notify_one();
+    }
+
+    /// Returns once all earlier changes are durable.
+    pub async fn flush_changes(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.request_flush(move || sender.send(()).unwrap_or_default());
+        if receiver.await.is_err() {
+            // The process is ending and has dropped the writer.
+            std::future::pending().await
+        }
+    }
+
+    /// Durably promises `ballot`, unless the promised ballot is at least as high.
+    pub async fn raise_ballot(&self, ballot: Ballot) {
+        {
+            let mut shared = self.shared.lock();
+            if shared.state.hard_state.ballot >= Some(ballot) {
+                return;
+            }
+            shared.state.hard_state.ballot = Some(ballot);
+            shared.is_ballot_elected = false;
+            shared.ballot_saved_at = None;
+        }
+        self.flush_changes().await;
+        self.shared.lock().ballot_saved_at = Some(Instant::now());
+    }
+
+    pub async fn mark_complete(&self) {
+        self.shared.lock().state.hard_state.is_complete = true;
+        self.flush_changes().await;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.shared.lock().state.hard_state.is_complete
+    }
+
+    pub fn get_ballot(&self) -> Option<Ballot> {
+        self.shared.lock().state.hard_state.ballot
+    }
+
+    /// Returns the time since the ballot became durable.
+    pub fn get_ballot_age(&self) -> Duration {
+        self.shared.lock().ballot_saved_at.map_or(Duration::ZERO, |saved_at| saved_at.elapsed())
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.shared.lock().state.get_last_log_id()
+    }
+
+    pub fn get_file_bytes(&self) -> u64 {
+        self.shared.lock().file_bytes
+    }
+
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        let shared = self.shared.lock();
+        shared.appended_bytes - shared.flushed_bytes
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.shared.lock().state.entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut batch_bytes = 0;
+        let shared = self.shared.lock();
+        let batch = shared.state.entries.range(start..end).map(|(_, entry)| entry).take_while(|entry| {
+            let has_space = batch_bytes < PAGE_BYTES;
+            batch_bytes += get_entry_bytes(entry);
+            has_space
+        });
+        Ok(batch.cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        let shared = self.shared.lock();
+        Ok(shared.state.hard_state.ballot.map(|leader_id| Vote { leader_id, committed: shared.is_ballot_elected }))
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<openraft::LogState<Types>> {
+        let state = &self.shared.lock().state;
+        Ok(openraft::LogState { last_purged_log_id: state.hard_state.purged, last_log_id: state.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.raise_ballot(vote.leader_id).await;
+        self.shared.lock().is_ballot_elected = vote.committed;
+        Ok(())
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.shared.lock().state.hard_state.committed = committed;
+        Ok(())
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.shared.lock().state.hard_state.committed)
+    }
+
+    async fn append<I: IntoIterator<Item = Entry> + Send>(
+        &mut self,
+        entries: I,
+        callback: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        {
+            let mut shared = self.shared.lock();
+            for entry in entries {
+                shared.appended_bytes += get_entry_bytes(&entry) as u64;
+                shared.queue_change(Change::Append(entry));
+            }
+        }
+        self.request_flush(move || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.shared.lock().queue_change(Change::TruncateFrom { index: last_log_id.next_index() });
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let state = &mut self.shared.lock().state;
+        state.hard_state.purged = Some(log_id);
+        state.remove_purged_entries();
+        Ok(())
+    }
+}
