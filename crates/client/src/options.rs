@@ -1,0 +1,84 @@
+//! The options of a client, and the events that it reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{Hash, Manifest, Receipt, StripeIndex, SubmissionId, Version};
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// A call fails once one of its requests has made no progress for this long. It does not limit the total time.
+    pub timeout: Duration,
+    pub observer: Option<Arc<dyn Observer>>,
+    /// `Bf16` halves a site's downloads. It is off because the site then trains from rounded weights and cannot
+    /// encode its deltas against the base. Turn it on where the site trains in bf16; see journal/client-transfers.md.
+    pub weights_format: WeightsFormat,
+    /// The number of nodes that carry this client's stripes. They forward the stripes that none of them holds.
+    pub max_direct_nodes: usize,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(600),
+            observer: None,
+            weights_format: WeightsFormat::F32,
+            max_direct_nodes: 16,
+        }
+    }
+}
+
+/// Receives events on the client's tasks, so it must not block.
+pub trait Observer: Send + Sync {
+    fn observe(&self, event: &Event<'_>);
+}
+
+#[derive(Clone, Debug)]
+pub enum Event<'a> {
+    /// One attempt at a request ended. `outcome` is the HTTP status, or why there was no response.
+    RequestEnded {
+        request: &'a str,
+        address: &'a str,
+        elapsed: Duration,
+        outcome: Result<u16, &'a str>,
+    },
+    /// A request failed and will be sent again.
+    RequestRetried {
+        request: &'a str,
+        cause: &'a str,
+    },
+    /// The cluster reported `version` as its latest, before any comparison with the high-water mark.
+    VersionSeen {
+        version: Version,
+    },
+    /// A download, an export or an audit begins. It starts again if retention releases `version` meanwhile.
+    DownloadStarted {
+        version: Version,
+        stripe_count: usize,
+    },
+    StripeDownloaded {
+        version: Version,
+        stripe: StripeIndex,
+        hash: Hash,
+        encoded_bytes: u64,
+    },
+    /// The submission is in the spool. It is reported again when the submission resumes.
+    SubmissionPrepared {
+        submission_id: SubmissionId,
+        manifest: &'a Manifest,
+    },
+    /// An upload or an import begins. The cluster already holds `total_bytes - missing_bytes`.
+    UploadStarted {
+        total_bytes: u64,
+        missing_bytes: u64,
+    },
+    /// The chunk, or the imported stripe, is durable on a majority of its replicas.
+    ChunkUploaded {
+        stripe: StripeIndex,
+        encoded_bytes: u64,
+    },
+    SubmissionDecided {
+        receipt: &'a Receipt,
+    },
+}
