@@ -1,0 +1,157 @@
+//! The header of an encoding, and the selection of its method.
+//!
+//! The checksum covers the decoded values, not the encoded bytes, so it also detects a wrong base. A body is never
+//! longer than the raw values.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+
+use crate::huffman::Code;
+use crate::model::{BaseUlp, IntegerDifference, TrailingZeros};
+use crate::{CodecError, InstructionSet, lossy, stream};
+
+pub const FORMAT_VERSION: u8 = 1;
+const HEADER_BYTES: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Raw = 0,
+    TrailingZeros = 1,
+    BaseUlp = 2,
+    F32Difference = 3,
+    Bf16Difference = 4,
+    Int8 = 5,
+}
+
+impl Method {
+    const ALL: [Self; 6] =
+        [Self::Raw, Self::TrailingZeros, Self::BaseUlp, Self::F32Difference, Self::Bf16Difference, Self::Int8];
+
+    pub fn requires_base(self) -> bool {
+        matches!(self, Self::BaseUlp | Self::F32Difference | Self::Bf16Difference)
+    }
+}
+
+/// Calls a function of `stream` with the model that `method` names.
+macro_rules! call_with_model {
+    ($method:expr, $function:ident($($argument:expr),*)) => {
+        match $method {
+            Method::TrailingZeros => stream::$function::<TrailingZeros>($($argument),*),
+            Method::BaseUlp => stream::$function::<BaseUlp>($($argument),*),
+            Method::F32Difference => stream::$function::<IntegerDifference<0>>($($argument),*),
+            Method::Bf16Difference => stream::$function::<IntegerDifference<16>>($($argument),*),
+            Method::Raw | Method::Int8 => unreachable!("method {:?} is not a model", $method),
+        }
+    };
+}
+
+pub struct Header {
+    pub method: Method,
+    parameter_count: usize,
+    checksum: u32,
+}
+
+/// Returns the header and the body.
+pub fn parse_header(encoded: &[u8]) -> Result<(Header, &[u8]), CodecError> {
+    let (header, body) =
+        encoded.split_first_chunk::<HEADER_BYTES>().ok_or(CodecError::Truncated { section: "header" })?;
+    let [version, method, fields @ ..] = *header;
+    if version != FORMAT_VERSION {
+        return Err(CodecError::UnsupportedVersion(version));
+    }
+    let method =
+        Method::ALL.into_iter().find(|known| *known as u8 == method).ok_or(CodecError::UnknownMethod(method))?;
+    let [parameter_count, checksum]: [u32; 2] = bytemuck::cast(fields);
+    Ok((Header { method, parameter_count: parameter_count as usize, checksum }, body))
+}
+
+/// Returns a header in a buffer with the capacity of a raw frame.
+fn create_frame(method: Method, values: &[f32]) -> Vec<u8> {
+    let parameter_count = u32::try_from(values.len()).expect("a stripe has fewer than 2^32 parameters");
+    let mut frame = Vec::with_capacity(HEADER_BYTES + size_of_val(values));
+    frame.extend([FORMAT_VERSION, method as u8]);
+    frame.extend(parameter_count.to_le_bytes());
+    frame.extend(crc32fast::hash(cast_slice(values)).to_le_bytes());
+    frame
+}
+
+/// Replaces the body by the raw `values` if it is incomplete or not shorter than they are.
+fn finish_frame(mut frame: Vec<u8>, is_complete: bool, values: &[f32]) -> Vec<u8> {
+    if !is_complete || frame.len() >= HEADER_BYTES + size_of_val(values) {
+        frame.truncate(HEADER_BYTES);
+        frame[1] = Method::Raw as u8;
+        frame.extend_from_slice(cast_slice(values));
+    }
+    frame.shrink_to_fit();
+    frame
+}
+
+/// Encodes with the candidate whose estimated size is the smallest, the first among equals. Without `base`, the
+/// candidates that require one are skipped.
+pub fn encode_smallest(
+    instruction_set: InstructionSet,
+    values: &[f32],
+    base: Option<&[f32]>,
+    candidates: &[Method],
+) -> Vec<u8> {
+    assert!(base.is_none_or(|base| base.len() == values.len()), "base and values differ in length");
+    let (words, base_words) = (cast_slice(values), cast_slice(base.unwrap_or_default()));
+    let smallest = candidates
+        .iter()
+        .filter(|method| base.is_some() || !method.requires_base())
+        .map(|&method| (method, call_with_model!(method, sample_keys(instruction_set, words, base_words))))
+        .min_by_key(|(_, histogram)| histogram.estimate_bit_count());
+    let Some((method, histogram)) = smallest else {
+        return finish_frame(create_frame(Method::Raw, values), false, values);
+    };
+    let mut frame = create_frame(method, values);
+    let code = Code::build(&histogram);
+    let is_complete = call_with_model!(method, encode_stream(instruction_set, words, base_words, &code, &mut frame));
+    finish_frame(frame, is_complete, values)
+}
+
+/// Encodes the scales of [`lossy::quantize_blocks`], then its levels as f32 values.
+pub fn encode_int8(instruction_set: InstructionSet, deltas: &[f32]) -> Vec<u8> {
+    let (scales, levels) = lossy::quantize_blocks(deltas);
+    let mut values = levels.clone();
+    lossy::scale_blocks(&mut values, &scales);
+    let mut frame = create_frame(Method::Int8, &values);
+    frame.extend(scales.as_flattened());
+    let words = cast_slice(&levels);
+    let code = Code::build(&stream::sample_keys::<TrailingZeros>(instruction_set, words, &[]));
+    let is_complete = stream::encode_stream::<TrailingZeros>(instruction_set, words, &[], &code, &mut frame);
+    finish_frame(frame, is_complete, &values)
+}
+
+pub fn decode_frame(
+    instruction_set: InstructionSet,
+    encoded: &[u8],
+    base: Option<&[f32]>,
+    output: &mut [f32],
+) -> Result<(), CodecError> {
+    let (Header { method, parameter_count, checksum }, body) = parse_header(encoded)?;
+    if parameter_count != output.len() {
+        return Err(CodecError::ParameterCountMismatch { actual: parameter_count, expected: output.len() });
+    }
+    let base_words = match base {
+        _ if !method.requires_base() => &[],
+        Some(base) if base.len() == parameter_count => cast_slice(base),
+        Some(base) => return Err(CodecError::BaseLengthMismatch { actual: base.len(), expected: parameter_count }),
+        None => return Err(CodecError::MissingBase),
+    };
+    match method {
+        Method::Raw if body.len() == size_of_val(output) => cast_slice_mut(output).copy_from_slice(body),
+        Method::Raw => return Err(CodecError::RawLengthMismatch { actual: body.len(), expected: size_of_val(output) }),
+        Method::Int8 => {
+            let scale_bytes = size_of::<lossy::Scale>() * parameter_count.div_ceil(lossy::BLOCK_LENGTH);
+            let (scales, body) =
+                body.split_at_checked(scale_bytes).ok_or(CodecError::Truncated { section: "scales" })?;
+            stream::decode_stream::<TrailingZeros>(instruction_set, body, &[], cast_slice_mut(output))?;
+            lossy::scale_blocks(output, scales.as_chunks().0);
+        }
+        _ => call_with_model!(method, decode_stream(instruction_set, body, base_words, cast_slice_mut(output)))?,
+    }
+    match crc32fast::hash(cast_slice(output)) {
+        actual if actual == checksum => Ok(()),
+        actual => Err(CodecError::ChecksumMismatch { actual, expected: checksum }),
+    }
+}

@@ -1,0 +1,97 @@
+//! Encodings of one stripe of deltas or weights. This crate performs no I/O. docs/encodings.md specifies the bytes.
+//!
+//! Invariants:
+//! - An encoding depends on the arguments alone, never on the CPU.
+//! - An encoding is at most [`get_max_encoded_bytes`] long.
+//! - Decoding never panics, and succeeds only if the values match the checksum that the encoder computed.
+//!
+//! A value passes through `model` (key and raw bits), `huffman` (key to code) and `stream` (bits to bytes). `frame`
+//! adds the header and selects the model.
+
+#[cfg(not(target_endian = "little"))]
+compile_error!("moefed-codec requires a little-endian target");
+
+mod error;
+mod frame;
+mod huffman;
+mod lossy;
+mod model;
+mod simd;
+mod stream;
+
+use moefed_protocol::Encoding;
+
+pub use error::CodecError;
+pub use lossy::round_to_bf16;
+pub use simd::InstructionSet;
+
+use frame::Method;
+
+/// Encodes one stripe of deltas. `base` holds the weights that the deltas were trained from.
+///
+/// `Lossless` and `Raw` preserve every bit pattern. `Bf16` and `Int8` encode a stripe losslessly if it has a value that
+/// is not finite or is close to the limit on deltas, so that rounding neither hides nor creates an invalid delta.
+///
+/// # Panics
+/// If `base` and `deltas` differ in length.
+pub fn encode_delta(deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
+    InstructionSet::detect().encode_delta(deltas, base, encoding)
+}
+
+/// Decodes a chunk into `output`, whose length is the stripe's parameter count. `base` is read only if
+/// [`requires_base`] is true. The values are not validated, and `output` is unspecified after an error.
+pub fn decode_delta(encoded: &[u8], base: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
+    InstructionSet::detect().decode(encoded, base, output)
+}
+
+/// Encodes any bit patterns losslessly, as differences from `held` if that is smaller.
+///
+/// # Panics
+/// If `held` and `weights` differ in length.
+pub fn encode_weights(weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
+    InstructionSet::detect().encode_weights(weights, held)
+}
+
+/// Decodes the result of [`encode_weights`], under the conditions of [`decode_delta`].
+pub fn decode_weights(encoded: &[u8], held: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
+    InstructionSet::detect().decode(encoded, held, output)
+}
+
+/// Returns whether decoding needs the `base` or `held` weights. It is false for a malformed header.
+pub fn requires_base(encoded: &[u8]) -> bool {
+    frame::parse_header(encoded).is_ok_and(|(header, _)| header.method.requires_base())
+}
+
+/// Returns an upper bound on the length of any encoding of `parameter_count` values.
+pub const fn get_max_encoded_bytes(parameter_count: usize) -> usize {
+    moefed_protocol::limits::get_max_chunk_bytes(parameter_count)
+}
+
+/// The functions of this crate on a chosen instruction set, for tests and benchmarks.
+impl InstructionSet {
+    /// See [`encode_delta`].
+    pub fn encode_delta(self, deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
+        match encoding {
+            Encoding::Raw => frame::encode_smallest(self, deltas, None, &[]),
+            Encoding::Bf16 if lossy::can_round(deltas) => {
+                let mut rounded = deltas.to_vec();
+                round_to_bf16(&mut rounded);
+                frame::encode_smallest(self, &rounded, None, &[Method::TrailingZeros])
+            }
+            Encoding::Int8 if lossy::can_round(deltas) => frame::encode_int8(self, deltas),
+            _ => frame::encode_smallest(self, deltas, base, &[Method::TrailingZeros, Method::BaseUlp]),
+        }
+    }
+
+    /// See [`encode_weights`].
+    pub fn encode_weights(self, weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
+        let is_bf16 = held.is_some_and(lossy::is_bf16) && lossy::is_bf16(weights);
+        let difference = if is_bf16 { Method::Bf16Difference } else { Method::F32Difference };
+        frame::encode_smallest(self, weights, held, &[Method::TrailingZeros, difference])
+    }
+
+    /// See [`decode_delta`] and [`decode_weights`].
+    pub fn decode(self, encoded: &[u8], base: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
+        frame::decode_frame(self, encoded, base, output)
+    }
+}

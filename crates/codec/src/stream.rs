@@ -1,0 +1,211 @@
+//! The bit stream: [`LANE_COUNT`] interleaved stacks of bits that share one sequence of 32-bit words.
+//!
+//! Value `i` belongs to lane `i % LANE_COUNT`. Each lane has a 64-bit state. The encoder visits the groups of values
+//! last to first and pushes each value's raw bits and code onto the state, after moving the state's low word to the
+//! stream if they would not fit. The decoder reverses every step and reads the words backward. No lane depends on
+//! another, except for the position in the stream, so a group is a few vector operations.
+//!
+//! Invariants:
+//! - Between groups, a state is at least 2^32. It is exactly 2^32 before encoding and after decoding.
+//! - A value takes 1 to 32 bits of its state. An escaped value also takes one word of the stream.
+//! - The loops over lanes have no branches and no checked arithmetic: the compiler vectorizes them.
+
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+
+use crate::huffman::{Code, ENTRY_LENGTH_BITS, Histogram};
+use crate::model::{ESCAPE_KEY, KEY_COUNT, Model, get_low_bits};
+use crate::simd::{LANE_COUNT, Lanes, Simd, Word, dispatch};
+use crate::{CodecError, InstructionSet};
+
+/// A long stripe's code is built from every seventh group. Seven shares no factor with the usual row lengths.
+const SAMPLING_STRIDE: usize = 7;
+const MIN_SAMPLED_GROUP_COUNT: usize = 64;
+/// The words of one group: an escaped value and a state's low word for each lane.
+const MAX_GROUP_WORD_COUNT: usize = 2 * LANE_COUNT;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C, align(64))]
+struct States {
+    low: Lanes,
+    high: Lanes,
+}
+
+impl States {
+    const EMPTY: Self = Self { low: [0; LANE_COUNT], high: [1; LANE_COUNT] };
+}
+
+#[inline(always)]
+fn get_base_group<M: Model>(base: &[u32], group_index: usize) -> &Lanes {
+    if M::USES_BASE { &base.as_chunks().0[group_index] } else { &[0; LANE_COUNT] }
+}
+
+/// Returns all ones or all zeros, the form in which [`Simd`] takes a selection of lanes.
+#[inline(always)]
+fn create_mask(is_selected: bool) -> u32 {
+    u32::from(is_selected).wrapping_neg()
+}
+
+/// Counts the keys in a sample of `values`.
+pub fn sample_keys<M: Model>(instruction_set: InstructionSet, values: &[u32], base: &[u32]) -> Histogram {
+    let groups: &[Lanes] = values.as_chunks().0;
+    let stride = if groups.len() >= SAMPLING_STRIDE * MIN_SAMPLED_GROUP_COUNT { SAMPLING_STRIDE } else { 1 };
+    let mut counts = [0u32; KEY_COUNT];
+    let mut raw_bit_count = 0u64;
+    dispatch!(instruction_set, |_simd| {
+        for (group_index, group) in groups.iter().enumerate().step_by(stride) {
+            let base = get_base_group::<M>(base, group_index);
+            let mut keys = [0; LANE_COUNT];
+            let mut group_bit_count = 0u32;
+            for lane in 0..LANE_COUNT {
+                let (key, _) = M::split_value(group[lane], base[lane]);
+                let bit_count = M::count_raw_bits(key, base[lane]) & create_mask(key != ESCAPE_KEY);
+                group_bit_count = group_bit_count.wrapping_add(bit_count);
+                keys[lane] = key;
+            }
+            raw_bit_count += u64::from(group_bit_count);
+            for key in keys {
+                counts[key as usize % KEY_COUNT] += 1;
+            }
+        }
+    });
+    Histogram::new(&counts, raw_bit_count)
+}
+
+/// Appends the code table, the values after the last whole group, the words and the states to `output`. Returns false,
+/// with `output` unspecified, if the words alone would be about as long as `values`.
+pub fn encode_stream<M: Model>(
+    instruction_set: InstructionSet,
+    values: &[u32],
+    base: &[u32],
+    code: &Code,
+    output: &mut Vec<u8>,
+) -> bool {
+    let (groups, remainder) = values.as_chunks::<LANE_COUNT>();
+    code.serialize(output);
+    output.extend_from_slice(cast_slice(remainder));
+    let words_offset = output.len();
+    output.resize(output.capacity().min(words_offset + size_of_val(groups)), 0);
+    let words: &mut [Word] = output[words_offset..].as_chunks_mut().0;
+    let table = code.build_encoding_table();
+    let result = dispatch!(instruction_set, |simd| {
+        let mut states = States::EMPTY;
+        let mut word_count = 0;
+        for (group_index, group) in groups.iter().enumerate().rev() {
+            let unused_words = words[word_count..].first_chunk_mut()?;
+            word_count += encode_group::<M>(
+                simd,
+                &table,
+                group,
+                get_base_group::<M>(base, group_index),
+                &mut states,
+                unused_words,
+            );
+        }
+        Some((states, word_count))
+    });
+    let Some((states, word_count)) = result else { return false };
+    output.truncate(words_offset + word_count * size_of::<Word>());
+    output.extend_from_slice(bytes_of(&[states.low, states.high]));
+    true
+}
+
+/// Returns the number of words written.
+#[inline(always)]
+fn encode_group<M: Model>(
+    simd: impl Simd,
+    table: &[u32; KEY_COUNT],
+    values: &Lanes,
+    base: &Lanes,
+    states: &mut States,
+    words: &mut [Word; MAX_GROUP_WORD_COUNT],
+) -> usize {
+    let [mut keys, mut raw_bits, mut raw_bit_counts] = [[0; LANE_COUNT]; 3];
+    for lane in 0..LANE_COUNT {
+        (keys[lane], raw_bits[lane]) = M::split_value(values[lane], base[lane]);
+        raw_bit_counts[lane] = M::count_raw_bits(keys[lane], base[lane]);
+    }
+    let entries = simd.gather_entries(table, &keys);
+    let escape_entry = table[ESCAPE_KEY as usize];
+    let previous_low = states.low;
+    let [mut escape_mask, mut spill_mask] = [[0; LANE_COUNT]; 2];
+    let mut any_escape = 0;
+    for lane in 0..LANE_COUNT {
+        let code_length = get_low_bits(entries[lane], ENTRY_LENGTH_BITS);
+        let bit_count = code_length.wrapping_add(raw_bit_counts[lane]);
+        let is_escape = (entries[lane] == escape_entry) | (bit_count > 32);
+        let (bits, bit_count) = match is_escape {
+            true => (escape_entry >> ENTRY_LENGTH_BITS, get_low_bits(escape_entry, ENTRY_LENGTH_BITS)),
+            false => (raw_bits[lane] << code_length | entries[lane] >> ENTRY_LENGTH_BITS, bit_count),
+        };
+        let complement = 32u32.wrapping_sub(bit_count);
+        let (high, low) = (states.high[lane], states.low[lane]);
+        let is_full = high.unbounded_shr(complement) != 0;
+        let (high, low) = if is_full { (0, high) } else { (high, low) };
+        states.high[lane] = high.unbounded_shl(bit_count) | low.unbounded_shr(complement);
+        states.low[lane] = low.unbounded_shl(bit_count) | bits;
+        spill_mask[lane] = create_mask(is_full);
+        escape_mask[lane] = create_mask(is_escape);
+        any_escape |= escape_mask[lane];
+    }
+    let escape_count = if any_escape == 0 { 0 } else { simd.push_words(&escape_mask, values, words) };
+    escape_count + simd.push_words(&spill_mask, &previous_low, &mut words[escape_count..])
+}
+
+/// The inverse of [`encode_stream`]. It must consume `body` exactly.
+pub fn decode_stream<M: Model>(
+    instruction_set: InstructionSet,
+    body: &[u8],
+    base: &[u32],
+    output: &mut [u32],
+) -> Result<(), CodecError> {
+    let (groups, remainder) = output.as_chunks_mut::<LANE_COUNT>();
+    let (code, body) = Code::parse(body)?;
+    let (remainder_bytes, body) = body.split_at_checked(size_of_val(remainder)).ok_or(CodecError::InvalidStream)?;
+    cast_slice_mut(remainder).copy_from_slice(remainder_bytes);
+    // `words` includes the states, so that a vector can be loaded at any position.
+    let (words, []) = body.as_chunks() else { return Err(CodecError::InvalidStream) };
+    let mut position = words.len().checked_sub(2 * LANE_COUNT).ok_or(CodecError::InvalidStream)?;
+    let [low, high]: [Lanes; 2] = bytemuck::pod_read_unaligned(words[position..].as_flattened());
+    let table = code.build_decoding_table();
+    let states = dispatch!(instruction_set, |simd| {
+        let mut states = States { low, high };
+        for (group_index, group) in groups.iter_mut().enumerate() {
+            let entries = simd.gather_entries(&table, &states.low);
+            let base = get_base_group::<M>(base, group_index);
+            position = decode_group::<M>(simd, &entries, base, &mut states, words, position, group)?;
+        }
+        Some(states)
+    });
+    if states == Some(States::EMPTY) && position == 0 { Ok(()) } else { Err(CodecError::InvalidStream) }
+}
+
+/// Returns the new position in `words`, or `None` if too few words precede `position`.
+#[inline(always)]
+fn decode_group<M: Model>(
+    simd: impl Simd,
+    entries: &Lanes,
+    base: &Lanes,
+    states: &mut States,
+    words: &[Word],
+    position: usize,
+    values: &mut Lanes,
+) -> Option<usize> {
+    let [mut escape_mask, mut refill_mask] = [[0; LANE_COUNT]; 2];
+    let mut any_escape = 0;
+    for lane in 0..LANE_COUNT {
+        let (key, code_length) = (entries[lane] >> ENTRY_LENGTH_BITS, get_low_bits(entries[lane], ENTRY_LENGTH_BITS));
+        let (high, low) = (states.high[lane], states.low[lane]);
+        escape_mask[lane] = create_mask(key == ESCAPE_KEY);
+        any_escape |= escape_mask[lane];
+        let raw_bit_count = M::count_raw_bits(key, base[lane]) & !escape_mask[lane];
+        values[lane] = M::join_value(key, get_low_bits(low >> code_length, raw_bit_count), base[lane]);
+        let bit_count = code_length.wrapping_add(raw_bit_count);
+        let low = low.unbounded_shr(bit_count) | high.unbounded_shl(32u32.wrapping_sub(bit_count));
+        let high = high.unbounded_shr(bit_count);
+        states.high[lane] = if high == 0 { low } else { high };
+        states.low[lane] = low;
+        refill_mask[lane] = create_mask(high == 0);
+    }
+    let position = simd.pop_words(&refill_mask, words, position, &mut states.low)?;
+    if any_escape == 0 { Some(position) } else { simd.pop_words(&escape_mask, words, position, values) }
+}

@@ -1,0 +1,126 @@
+//! A decoder gives an error that names the cause, or the original values. It never panics.
+
+mod synthetic;
+
+use moefed_codec::{CodecError, InstructionSet, decode_delta, encode_delta, encode_weights, requires_base};
+use moefed_protocol::Encoding;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
+
+const LENGTH: usize = 1500;
+
+/// Returns an encoding and its base for each method, in the order of the methods' numbers.
+fn encode_with_each_method() -> Vec<(Vec<u8>, Vec<f32>)> {
+    let Training { base, trained, deltas } = generate_training(0, LENGTH);
+    let bf16_base = copy_as_bf16(&base);
+    let cases = vec![
+        (encode_delta(&deltas, None, Encoding::Raw), base.clone()),
+        (encode_delta(&deltas, None, Encoding::Lossless), base.clone()),
+        (encode_delta(&deltas, Some(&base), Encoding::Lossless), base.clone()),
+        (encode_weights(&trained, Some(&base)), base.clone()),
+        (encode_weights(&copy_as_bf16(&trained), Some(&bf16_base)), bf16_base),
+        (encode_delta(&deltas, None, Encoding::Int8), base),
+    ];
+    assert!(cases.iter().map(|(encoded, _)| encoded[1]).eq(0..6));
+    cases
+}
+
+/// Returns the decoded bits, after checking that all instruction sets agree, on errors too.
+fn decode_on_each_instruction_set(encoded: &[u8], base: &[f32]) -> Result<Vec<u32>, CodecError> {
+    let mut results = InstructionSet::iterate_supported().map(|instruction_set| {
+        let mut output = vec![0.0; base.len()];
+        instruction_set.decode(encoded, Some(base), &mut output)?;
+        Ok(output.into_iter().map(f32::to_bits).collect())
+    });
+    let first = results.next().unwrap();
+    results.for_each(|other| assert_eq!(other, first));
+    first
+}
+
+#[test]
+fn every_truncation_and_extension_is_refused() {
+    for (encoded, base) in encode_with_each_method() {
+        for length in (0..encoded.len() + 300).filter(|length| *length != encoded.len()) {
+            let mut resized = encoded.clone();
+            resized.resize(length, 0);
+            assert!(decode_on_each_instruction_set(&resized, &base).is_err(), "method {}, length {length}", encoded[1]);
+        }
+    }
+}
+
+#[test]
+fn seeded_mutations_give_an_error_or_the_original_values() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (encoded, base) in encode_with_each_method() {
+        let expected = decode_on_each_instruction_set(&encoded, &base).unwrap();
+        for iteration in 0..10_000 {
+            let mut mutated = encoded.clone();
+            // Half of the mutations hit the header or the code table.
+            let index_limit = if random.random() { 200 } else { encoded.len() };
+            let index = random.random_range(0..index_limit);
+            let end = random.random_range(index..encoded.len());
+            match random.random_range(0..7) {
+                0 => mutated[index] ^= 1 << random.random_range(0..8),
+                1 => mutated.swap(index, end),
+                2 => random.fill(&mut mutated[index..]),
+                3 => mutated[index..=end].fill(if random.random() { 0 } else { 0xff }),
+                4 => drop(mutated.drain(index..=end)),
+                5 => drop(mutated.splice(index..index, encoded[end..].iter().copied())),
+                _ => mutated[1] = random.random_range(0..7),
+            }
+            if let Ok(decoded) = decode_on_each_instruction_set(&mutated, &base) {
+                assert!(decoded == expected, "method {}, iteration {iteration}", encoded[1]);
+            }
+        }
+    }
+}
+
+#[test]
+fn any_key_in_a_valid_code_table_is_refused_without_a_panic() {
+    let mut random = StdRng::seed_from_u64(2);
+    let base: Vec<f32> = (0..128).map(|_| f32::from_bits(random.random())).collect();
+    for method in 1..=4 {
+        for key in 0..8176u32 {
+            let mut encoded = vec![1, method, 128, 0, 0, 0, 0, 0, 0, 0];
+            // `key` and the escape key, 8191, each get a code of one bit.
+            for gap in [key, 8190 - key] {
+                encoded.extend(std::iter::repeat_n(0, gap as usize / 16).chain([(gap as u8) << 4 | 1]));
+            }
+            encoded.extend((0..4 * 300).map(|_| random.random::<u8>()));
+            assert_eq!(decode_on_each_instruction_set(&encoded, &base), Err(CodecError::InvalidStream));
+        }
+    }
+}
+
+#[test]
+fn errors_name_their_cause() {
+    let Training { base, trained, deltas } = generate_training(3, STRIPE_LENGTH);
+    let encoded = encode_delta(&deltas, Some(&base), Encoding::Lossless);
+    let get_error = |encoded: &[u8], base, length| decode_delta(encoded, base, &mut vec![0.0; length]).unwrap_err();
+    let get_error_with_byte = |index: usize, byte| {
+        let mut changed = encoded.clone();
+        changed[index] = byte;
+        get_error(&changed, Some(&base), STRIPE_LENGTH)
+    };
+    assert_eq!(get_error(&[], None, 1), CodecError::Truncated { section: "header" });
+    assert!(!requires_base(&[]));
+    assert_eq!(get_error_with_byte(0, 2), CodecError::UnsupportedVersion(2));
+    assert_eq!(get_error_with_byte(1, 6), CodecError::UnknownMethod(6));
+    assert!(matches!(get_error_with_byte(6, !encoded[6]), CodecError::ChecksumMismatch { .. }));
+    assert_eq!(get_error_with_byte(10, 0x0f), CodecError::InvalidCodeTable);
+    assert_eq!(get_error(&encoded, None, 7), CodecError::ParameterCountMismatch { actual: STRIPE_LENGTH, expected: 7 });
+    assert_eq!(get_error(&encoded, None, STRIPE_LENGTH), CodecError::MissingBase);
+    assert_eq!(
+        get_error(&encoded, Some(&base[..9]), STRIPE_LENGTH),
+        CodecError::BaseLengthMismatch { actual: 9, expected: STRIPE_LENGTH }
+    );
+    assert_eq!(get_error(&encoded, Some(&trained), STRIPE_LENGTH), CodecError::InvalidStream);
+}
+
+#[test]
+fn weight_diff_is_refused_if_one_held_bit_differs() {
+    let Training { mut base, trained, .. } = generate_training(4, LENGTH);
+    let encoded = encode_weights(&trained, Some(&base));
+    base[100] = base[100].next_up();
+    assert!(matches!(decode_on_each_instruction_set(&encoded, &base), Err(CodecError::ChecksumMismatch { .. })));
+}

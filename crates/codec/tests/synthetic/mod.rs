@@ -1,0 +1,33 @@
+//! Synthetic weights and deltas that compress like those of fine-tuning. The values are the same on every platform.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+/// The parameters of one stripe of a 1 MB expert.
+pub const STRIPE_LENGTH: usize = 62_500;
+
+/// Returns approximately normal values: each is the centered sum of 12 uniform ones.
+pub fn generate_normal(seed: u64, length: usize, deviation: f64) -> Vec<f32> {
+    let mut random = StdRng::seed_from_u64(seed);
+    (0..length).map(|_| (deviation * ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0)) as f32).collect()
+}
+
+pub struct Training {
+    pub base: Vec<f32>,
+    pub trained: Vec<f32>,
+    pub deltas: Vec<f32>,
+}
+
+/// Returns weights with a standard deviation of 0.02 that training changes by 0.0004.
+pub fn generate_training(seed: u64, length: usize) -> Training {
+    let base = generate_normal(2 * seed, length, 0.02);
+    let steps = generate_normal(2 * seed + 1, length, 0.0004);
+    let trained: Vec<f32> = base.iter().zip(steps).map(|(base, step)| base + step).collect();
+    let deltas = trained.iter().zip(&base).map(|(trained, base)| trained - base).collect();
+    Training { base, trained, deltas }
+}
+
+pub fn copy_as_bf16(values: &[f32]) -> Vec<f32> {
+    let mut rounded = values.to_vec();
+    moefed_codec::round_to_bf16(&mut rounded);
+    rounded
+}
