@@ -1,0 +1,132 @@
+//! Accounts of sites, operators and auditors.
+//!
+//! Names and token hashes are unique, an account is never deleted, and at least one operator is active.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use moefed_protocol::admin::{AccountSpec, AccountState, Role};
+use moefed_protocol::limits::validate_name;
+use moefed_protocol::{ApiError, ErrorCode, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::state::create_conflict;
+
+const MAX_ACCOUNT_COUNT: usize = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub spec: AccountSpec,
+    pub state: AccountState,
+}
+
+impl Account {
+    pub fn check_active(&self) -> Result<(), ApiError> {
+        let name = &self.spec.name;
+        match self.state {
+            AccountState::Active => Ok(()),
+            AccountState::Suspended => Err(ApiError::new(ErrorCode::Forbidden, format!("account {name} is suspended"))),
+            AccountState::Revoked => {
+                Err(ApiError::new(ErrorCode::Unauthenticated, format!("the token of account {name} is revoked")))
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Accounts {
+    by_name: BTreeMap<String, Account>,
+    names_by_token: BTreeMap<Hash, String>,
+}
+
+impl Accounts {
+    /// Adds all of `specs` or none. An account that exists exactly as specified is left as it is.
+    pub fn add(&mut self, specs: &[AccountSpec]) -> Result<(), ApiError> {
+        let is_new = |spec: &&AccountSpec| self.by_name.get(&spec.name).is_none_or(|account| account.spec != **spec);
+        let new_specs: Vec<_> = specs.iter().filter(is_new).collect();
+        if self.by_name.len() + new_specs.len() > MAX_ACCOUNT_COUNT {
+            return Err(create_conflict(format!("the accounts would exceed the limit of {MAX_ACCOUNT_COUNT}")));
+        }
+        let (mut names, mut token_hashes) = (BTreeSet::new(), BTreeSet::new());
+        for spec in &new_specs {
+            validate_name("account", &spec.name)?;
+            if self.by_name.contains_key(&spec.name) || !names.insert(&spec.name) {
+                return Err(create_conflict(format!("account {} already exists", spec.name)));
+            }
+            if self.names_by_token.contains_key(&spec.token_hash) || !token_hashes.insert(spec.token_hash) {
+                return Err(create_conflict(format!("the token of account {} is already in use", spec.name)));
+            }
+        }
+        for spec in new_specs {
+            self.insert(Account { spec: spec.clone(), state: AccountState::Active });
+        }
+        Ok(())
+    }
+
+    fn insert(&mut self, account: Account) {
+        self.names_by_token.insert(account.spec.token_hash, account.spec.name.clone());
+        self.by_name.insert(account.spec.name.clone(), account);
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Account, ApiError> {
+        self.by_name.get(name).ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown account {name:.80?}")))
+    }
+
+    pub fn check_role(&self, name: &str, role: Role) -> Result<(), ApiError> {
+        let account = self.get(name)?;
+        if account.spec.role != role {
+            return Err(ApiError::new(ErrorCode::Forbidden, format!("account {name} lacks the role {role:?}")));
+        }
+        account.check_active()
+    }
+
+    pub fn set_state(&mut self, name: &str, state: AccountState) -> Result<(), ApiError> {
+        let account = self.get(name)?.clone();
+        if account.state == AccountState::Revoked && state != AccountState::Revoked {
+            return Err(create_conflict(format!("account {name} is revoked: rotate its token to reinstate it")));
+        }
+        let is_other_operator = |other: &Account| {
+            other.spec.role == Role::Operator && other.state == AccountState::Active && other.spec.name != name
+        };
+        if account.spec.role == Role::Operator
+            && state != AccountState::Active
+            && !self.by_name.values().any(is_other_operator)
+        {
+            return Err(create_conflict(format!("account {name} is the only active operator")));
+        }
+        self.insert(Account { state, ..account });
+        Ok(())
+    }
+
+    /// Invalidates the previous token. A revoked account becomes active; a suspended one stays suspended.
+    pub fn rotate_token(&mut self, name: &str, token_hash: Hash) -> Result<(), ApiError> {
+        let mut account = self.get(name)?.clone();
+        if account.spec.token_hash == token_hash && account.state != AccountState::Revoked {
+            return Ok(());
+        }
+        if self.names_by_token.contains_key(&token_hash) {
+            return Err(create_conflict(format!("the new token of account {name} is already in use")));
+        }
+        self.names_by_token.remove(&account.spec.token_hash);
+        account.spec.token_hash = token_hash;
+        if account.state == AccountState::Revoked {
+            account.state = AccountState::Active;
+        }
+        self.insert(account);
+        Ok(())
+    }
+}
+
+impl Ledger {
+    pub fn get_account(&self, name: &str) -> Result<&Account, ApiError> {
+        self.accounts.get(name)
+    }
+
+    pub fn find_account_by_token(&self, token_hash: &Hash) -> Option<&Account> {
+        self.accounts.names_by_token.get(token_hash).map(|name| &self.accounts.by_name[name])
+    }
+
+    pub fn iterate_accounts(&self) -> impl Iterator<Item = &Account> {
+        self.accounts.by_name.values()
+    }
+}

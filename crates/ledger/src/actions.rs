@@ -1,0 +1,98 @@
+//! Operators' actions. Each one that succeeds is archived, and a retry of a recent one returns its first result.
+
+use std::collections::VecDeque;
+
+use moefed_platform::record::encode_message;
+use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Role};
+use moefed_protocol::{ApiError, Hash, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{ArchiveRecords, encode_value, format_action_key};
+use crate::{Ledger, NodeState, Outcome, Response};
+
+/// The number of actions whose retries are recognized.
+const RECENT_ACTION_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct RecentAction {
+    /// The hash of the operator's name and the request.
+    request_hash: Hash,
+    time_ms: u64,
+    version: Option<Version>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ActionLog {
+    action_count: u64,
+    recent_actions: VecDeque<RecentAction>,
+}
+
+impl Ledger {
+    /// Returns the number of action records in the archive.
+    pub fn get_action_count(&self) -> u64 {
+        self.actions.action_count
+    }
+
+    pub(crate) fn execute_action(
+        &mut self,
+        operator: String,
+        request: ActionRequest,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Response {
+        let request_hash = Hash::compute(&encode_message(&(&operator, &request)));
+        let ActionRequest { request_id, action } = request;
+        if let Some(first) = self.actions.recent_actions.iter().find(|recent| recent.request_hash == request_hash) {
+            let (time_ms, version) = (first.time_ms, first.version);
+            return Ok(Outcome::Action(ActionRecord { request_id, operator, time_ms, action, version }));
+        }
+        self.accounts.check_role(&operator, Role::Operator)?;
+        let version = self.perform_action(&action, time_ms, archive)?;
+        let record = ActionRecord { request_id, operator, time_ms, action, version };
+        archive.push((format_action_key(self.actions.action_count), encode_value(&record)));
+        self.actions.action_count += 1;
+        if self.actions.recent_actions.len() == RECENT_ACTION_COUNT {
+            self.actions.recent_actions.pop_front();
+        }
+        self.actions.recent_actions.push_back(RecentAction { request_hash, time_ms, version });
+        Ok(Outcome::Action(record))
+    }
+
+    /// Returns the version that the action publishes, if any.
+    fn perform_action(
+        &mut self,
+        action: &AdminAction,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Result<Option<Version>, ApiError> {
+        match action {
+            AdminAction::CloseRound { round } => {
+                return self.close_round_manually(*round, time_ms, archive).map(|()| Some(*round));
+            }
+            AdminAction::RevertModel { version } => return self.begin_revert(*version, time_ms, archive).map(Some),
+            AdminAction::PauseRounds => self.is_paused = true,
+            AdminAction::ResumeRounds => {
+                if std::mem::take(&mut self.is_paused) {
+                    self.start_period(time_ms);
+                }
+            }
+            AdminAction::UpdateSettings { settings } => {
+                settings.validate()?;
+                self.settings = settings.clone();
+                self.release_expired_data();
+            }
+            AdminAction::PinVersion { version } => self.pin_version(*version)?,
+            AdminAction::UnpinVersion { version } => {
+                self.pinned_versions.remove(version);
+                self.release_expired_data();
+            }
+            AdminAction::AddAccounts { accounts } => self.accounts.add(accounts)?,
+            AdminAction::SetAccountState { name, state } => self.accounts.set_state(name, *state)?,
+            AdminAction::RotateToken { name, token_hash } => self.accounts.rotate_token(name, *token_hash)?,
+            AdminAction::AddNode { node } => self.add_node(node)?,
+            AdminAction::DrainNode { name } => self.retire_node(name, NodeState::Draining)?,
+            AdminAction::RemoveNode { name } => self.retire_node(name, NodeState::Removing)?,
+        }
+        Ok(None)
+    }
+}

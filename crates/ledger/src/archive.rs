@@ -1,0 +1,48 @@
+//! The keys and encoding of the immutable records that leave the ledger's state. Each key is written once.
+
+use std::collections::BTreeMap;
+
+use moefed_platform::record::{RecordError, decode_record, encode_record};
+use moefed_protocol::{Hash, Version};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::BaseHistory;
+
+const ARCHIVE_FORMAT: u32 = 1;
+
+/// The histories of one base are split by site name, so that a lookup decodes only a fraction of them.
+pub const PARTITION_COUNT: u8 = 16;
+
+/// Keys with their encoded values.
+pub type ArchiveRecords = Vec<(String, Vec<u8>)>;
+
+/// The final histories of one base version, by site.
+pub type HistoryPartition = BTreeMap<String, BaseHistory>;
+
+pub fn compute_partition(site: &str) -> u8 {
+    Hash::compute(site.as_bytes()).0[0] % PARTITION_COUNT
+}
+
+/// The key of a [`HistoryPartition`]. An empty partition has no record.
+pub fn format_history_key(base_version: Version, partition: u8) -> String {
+    format!("receipts-{base_version}-{partition}")
+}
+
+/// The key of a published round's [`moefed_protocol::round::RoundRecord`].
+pub fn format_round_key(round: Version) -> String {
+    format!("round-{round}")
+}
+
+/// The key of an [`moefed_protocol::admin::ActionRecord`]. Actions are numbered from zero.
+pub fn format_action_key(action_index: u64) -> String {
+    format!("action-{action_index}")
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    encode_record(ARCHIVE_FORMAT, value)
+}
+
+pub fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {
+    decode_record(ARCHIVE_FORMAT, encoded)
+}

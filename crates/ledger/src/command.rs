@@ -1,0 +1,71 @@
+//! The entries of the replicated log and their results.
+
+use std::sync::Arc;
+
+use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
+use moefed_protocol::{ApiError, Hash, Manifest, NodeId, StripeIndex, SubmissionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::SubmissionLookup;
+use crate::planner::MovePlan;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command {
+    /// Unix time on the proposer's clock. It affects deadlines and records, never a verdict.
+    pub time_ms: u64,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    CreateCluster(Arc<Genesis>),
+    /// Ends the import of the model and starts the first round.
+    OpenCluster,
+    BeginSubmission(Arc<Manifest>),
+    /// The proposer found every chunk durable under the placement of `placement_epoch`.
+    CommitSubmission {
+        site: String,
+        id: SubmissionId,
+        base_version: Version,
+        placement_epoch: u64,
+    },
+    /// Adds a `stale_base` refusal, which the proposer derived from the archive, to the site's receipts.
+    RecordStaleRefusal {
+        site: String,
+        id: SubmissionId,
+        base_version: Version,
+    },
+    /// Closes `round` if its deadline has passed, or gives it another period if it is empty.
+    CheckDeadline {
+        round: Version,
+    },
+    /// The proposer found the weights with `hashes` durable under the placement of `placement_epoch`.
+    PublishRound {
+        round: Version,
+        placement_epoch: u64,
+        hashes: Arc<[Hash]>,
+    },
+    ExecuteAction {
+        operator: String,
+        request: ActionRequest,
+    },
+    /// Records that a node has been down for `replace_node_after`, or that it is back.
+    SetNodeFailed {
+        node: NodeId,
+        is_failed: bool,
+    },
+    ApplyMovePlan(MovePlan),
+    /// Each stripe comes with the epoch that began its move.
+    CompleteMoves(Vec<(StripeIndex, u64)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Applied,
+    /// The placement changed after the proposer's check. It must check again.
+    PlacementChanged,
+    Submission(SubmissionLookup),
+    Action(ActionRecord),
+}
+
+pub type Response = Result<Outcome, ApiError>;

@@ -1,0 +1,26 @@
+//! The ledger: the cluster's only source of truth, as a pure state machine.
+//!
+//! [`Ledger::apply`] performs no I/O and reads no clock, so every node that applies the same commands holds the same
+//! state. A command that fails changes nothing, and a command that is applied twice takes effect once. The state is
+//! bounded: whatever must be kept permanently leaves it as an [`archive`] record.
+
+mod accounts;
+mod actions;
+pub mod archive;
+mod command;
+mod nodes;
+pub mod placement;
+pub mod planner;
+mod receipts;
+mod retention;
+mod rounds;
+mod state;
+mod submissions;
+
+pub use accounts::Account;
+pub use command::{Command, Operation, Outcome, Response};
+pub use nodes::{NodeRecord, NodeState};
+pub use receipts::{BaseHistory, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, SubmissionLookup};
+pub use rounds::Round;
+pub use state::Ledger;
+pub use submissions::SubmissionRecord;

@@ -1,0 +1,185 @@
+//! The cluster's nodes, its voters, and the entries that move replicas between nodes.
+//!
+//! A stripe has at most one move at a time, and every change to a stripe gives it a new epoch. A node leaves the
+//! ledger only when it holds no stripe, and its id is never used again.
+
+use std::collections::BTreeSet;
+
+use moefed_protocol::limits::validate_name;
+use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, StripeIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::count_zone_peers;
+use crate::planner::MovePlan;
+use crate::state::create_conflict;
+use crate::{Ledger, Outcome, Response};
+
+const MAX_NODE_COUNT: usize = 1024;
+const MAX_ADDRESS_LENGTH: usize = 260;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NodeState {
+    Active,
+    /// Its stripes and its vote move to other nodes.
+    Draining,
+    /// As `Draining`, and it leaves the ledger once it holds no stripe.
+    Removing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub spec: NodeSpec,
+    pub state: NodeState,
+    /// The node has been down for `replace_node_after`.
+    pub is_failed: bool,
+    /// The desired role, to which the consensus group converges.
+    pub is_voter: bool,
+}
+
+impl NodeRecord {
+    /// Returns whether the node should hold stripes.
+    pub fn is_eligible(&self) -> bool {
+        self.state == NodeState::Active && !self.is_failed
+    }
+}
+
+fn validate_address(kind: &str, address: &str) -> Result<(), ApiError> {
+    let is_host_character = |character: char| character.is_ascii_alphanumeric() || "-_.:[]".contains(character);
+    let is_valid = address.len() <= MAX_ADDRESS_LENGTH
+        && address.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && host.chars().all(is_host_character) && port.parse::<u16>().is_ok()
+        });
+    if is_valid {
+        return Ok(());
+    }
+    Err(ApiError::invalid_input(format!("{kind} {address:.80?} is not of the form host:port")))
+}
+
+impl Ledger {
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeSpec> {
+        self.nodes.get(&node).map(|record| &record.spec)
+    }
+
+    /// Yields the members of the consensus group, in order of id.
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.nodes.values()
+    }
+
+    pub(crate) fn insert_node(&mut self, spec: NodeSpec) -> Result<(), ApiError> {
+        validate_name("node", &spec.name)?;
+        spec.zone.as_deref().map_or(Ok(()), |zone| validate_name("zone", zone))?;
+        validate_address("api_address", &spec.api_address)?;
+        validate_address("peer_address", &spec.peer_address)?;
+        if self.removed_nodes.contains(&spec.id) {
+            return Err(create_conflict(format!("node id {} belonged to a removed node: choose another", spec.id)));
+        }
+        let has_conflict = |other: &&NodeSpec| {
+            other.id == spec.id || other.name == spec.name || other.peer_address == spec.peer_address
+        };
+        if let Some(other) = self.nodes.values().map(|record| &record.spec).find(has_conflict) {
+            return Err(create_conflict(format!(
+                "node {} has the id, name or peer_address of node {} (id {}, {})",
+                spec.name, other.name, other.id, other.peer_address
+            )));
+        }
+        if self.nodes.len() == MAX_NODE_COUNT {
+            return Err(create_conflict(format!("the cluster has {MAX_NODE_COUNT} nodes, which is the limit")));
+        }
+        self.nodes.insert(spec.id, NodeRecord { spec, state: NodeState::Active, is_failed: false, is_voter: false });
+        Ok(())
+    }
+
+    /// Adding a node that is being drained returns it to service.
+    pub(crate) fn add_node(&mut self, spec: &NodeSpec) -> Result<(), ApiError> {
+        match self.nodes.get_mut(&spec.id) {
+            Some(record) if record.spec == *spec => record.state = NodeState::Active,
+            _ => self.insert_node(spec.clone())?,
+        }
+        self.choose_voters();
+        Ok(())
+    }
+
+    pub(crate) fn retire_node(&mut self, name: &str, state: NodeState) -> Result<(), ApiError> {
+        let replica_count = self.placement.stripes.iter().map(|stripe| stripe.replicas.len()).max().unwrap_or(1);
+        let other_count = self.nodes.values().filter(|other| other.is_eligible() && other.spec.name != name).count();
+        let record = self.nodes.values_mut().find(|record| record.spec.name == name);
+        let record = record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown node {name:.80?}")))?;
+        if record.state == NodeState::Active && other_count < replica_count {
+            return Err(create_conflict(format!(
+                "without node {name}, {other_count} nodes are in service for {replica_count} replicas: add a node first"
+            )));
+        }
+        record.state = record.state.max(state);
+        self.choose_voters();
+        self.remove_empty_nodes();
+        Ok(())
+    }
+
+    pub(crate) fn set_node_failed(&mut self, node: NodeId, is_failed: bool) -> Response {
+        if let Some(record) = self.nodes.get_mut(&node) {
+            record.is_failed = is_failed;
+            self.choose_voters();
+        }
+        Ok(Outcome::Applied)
+    }
+
+    /// Prefers nodes that have not failed, then zones with the fewest voters, then the current voters.
+    pub(crate) fn choose_voters(&mut self) {
+        let mut candidates: Vec<_> = self.nodes.values().filter(|record| record.state == NodeState::Active).collect();
+        let voter_count = if candidates.len() >= 5 { 5 } else { candidates.len().min(3) };
+        let mut voters = Vec::<&NodeSpec>::new();
+        while voters.len() < voter_count {
+            let ranks = candidates.iter().enumerate().map(|(index, record)| {
+                (record.is_failed, count_zone_peers(&record.spec, voters.iter().copied()), !record.is_voter, index)
+            });
+            let (.., best_index) = ranks.min().expect("voter_count does not exceed the candidates");
+            voters.push(&candidates.remove(best_index).spec);
+        }
+        let voter_ids: BTreeSet<_> = voters.iter().map(|spec| spec.id).collect();
+        for (id, record) in &mut self.nodes {
+            record.is_voter = voter_ids.contains(id);
+        }
+    }
+
+    fn remove_empty_nodes(&mut self) {
+        let is_removable = |id: &NodeId, record: &mut NodeRecord| {
+            record.state == NodeState::Removing && !self.placement.stripes.iter().any(|stripe| stripe.is_held_by(*id))
+        };
+        self.removed_nodes.extend(self.nodes.extract_if(.., is_removable).map(|(id, _)| id));
+    }
+
+    pub(crate) fn apply_move_plan(&mut self, plan: MovePlan) -> Response {
+        let is_eligible = |node| self.nodes.get(&node).is_some_and(NodeRecord::is_eligible);
+        let mut new_moves = plan.changes.iter().filter_map(|(_, replica_move)| *replica_move);
+        if plan.placement_epoch != self.placement.epoch || !new_moves.all(|new_move| is_eligible(new_move.incoming)) {
+            return Ok(Outcome::PlacementChanged);
+        }
+        self.placement.epoch += 1;
+        for (stripe, replica_move) in plan.changes {
+            let stripe = &mut self.placement.stripes[stripe.to_usize()];
+            stripe.replica_move = replica_move;
+            stripe.epoch = self.placement.epoch;
+        }
+        self.remove_empty_nodes();
+        Ok(Outcome::Applied)
+    }
+
+    pub(crate) fn complete_moves(&mut self, moves: &[(StripeIndex, u64)]) -> Response {
+        let next_epoch = self.placement.epoch + 1;
+        for (stripe, move_epoch) in moves {
+            let stripe = self.placement.stripes.get_mut(stripe.to_usize()).filter(|stripe| stripe.epoch == *move_epoch);
+            if let Some(stripe) = stripe
+                && let Some(replica_move) = stripe.replica_move.take()
+            {
+                match stripe.replicas.iter_mut().find(|node| **node == replica_move.outgoing) {
+                    Some(node) => *node = replica_move.incoming,
+                    None => stripe.replicas.push(replica_move.incoming),
+                }
+                stripe.epoch = next_epoch;
+                self.placement.epoch = next_epoch;
+            }
+        }
+        self.remove_empty_nodes();
+        Ok(Outcome::Applied)
+    }
+}

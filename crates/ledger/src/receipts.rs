@@ -1,0 +1,144 @@
+//! What the ledger remembers of each site's submissions for each base version.
+//!
+//! A decision is final: an id that has a receipt gets the same receipt for ever. Refusals for `duplicate` and
+//! `stale_base` follow from facts that never change, so they may go unrecorded. All other refusals are recorded, and a
+//! site that has exhausted its limit of them gets an error instead of a verdict.
+
+use std::collections::BTreeMap;
+
+use moefed_protocol::{Receipt, RefusalReason, SubmissionId, Verdict, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{ArchiveRecords, HistoryPartition, compute_partition, encode_value, format_history_key};
+use crate::{Ledger, Outcome, Response};
+
+/// The limit on one site's recorded refusals for one base, apart from those of its last pending submissions.
+pub const MAX_REFUSALS_PER_BASE: usize = 32;
+/// The limit on one site's recorded refusals for bases that are not published.
+pub const MAX_UNKNOWN_BASE_COUNT: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseHistory {
+    pub acknowledged: Option<Receipt>,
+    /// Also holds refusals of stale bases that arrived while this base was the latest version.
+    pub refusals: Vec<Receipt>,
+    /// Oldest first.
+    pub pending: Vec<SubmissionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubmissionLookup {
+    Unknown,
+    Pending,
+    Decided(Receipt),
+    /// The base is stale, so the site's history for it is in the archive.
+    Archived,
+}
+
+pub(crate) fn create_refusal(site: &str, id: SubmissionId, base_version: Version, reason: RefusalReason) -> Receipt {
+    Receipt {
+        status: Verdict::Refused,
+        submission_id: id,
+        site: site.to_owned(),
+        base_version,
+        round: None,
+        reason: Some(reason),
+        original: None,
+    }
+}
+
+impl BaseHistory {
+    pub fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.acknowledged.iter().chain(&self.refusals)
+    }
+
+    pub fn find_receipt(&self, id: SubmissionId) -> Option<&Receipt> {
+        self.iterate_receipts().find(|receipt| receipt.submission_id == id)
+    }
+
+    /// Returns the refusal of `id` as a duplicate, if the site has an acknowledged submission for this base.
+    pub(crate) fn create_duplicate_refusal(&self, id: SubmissionId) -> Option<Receipt> {
+        let original = self.acknowledged.clone()?;
+        let refusal = create_refusal(&original.site, id, original.base_version, RefusalReason::Duplicate);
+        Some(Receipt { original: Some(Box::new(original)), ..refusal })
+    }
+
+    /// Returns the verdict on a submission whose base is stale, given the site's archived history for that base.
+    pub fn decide_archived(&self, site: &str, id: SubmissionId, base_version: Version) -> Receipt {
+        let receipt = self.find_receipt(id).cloned().or_else(|| self.create_duplicate_refusal(id));
+        receipt.unwrap_or_else(|| create_refusal(site, id, base_version, RefusalReason::StaleBase))
+    }
+
+    /// Records a refusal that can be derived again, unless it is recorded already or the history is full.
+    pub(crate) fn record_derivable_refusal(&mut self, refusal: Receipt) {
+        // Half of the limit stays free for superseded submissions, which must be recorded.
+        if self.refusals.len() < MAX_REFUSALS_PER_BASE / 2 && self.find_receipt(refusal.submission_id).is_none() {
+            self.refusals.push(refusal);
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the oldest base that is not stale. The histories of older bases are in the archive.
+    pub fn get_min_base(&self) -> Version {
+        self.min_base
+    }
+
+    /// Yields the site's histories that are not archived, by base version.
+    pub fn iterate_histories(&self, site: &str) -> impl Iterator<Item = (Version, &BaseHistory)> {
+        self.histories.get(site).into_iter().flatten().map(|(base_version, history)| (*base_version, history))
+    }
+
+    pub(crate) fn get_history(&self, site: &str, base_version: Version) -> Option<&BaseHistory> {
+        self.histories.get(site)?.get(&base_version)
+    }
+
+    pub(crate) fn get_history_mut(&mut self, site: &str, base_version: Version) -> &mut BaseHistory {
+        self.histories.entry(site.to_owned()).or_default().entry(base_version).or_default()
+    }
+
+    /// Another site's submission is never found.
+    pub fn look_up_submission(&self, site: &str, id: SubmissionId, base_version: Version) -> SubmissionLookup {
+        if base_version < self.min_base {
+            return SubmissionLookup::Archived;
+        }
+        match self.get_history(site, base_version) {
+            Some(history) if history.pending.contains(&id) => SubmissionLookup::Pending,
+            history => history
+                .and_then(|history| history.find_receipt(id).filter(|receipt| receipt.base_version == base_version))
+                .map_or(SubmissionLookup::Unknown, |receipt| SubmissionLookup::Decided(receipt.clone())),
+        }
+    }
+
+    pub(crate) fn record_stale_refusal(&mut self, site: &str, id: SubmissionId, base_version: Version) -> Response {
+        self.accounts.get(site)?;
+        let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
+        if base_version < self.min_base && !is_recorded {
+            let refusal = create_refusal(site, id, base_version, RefusalReason::StaleBase);
+            self.get_history_mut(site, self.latest_version.max(self.min_base)).record_derivable_refusal(refusal);
+        }
+        Ok(Outcome::Applied)
+    }
+
+    /// Makes every base below `min_base` stale: refuses its pending submissions for `reason` and archives its histories.
+    pub(crate) fn raise_min_base(&mut self, min_base: Version, reason: RefusalReason, archive: &mut ArchiveRecords) {
+        if min_base <= self.min_base {
+            return;
+        }
+        self.min_base = min_base;
+        let mut partitions = BTreeMap::<(Version, u8), HistoryPartition>::new();
+        for (site, histories) in &mut self.histories {
+            for (base_version, mut history) in histories.extract_if(..min_base, |_, _| true) {
+                for id in std::mem::take(&mut history.pending) {
+                    self.submissions.remove(&id);
+                    history.refusals.push(create_refusal(site, id, base_version, reason));
+                }
+                partitions.entry((base_version, compute_partition(site))).or_default().insert(site.clone(), history);
+            }
+        }
+        self.histories.retain(|_, histories| !histories.is_empty());
+        for ((base_version, partition), histories) in partitions {
+            archive.push((format_history_key(base_version, partition), encode_value(&histories)));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Which rounds keep their chunks, and which versions keep their weights.
+//!
+//! A retained round keeps everything that its recomputation needs: its chunks, the version that it starts from, the
+//! version that it published, and the base of each submission. Nodes delete only what an entry has released here.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use moefed_protocol::{ApiError, ErrorCode, Hash, Version};
+
+use crate::Ledger;
+use crate::state::create_conflict;
+
+const MAX_PINNED_COUNT: usize = 64;
+
+impl Ledger {
+    /// Returns the stripe hashes of a retained version.
+    pub fn get_version(&self, version: Version) -> Option<&Arc<[Hash]>> {
+        self.versions.get(&version)
+    }
+
+    /// Like [`Self::get_version`], with an error that tells an unpublished version from a released one.
+    pub fn get_retained_version(&self, version: Version) -> Result<&Arc<[Hash]>, ApiError> {
+        self.versions.get(&version).ok_or_else(|| {
+            let (code, state) = if version > self.latest_version {
+                (ErrorCode::NotFound, "is not published")
+            } else {
+                (ErrorCode::Released, "has been released")
+            };
+            ApiError::new(code, format!("version {version} {state}: the latest version is {}", self.latest_version))
+        })
+    }
+
+    pub fn iterate_versions(&self) -> impl Iterator<Item = (Version, &Arc<[Hash]>)> {
+        self.versions.iter().map(|(version, hashes)| (*version, hashes))
+    }
+
+    pub fn get_pinned_versions(&self) -> &BTreeSet<Version> {
+        &self.pinned_versions
+    }
+
+    pub(crate) fn pin_version(&mut self, version: Version) -> Result<(), ApiError> {
+        self.get_retained_version(version)?;
+        if self.pinned_versions.len() >= MAX_PINNED_COUNT && !self.pinned_versions.contains(&version) {
+            return Err(create_conflict(format!("{MAX_PINNED_COUNT} versions are pinned, which is the limit")));
+        }
+        self.pinned_versions.insert(version);
+        Ok(())
+    }
+
+    pub(crate) fn release_expired_data(&mut self) {
+        let published_count = self.rounds.range(..=self.latest_version).count();
+        for _ in self.settings.retained_rounds as usize..published_count {
+            let (_, round) = self.rounds.pop_first().expect("published_count rounds exist");
+            for id in &round.submissions {
+                self.submissions.remove(id);
+            }
+        }
+        let mut required_versions = self.pinned_versions.clone();
+        required_versions.extend(self.revert.map(|revert| revert.target));
+        required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
+        required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
+        let history_length = self.settings.retained_rounds + self.settings.max_staleness;
+        let oldest_version = Version(self.latest_version.0.saturating_sub(history_length)).min(self.min_base);
+        self.versions.retain(|version, _| *version >= oldest_version || required_versions.contains(version));
+    }
+}

@@ -1,0 +1,263 @@
+//! The life of a round: open, close, publish, and the operator's revert.
+//!
+//! One round is open and at most one, its predecessor, is closing. A closed round's submissions never change, and
+//! versions are published in order.
+
+use std::sync::Arc;
+
+use moefed_protocol::round::{Contribution, RoundRecord, compute_version_hash};
+use moefed_protocol::{ApiError, Hash, MergePolicy, RefusalReason, SubmissionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{ArchiveRecords, encode_value, format_round_key};
+use crate::state::{check_hash_count, create_conflict};
+use crate::{Ledger, Outcome, Response};
+
+/// The share of a period that sites keep after a late publication.
+const MIN_REMAINING_PERCENT: u64 = 80;
+
+/// Times are Unix milliseconds on the clock of the node that proposed the entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub policy: MergePolicy,
+    /// In commit order.
+    pub submissions: Vec<SubmissionId>,
+    pub duration_ms: u64,
+    pub opened_at_ms: u64,
+    /// For a closed round, when its close was due.
+    pub deadline_ms: u64,
+    pub deadline_extension_ms: u64,
+    pub closed_at_ms: Option<u64>,
+    pub published_at_ms: Option<u64>,
+}
+
+/// A revert that waits for the publication of the rounds before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Revert {
+    pub target: Version,
+    pub round: Version,
+}
+
+impl Round {
+    /// Returns whether the deadline is so far ahead of `time_ms` that a skewed clock must have set it.
+    pub fn is_deadline_skewed(&self, time_ms: u64) -> bool {
+        self.deadline_ms.saturating_sub(time_ms) > 2 * self.duration_ms
+    }
+}
+
+impl Ledger {
+    /// Returns a round that is open, closing, or published with its chunks retained.
+    pub fn get_round(&self, round: Version) -> Option<&Round> {
+        self.rounds.get(&round)
+    }
+
+    pub fn get_open_round(&self) -> Version {
+        self.open_round
+    }
+
+    /// Returns the round that is closed and not yet published.
+    pub fn get_closing_round(&self) -> Option<Version> {
+        Some(self.latest_version.get_next()).filter(|round| *round < self.open_round)
+    }
+
+    pub fn get_latest_version(&self) -> Version {
+        self.latest_version
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// Returns the time until the open round's deadline, or `None` while rounds are paused.
+    pub fn get_remaining_ms(&self, time_ms: u64) -> Option<u64> {
+        let round = self.rounds.get(&self.open_round).filter(|_| !self.is_paused)?;
+        Some(round.deadline_ms.saturating_sub(time_ms).min(round.duration_ms))
+    }
+
+    /// Returns the record of a round that [`Self::get_round`] returns. Every published round's is in the archive.
+    pub fn build_round_record(&self, round: Version) -> Option<RoundRecord> {
+        let state = self.rounds.get(&round)?;
+        let contributions = state.submissions.iter().map(|id| {
+            let record = &self.submissions[id];
+            Contribution {
+                submission_id: *id,
+                site: record.manifest.site.clone(),
+                base_version: record.manifest.base_version,
+                tokens: record.manifest.tokens.clone(),
+                encoded_bytes: record.manifest.get_encoded_bytes(),
+                committed_at_ms: record.committed_at_ms.expect("a round holds committed submissions only"),
+            }
+        });
+        Some(RoundRecord {
+            round,
+            policy: state.policy,
+            contributions: contributions.collect(),
+            reverted_to: None,
+            opened_at_ms: state.opened_at_ms,
+            due_at_ms: (state.closed_at_ms.is_some() || !self.is_paused).then_some(state.deadline_ms),
+            closed_at_ms: state.closed_at_ms,
+            published_at_ms: state.published_at_ms,
+            deadline_extension_ms: state.deadline_extension_ms,
+            version_hash: self.versions.get(&round).map(|hashes| compute_version_hash(hashes)),
+        })
+    }
+
+    pub(crate) fn get_open_round_mut(&mut self) -> &mut Round {
+        self.rounds.get_mut(&self.open_round).expect("an open cluster has an open round")
+    }
+
+    pub(crate) fn start_round(&mut self, round: Version, period_start_ms: u64, time_ms: u64) {
+        self.open_round = round;
+        self.rounds.insert(round, Round { policy: self.settings.policy, opened_at_ms: time_ms, ..Round::default() });
+        self.start_period(period_start_ms);
+    }
+
+    /// Sets the open round's deadline to one period of the current `round_duration` after `start_ms`.
+    pub(crate) fn start_period(&mut self, start_ms: u64) {
+        let duration_ms = self.settings.round_duration.as_millis() as u64;
+        let round = self.get_open_round_mut();
+        round.duration_ms = duration_ms;
+        round.deadline_ms = start_ms.saturating_add(duration_ms);
+    }
+
+    pub(crate) fn check_deadline(&mut self, round: Version, time_ms: u64, archive: &mut ArchiveRecords) -> Response {
+        if round != self.open_round || self.is_paused || self.get_closing_round().is_some() {
+            return Ok(Outcome::Applied);
+        }
+        let state = &self.rounds[&round];
+        let is_due = time_ms >= state.deadline_ms;
+        if is_due && !state.submissions.is_empty() {
+            self.close_open_round(state.deadline_ms, time_ms, archive);
+        } else if is_due || state.is_deadline_skewed(time_ms) {
+            self.start_period(time_ms);
+        }
+        Ok(Outcome::Applied)
+    }
+
+    pub(crate) fn close_round_manually(
+        &mut self,
+        round: Version,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Result<(), ApiError> {
+        if round > self.open_round || round == Version(0) {
+            return Err(create_conflict(format!("round {round} has not begun: the open round is {}", self.open_round)));
+        }
+        if round < self.open_round {
+            return Ok(());
+        }
+        if self.rounds[&round].submissions.is_empty() {
+            return Err(create_conflict(format!("round {round} is empty: it has no acknowledged submission")));
+        }
+        if let Some(closing_round) = self.get_closing_round() {
+            return Err(ApiError::unavailable(format!(
+                "round {round} cannot close before round {closing_round} is published"
+            )));
+        }
+        self.close_open_round(time_ms, time_ms, archive);
+        Ok(())
+    }
+
+    fn close_open_round(&mut self, due_at_ms: u64, time_ms: u64, archive: &mut ArchiveRecords) {
+        let closed_round = self.open_round;
+        let state = self.get_open_round_mut();
+        state.deadline_ms = due_at_ms;
+        state.closed_at_ms = Some(time_ms);
+        self.start_round(closed_round.get_next(), due_at_ms, time_ms);
+        let min_base = Version(closed_round.0.saturating_sub(self.settings.max_staleness));
+        self.raise_min_base(min_base, RefusalReason::Expired, archive);
+    }
+
+    pub(crate) fn publish_round(
+        &mut self,
+        round: Version,
+        placement_epoch: u64,
+        hashes: Arc<[Hash]>,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Response {
+        if round <= self.latest_version {
+            return Ok(Outcome::Applied);
+        }
+        if Some(round) != self.get_closing_round() {
+            return Err(create_conflict(format!("round {round} is not closed")));
+        }
+        check_hash_count(&hashes, self.placement.stripes.len())?;
+        let mut stripes = self.placement.stripes.iter().zip(self.versions[&self.latest_version].iter().zip(&*hashes));
+        if stripes.any(|(stripe, (previous_hash, hash))| hash != previous_hash && stripe.epoch > placement_epoch) {
+            return Ok(Outcome::PlacementChanged);
+        }
+        self.rounds.get_mut(&round).expect("the closing round is retained").published_at_ms = Some(time_ms);
+        self.record_version(round, hashes, None, archive);
+        let open_round = self.get_open_round_mut();
+        let min_deadline_ms = time_ms.saturating_add(open_round.duration_ms * MIN_REMAINING_PERCENT / 100);
+        open_round.deadline_extension_ms = min_deadline_ms.saturating_sub(open_round.deadline_ms);
+        open_round.deadline_ms += open_round.deadline_extension_ms;
+        self.advance_revert(time_ms, archive);
+        self.release_expired_data();
+        Ok(Outcome::Applied)
+    }
+
+    fn record_version(
+        &mut self,
+        round: Version,
+        hashes: Arc<[Hash]>,
+        reverted_to: Option<Version>,
+        archive: &mut ArchiveRecords,
+    ) {
+        self.latest_version = round;
+        self.versions.insert(round, hashes);
+        let record = self.build_round_record(round).expect("the round being published is retained");
+        archive.push((format_round_key(round), encode_value(&RoundRecord { reverted_to, ..record })));
+    }
+
+    /// Returns the version that will hold the weights of `target`. Every earlier base is stale from this entry on.
+    pub(crate) fn begin_revert(
+        &mut self,
+        target: Version,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Result<Version, ApiError> {
+        self.get_retained_version(target)?;
+        match self.revert {
+            Some(revert) if revert.target == target => return Ok(revert.round),
+            Some(revert) => {
+                return Err(create_conflict(format!("a revert to version {} is in progress", revert.target)));
+            }
+            None => {}
+        }
+        let is_empty = self.get_open_round_mut().submissions.is_empty();
+        let round = if is_empty { self.open_round } else { self.open_round.get_next() };
+        self.revert = Some(Revert { target, round });
+        self.raise_min_base(round, RefusalReason::StaleBase, archive);
+        self.advance_revert(time_ms, archive);
+        self.release_expired_data();
+        Ok(round)
+    }
+
+    /// Closes the last round before a waiting revert, or publishes the revert once that round is published.
+    fn advance_revert(&mut self, time_ms: u64, archive: &mut ArchiveRecords) {
+        let Some(revert) = self.revert.filter(|_| self.get_closing_round().is_none()) else {
+            return;
+        };
+        if self.open_round < revert.round {
+            self.close_open_round(time_ms, time_ms, archive);
+        } else {
+            self.revert = None;
+            self.republish_version(revert.target, time_ms, archive);
+        }
+    }
+
+    /// Publishes the weights of `target` as the open round, which is empty.
+    pub(crate) fn republish_version(&mut self, target: Version, time_ms: u64, archive: &mut ArchiveRecords) {
+        let round = self.open_round;
+        let state = self.get_open_round_mut();
+        assert!(state.submissions.is_empty(), "round {round} republishes version {target} but has submissions");
+        state.deadline_ms = time_ms;
+        state.closed_at_ms = Some(time_ms);
+        state.published_at_ms = Some(time_ms);
+        self.record_version(round, self.versions[&target].clone(), Some(target), archive);
+        self.rounds.remove(&round);
+        self.start_round(round.get_next(), time_ms, time_ms);
+    }
+}

@@ -1,0 +1,162 @@
+//! The ledger's state, the creation of a cluster, and the dispatch of commands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use moefed_platform::record::encode_message;
+use moefed_protocol::admin::{Genesis, Role};
+use moefed_protocol::limits::validate_name;
+use moefed_protocol::{ApiError, ErrorCode, Hash, ModelLayout, NodeId, Placement, Settings, SubmissionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::Accounts;
+use crate::actions::ActionLog;
+use crate::archive::ArchiveRecords;
+use crate::placement::compute_initial_placement;
+use crate::rounds::Revert;
+use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Ledger {
+    pub(crate) cluster_id: String,
+    /// The hash of the command that created the cluster, by which a retry of it is recognized.
+    pub(crate) genesis_hash: Option<Hash>,
+    pub(crate) layout: Option<Arc<ModelLayout>>,
+    pub(crate) settings: Settings,
+    pub(crate) accounts: Accounts,
+    pub(crate) actions: ActionLog,
+    pub(crate) nodes: BTreeMap<NodeId, NodeRecord>,
+    pub(crate) removed_nodes: BTreeSet<NodeId>,
+    pub(crate) placement: Placement,
+    /// Submissions that are pending, or whose round is in `rounds`.
+    pub(crate) submissions: BTreeMap<SubmissionId, SubmissionRecord>,
+    /// By site, then by base version from `min_base` on.
+    pub(crate) histories: BTreeMap<String, BTreeMap<Version, BaseHistory>>,
+    /// The oldest base that is not stale. It never decreases, so the histories of older bases are immutable.
+    pub(crate) min_base: Version,
+    /// The open round, the closing round, and the published rounds whose chunks are retained.
+    pub(crate) rounds: BTreeMap<Version, Round>,
+    pub(crate) open_round: Version,
+    pub(crate) latest_version: Version,
+    pub(crate) is_paused: bool,
+    pub(crate) revert: Option<Revert>,
+    pub(crate) versions: BTreeMap<Version, Arc<[Hash]>>,
+    pub(crate) pinned_versions: BTreeSet<Version>,
+}
+
+pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::Conflict, message)
+}
+
+impl Ledger {
+    /// Applies one log entry, and appends the records that it makes permanent to `archive`.
+    pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
+        let Command { time_ms, operation } = command;
+        match operation {
+            Operation::CreateCluster(genesis) => self.create_cluster(&genesis),
+            Operation::OpenCluster => self.open_cluster(time_ms),
+            _ if !self.is_open() => Err(ApiError::unavailable("the cluster is not open: its model is not imported")),
+            Operation::BeginSubmission(manifest) => self.begin_submission(manifest),
+            Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
+                self.commit_submission(&site, id, base_version, placement_epoch, time_ms)
+            }
+            Operation::RecordStaleRefusal { site, id, base_version } => {
+                self.record_stale_refusal(&site, id, base_version)
+            }
+            Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
+            Operation::PublishRound { round, placement_epoch, hashes } => {
+                self.publish_round(round, placement_epoch, hashes, time_ms, archive)
+            }
+            Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
+            Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
+            Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),
+            Operation::CompleteMoves(moves) => self.complete_moves(&moves),
+        }
+    }
+
+    /// Returns the ledger that `genesis` creates, or the reason why it is invalid.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, ApiError> {
+        validate_name("cluster", &genesis.cluster_id)?;
+        genesis.settings.validate()?;
+        let stripe_count = genesis.layout.get_stripe_count();
+        check_hash_count(&genesis.stripe_hashes, stripe_count)?;
+        if genesis.nodes.is_empty() {
+            return Err(ApiError::invalid_input("the cluster has no nodes"));
+        }
+        if !genesis.accounts.iter().any(|account| account.role == Role::Operator) {
+            return Err(ApiError::invalid_input("the cluster has no operator account"));
+        }
+        let mut ledger = Self {
+            cluster_id: genesis.cluster_id.clone(),
+            genesis_hash: Some(Hash::compute(&encode_message(genesis))),
+            layout: Some(Arc::new(genesis.layout.clone())),
+            settings: genesis.settings.clone(),
+            open_round: Version(1),
+            versions: BTreeMap::from([(Version(0), genesis.stripe_hashes.as_slice().into())]),
+            ..Self::default()
+        };
+        ledger.accounts.add(&genesis.accounts)?;
+        for node in &genesis.nodes {
+            ledger.insert_node(node.clone())?;
+        }
+        ledger.choose_voters();
+        ledger.placement = compute_initial_placement(ledger.nodes.values().map(|node| &node.spec), stripe_count);
+        Ok(ledger)
+    }
+
+    fn create_cluster(&mut self, genesis: &Genesis) -> Response {
+        let ledger = Self::from_genesis(genesis)?;
+        if self.genesis_hash.is_none() {
+            *self = ledger;
+        } else if self.genesis_hash != ledger.genesis_hash {
+            return Err(create_conflict(format!(
+                "cluster {} already exists with another model, nodes, accounts or settings",
+                self.cluster_id
+            )));
+        }
+        Ok(Outcome::Applied)
+    }
+
+    fn open_cluster(&mut self, time_ms: u64) -> Response {
+        if self.layout.is_none() {
+            return Err(create_conflict("the cluster has not been created"));
+        }
+        if !self.is_open() {
+            self.start_round(self.open_round, time_ms, time_ms);
+        }
+        Ok(Outcome::Applied)
+    }
+
+    /// Returns whether the model is imported and a round is open.
+    pub fn is_open(&self) -> bool {
+        !self.rounds.is_empty()
+    }
+
+    pub fn get_cluster_id(&self) -> &str {
+        &self.cluster_id
+    }
+
+    /// Returns `None` until the cluster is created.
+    pub fn get_layout(&self) -> Option<&Arc<ModelLayout>> {
+        self.layout.as_ref()
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn get_placement(&self) -> &Placement {
+        &self.placement
+    }
+}
+
+pub(crate) fn check_hash_count(hashes: &[Hash], stripe_count: usize) -> Result<(), ApiError> {
+    if hashes.len() == stripe_count {
+        return Ok(());
+    }
+    Err(ApiError::invalid_input(format!(
+        "got {} stripe hashes, but the model has {stripe_count} stripes",
+        hashes.len()
+    )))
+}

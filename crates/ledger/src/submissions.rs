@@ -1,0 +1,165 @@
+//! The begin and the commit of a submission.
+//!
+//! A site has at most one acknowledged submission per base. One entry commits a whole submission, and the entry's
+//! position relative to the close fixes its round.
+
+use std::sync::Arc;
+
+use moefed_protocol::admin::Role;
+use moefed_protocol::limits::MAX_PENDING_PER_BASE;
+use moefed_protocol::{ApiError, Manifest, Receipt, RefusalReason, SubmissionId, Verdict, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::receipts::create_refusal;
+use crate::state::create_conflict;
+use crate::{Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
+
+/// A submission whose chunks are not released.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubmissionRecord {
+    pub manifest: Arc<Manifest>,
+    /// `None` while the submission is pending.
+    pub round: Option<Version>,
+    /// The limit on a delta's magnitude when the submission began.
+    pub max_abs_delta: f32,
+    pub committed_at_ms: Option<u64>,
+}
+
+impl Ledger {
+    pub fn get_submission(&self, id: &SubmissionId) -> Option<&SubmissionRecord> {
+        self.submissions.get(id)
+    }
+
+    /// Yields exactly the submissions whose chunks are not released. Their base versions are retained.
+    pub fn iterate_submissions(&self) -> impl Iterator<Item = (&SubmissionId, &SubmissionRecord)> {
+        self.submissions.iter()
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.submissions.len() - self.rounds.values().map(|round| round.submissions.len()).sum::<usize>()
+    }
+
+    /// Checks a manifest against the cluster, the model and the current limits.
+    pub fn validate_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        let layout = self.layout.as_ref().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?;
+        if manifest.cluster_id != self.cluster_id {
+            return Err(ApiError::invalid_input(format!(
+                "the manifest is for cluster {:.80?}, but this is cluster {:?}",
+                manifest.cluster_id, self.cluster_id
+            )));
+        }
+        manifest.validate(layout, self.settings.max_token_count)
+    }
+
+    /// Returns whether a begin by `site` for `base_version` would register a submission rather than refuse it.
+    pub fn is_base_acceptable(&self, site: &str, base_version: Version) -> bool {
+        (self.min_base..=self.latest_version).contains(&base_version)
+            && self.get_history(site, base_version).is_none_or(|history| history.acknowledged.is_none())
+    }
+
+    pub(crate) fn begin_submission(&mut self, manifest: Arc<Manifest>) -> Response {
+        let (site, base_version, id) = (manifest.site.as_str(), manifest.base_version, manifest.compute_id());
+        self.accounts.check_role(site, Role::Site)?;
+        let lookup = self.look_up_submission(site, id, base_version);
+        if lookup != SubmissionLookup::Unknown {
+            return Ok(Outcome::Submission(lookup));
+        }
+        self.validate_manifest(&manifest)?;
+        let history = self.get_history(site, base_version);
+        let lookup = if let Some(refusal) = history.and_then(|history| history.create_duplicate_refusal(id)) {
+            self.get_history_mut(site, base_version).record_derivable_refusal(refusal.clone());
+            SubmissionLookup::Decided(refusal)
+        } else if base_version > self.latest_version {
+            SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
+        } else {
+            self.register_submission(id, &manifest)?;
+            SubmissionLookup::Pending
+        };
+        Ok(Outcome::Submission(lookup))
+    }
+
+    /// The refusal is recorded, because it must still hold once the base is published.
+    fn refuse_unknown_base(
+        &mut self,
+        site: &str,
+        id: SubmissionId,
+        base_version: Version,
+    ) -> Result<Receipt, ApiError> {
+        let unpublished = self.iterate_histories(site).filter(|(base, _)| *base > self.latest_version);
+        if unpublished.map(|(_, history)| history.refusals.len()).sum::<usize>() >= MAX_UNKNOWN_BASE_COUNT {
+            return Err(ApiError::invalid_input(format!(
+                "base version {base_version} is not published: the latest version is {}",
+                self.latest_version
+            )));
+        }
+        let refusal = create_refusal(site, id, base_version, RefusalReason::UnknownBase);
+        self.get_history_mut(site, base_version).refusals.push(refusal.clone());
+        Ok(refusal)
+    }
+
+    fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<Manifest>) -> Result<(), ApiError> {
+        let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
+        let history = self.get_history_mut(site, base_version);
+        let mut superseded_id = None;
+        if history.pending.len() == MAX_PENDING_PER_BASE {
+            if history.refusals.len() >= MAX_REFUSALS_PER_BASE {
+                return Err(create_conflict(format!(
+                    "site {site} has reached the limit of {MAX_REFUSALS_PER_BASE} refused submissions for base version \
+                     {base_version}: commit a pending one, or use a later base"
+                )));
+            }
+            let oldest_id = *superseded_id.insert(history.pending.remove(0));
+            history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded));
+        }
+        history.pending.push(id);
+        if let Some(superseded_id) = superseded_id {
+            self.submissions.remove(&superseded_id);
+        }
+        let max_abs_delta = self.settings.max_abs_delta;
+        let record = SubmissionRecord { manifest: manifest.clone(), round: None, max_abs_delta, committed_at_ms: None };
+        self.submissions.insert(id, record);
+        Ok(())
+    }
+
+    pub(crate) fn commit_submission(
+        &mut self,
+        site: &str,
+        id: SubmissionId,
+        base_version: Version,
+        placement_epoch: u64,
+        time_ms: u64,
+    ) -> Response {
+        self.accounts.check_role(site, Role::Site)?;
+        let lookup = self.look_up_submission(site, id, base_version);
+        if lookup != SubmissionLookup::Pending {
+            return Ok(Outcome::Submission(lookup));
+        }
+        let record = self.submissions.get_mut(&id).expect("a pending submission has a record");
+        if record.manifest.chunks.iter().any(|chunk| self.placement.get_stripe(chunk.stripe).epoch > placement_epoch) {
+            return Ok(Outcome::PlacementChanged);
+        }
+        let round = self.open_round;
+        record.round = Some(round);
+        record.committed_at_ms = Some(time_ms);
+        self.get_open_round_mut().submissions.push(id);
+        let receipt = Receipt {
+            status: if base_version.get_next() == round { Verdict::Accepted } else { Verdict::Deferred },
+            submission_id: id,
+            site: site.to_owned(),
+            base_version,
+            round: Some(round),
+            reason: None,
+            original: None,
+        };
+        let history = self.get_history_mut(site, base_version);
+        history.acknowledged = Some(receipt.clone());
+        let duplicate_ids: Vec<_> = history.pending.drain(..).filter(|pending_id| *pending_id != id).collect();
+        for duplicate_id in &duplicate_ids {
+            history.refusals.extend(history.create_duplicate_refusal(*duplicate_id));
+        }
+        for duplicate_id in &duplicate_ids {
+            self.submissions.remove(duplicate_id);
+        }
+        Ok(Outcome::Submission(SubmissionLookup::Decided(receipt)))
+    }
+}
