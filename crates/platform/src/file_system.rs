@@ -7,6 +7,9 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+/// Alignment that [`FileSystem::open_direct`] requires.
+pub const BLOCK_BYTES: usize = 4096;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Reads and writes a file that must exist.
@@ -38,6 +41,12 @@ pub trait FileSystem: Send + Sync {
     /// Takes an exclusive lock until the result is dropped or the process ends; fails with `WouldBlock` if it is held.
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>>;
 
+    /// Opens a file that bypasses the page cache where the file system allows it. The offset, length and buffer address
+    /// of each read and write must be multiples of [`BLOCK_BYTES`]. Durability still requires [`File::sync`].
+    fn open_direct(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        self.open(path, mode)
+    }
+
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         let file = self.open(path, OpenMode::Existing)?;
         let mut contents = vec![0; file.get_length()? as usize];
@@ -52,7 +61,11 @@ pub trait FileSystem: Send + Sync {
         file.write_all_at(contents, 0)?;
         file.sync()?;
         self.rename(&temporary_path, path)?;
-        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        self.sync_directory(parent.unwrap_or(Path::new(".")))
+        self.sync_directory(get_parent_directory(path))
     }
+}
+
+/// Returns the directory that holds the entry of `path`.
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

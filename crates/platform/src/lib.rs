@@ -4,10 +4,16 @@
 //! disk through [`FileSystem`] and the network through [`Transport`], and measures time with `tokio::time`. The same
 //! code therefore runs on an operating system and in the deterministic simulation.
 
+mod config;
 pub mod file_system;
+mod https;
+mod os_file_system;
 pub mod process;
 pub mod record;
 pub mod transport;
 
+pub use config::{ConfigError, load_config};
 pub use file_system::{File, FileSystem, OpenMode};
+pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape, ServerTls, serve_https};
+pub use os_file_system::OsFileSystem;
 pub use transport::{Lane, TransferProgress, Transport, TransportError};

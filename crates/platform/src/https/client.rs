@@ -1,0 +1,167 @@
+//! [`Transport`] over HTTPS.
+//!
+//! There is one HTTP/2 connection per address and [`Lane`], replaced when it closes or stops answering pings. A server
+//! or proxy that offers only HTTP/1.1 gets one connection per concurrent request.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use http::header::{HOST, HeaderValue};
+use http::uri::Authority;
+use http::{Request, Response, Uri};
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use hyper::client::conn::{http1, http2};
+use parking_lot::Mutex;
+
+use super::connector::{Connection, Connector};
+use super::request_body::RequestBody;
+use super::{HttpsSetupError, Link, describe_error};
+use crate::{Lane, TransferProgress, Transport, TransportError};
+
+const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct HttpsOptions {
+    /// PEM file of the trusted authorities; `None` selects the operating system's.
+    pub ca_file: Option<PathBuf>,
+    /// PEM certificate file and key file that a node presents to its peers.
+    pub client_identity: Option<(PathBuf, PathBuf)>,
+    /// Whether to tunnel through the proxy that `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` select.
+    pub use_proxy_environment: bool,
+    pub link: Option<Arc<Link>>,
+    /// A longer response body fails the request.
+    pub max_response_bytes: usize,
+}
+
+impl Default for HttpsOptions {
+    fn default() -> Self {
+        Self {
+            ca_file: None,
+            client_identity: None,
+            use_proxy_environment: false,
+            link: None,
+            max_response_bytes: 256 << 20,
+        }
+    }
+}
+
+type IdleConnections = Mutex<Vec<http1::SendRequest<RequestBody>>>;
+
+#[derive(Clone)]
+enum Session {
+    Http2(http2::SendRequest<RequestBody>),
+    Http1(Arc<IdleConnections>),
+}
+
+/// Concurrent requests share one attempt to connect.
+type SessionAttempt = Shared<BoxFuture<'static, Result<Session, TransportError>>>;
+
+pub struct HttpsTransport {
+    connector: Arc<Connector>,
+    sessions: Mutex<HashMap<(Authority, Lane), SessionAttempt>>,
+    max_response_bytes: usize,
+}
+
+impl HttpsTransport {
+    pub fn new(options: HttpsOptions) -> Result<Self, HttpsSetupError> {
+        let connector = Arc::new(Connector::new(&options)?);
+        Ok(Self { connector, sessions: Mutex::default(), max_response_bytes: options.max_response_bytes })
+    }
+
+    fn get_session(&self, uri: &Uri, authority: &Authority, lane: Lane) -> SessionAttempt {
+        let mut sessions = self.sessions.lock();
+        let key = (authority.clone(), lane);
+        let is_usable = |attempt: &&SessionAttempt| match attempt.peek() {
+            None | Some(Ok(Session::Http1(_))) => true,
+            Some(Ok(Session::Http2(sender))) => !sender.is_closed(),
+            Some(Err(_)) => false,
+        };
+        if let Some(attempt) = sessions.get(&key).filter(is_usable) {
+            return attempt.clone();
+        }
+        let (connector, uri) = (self.connector.clone(), uri.clone());
+        let attempt = async move {
+            Ok(match connector.open_connection(&uri).await? {
+                Connection::Http2(sender) => Session::Http2(sender),
+                Connection::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![sender]))),
+            })
+        };
+        let attempt = attempt.boxed().shared();
+        // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
+        tokio::spawn(attempt.clone().map(drop));
+        sessions.insert(key, attempt.clone());
+        attempt
+    }
+
+    async fn take_http1_connection(&self, idle: &IdleConnections, uri: &Uri) -> Result<Connection, TransportError> {
+        loop {
+            let Some(mut sender) = idle.lock().pop() else { return self.connector.open_connection(uri).await };
+            if sender.ready().await.is_ok() {
+                return Ok(Connection::Http1(sender));
+            }
+        }
+    }
+
+    async fn read_response(
+        &self,
+        response: hyper::Result<Response<Incoming>>,
+        authority: &Authority,
+        progress: Option<TransferProgress>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let build_error = |cause: String| TransportError::Interrupted(format!("{authority}: {cause}"));
+        let check_length = |byte_count: usize| match self.max_response_bytes {
+            limit if byte_count > limit => Err(build_error(format!("response exceeds the limit of {limit} bytes"))),
+            _ => Ok(byte_count),
+        };
+        let (head, mut body) = response.map_err(|error| build_error(describe_error(&error)))?.into_parts();
+        let mut contents = Vec::with_capacity(check_length(body.size_hint().lower() as usize)?);
+        while let Some(frame) = body.frame().await {
+            let Ok(data) = frame.map_err(|error| build_error(describe_error(&error)))?.into_data() else { continue };
+            check_length(contents.len() + data.len())?;
+            contents.extend_from_slice(&data);
+            if let Some(progress) = &progress {
+                progress.received_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+            }
+        }
+        Ok(Response::from_parts(head, contents.into()))
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for HttpsTransport {
+    async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
+        let uri = request.uri().clone();
+        let Some(authority) = uri.authority().filter(|_| uri.scheme_str() == Some("https")) else {
+            return Err(TransportError::Connect(format!("{uri} does not have the form https://host:port/path")));
+        };
+        let lane = request.extensions().get().copied().unwrap_or_default();
+        let progress: Option<TransferProgress> = request.extensions().get().cloned();
+        let mut request = request.map(|unsent| RequestBody { unsent, progress: progress.clone() });
+        let (connection, idle) = match self.get_session(&uri, authority, lane).await? {
+            Session::Http2(sender) => (Connection::Http2(sender), None),
+            Session::Http1(idle) => (self.take_http1_connection(&idle, &uri).await?, Some(idle)),
+        };
+        match connection {
+            Connection::Http2(mut sender) => {
+                self.read_response(sender.send_request(request).await, authority, progress).await
+            }
+            Connection::Http1(mut sender) => {
+                // HTTP/1.1 carries the authority in a header instead of the request target.
+                let host = HeaderValue::from_str(authority.as_str()).expect("an authority is a valid header value");
+                request.headers_mut().insert(HOST, host);
+                *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
+                let response = self.read_response(sender.send_request(request).await, authority, progress).await?;
+                if let Some(idle) = idle.filter(|idle| idle.lock().len() < MAX_IDLE_HTTP1_CONNECTION_COUNT) {
+                    idle.lock().push(sender);
+                }
+                Ok(response)
+            }
+        }
+    }
+}

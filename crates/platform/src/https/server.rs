@@ -1,0 +1,149 @@
+//! Serves a router over TLS, with HTTP/2 and HTTP/1.1.
+//!
+//! The server buffers a request body, up to the connection's window, only while its handler does not read it. A handler
+//! that reads or refuses its body at once therefore keeps the memory of a connection near one frame.
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::ConnectInfo;
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustls::ServerConfig;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::socket::Socket;
+use super::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES, load_server_config};
+use super::{HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Closes a connection that has sent no request, and an idle HTTP/1.1 connection.
+const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+/// Interval and timeout of the pings that detect a client that disappeared without closing its connection.
+const KEEP_ALIVE_DURATION: Duration = Duration::from_secs(45);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// All sites may connect in the same instant, and a dropped SYN costs its sender one second.
+const LISTEN_BACKLOG: i32 = 4096;
+const MAX_CONNECTION_COUNT: u64 = 32768;
+const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug)]
+pub struct ServerTls {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// If set, every client must present a certificate signed by an authority in this file.
+    pub client_ca_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy)]
+struct Http2Limits {
+    connection_window_bytes: u32,
+    frame_bytes: u32,
+    stream_count: u32,
+}
+
+/// Thousands of connections, each able to carry 100 Mbps at a round trip of 300 ms.
+const SITE_LIMITS: Http2Limits =
+    Http2Limits { connection_window_bytes: 8 << 20, frame_bytes: 64 << 10, stream_count: 256 };
+/// A few connections from authenticated nodes, each multiplexing the requests of many sites.
+const PEER_LIMITS: Http2Limits =
+    Http2Limits { connection_window_bytes: 64 << 20, frame_bytes: LARGE_FRAME_BYTES, stream_count: 4096 };
+
+/// Serves `router` until the future is dropped, which closes all connections. Returns only if the set-up fails.
+///
+/// Each new connection uses the current contents of the files in `tls`. Requests carry `ConnectInfo<SocketAddr>`.
+pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) -> Result<(), HttpsSetupError> {
+    let limits = if tls.client_ca_file.is_some() { PEER_LIMITS } else { SITE_LIMITS };
+    let tls = load_server_config(tls)?;
+    socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG).map_err(HttpsSetupError::Listener)?;
+    // A quarter of the file descriptors stay available for the disk and for outgoing connections.
+    let max_connection_count = MAX_CONNECTION_COUNT.min(raise_open_file_limit() / 4 * 3) as usize;
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
+                Ok((stream, address)) => {
+                    let connection = serve_connection(stream, address, tls.get_config(), router.clone(), limits);
+                    connections.spawn(async move {
+                        if let Err(error) = connection.await {
+                            tracing::debug!(%address, error = describe_error(&*error), "connection failed");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+}
+
+/// Raises the soft limit on open files, commonly 1,024, to the hard limit. Returns the limit in effect.
+fn raise_open_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    address: SocketAddr,
+    tls: Arc<ServerConfig>,
+    router: Router,
+    limits: Http2Limits,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let handshake = TlsAcceptor::from(tls).accept(Socket::new(stream, Arc::default())?);
+    let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let session = stream.get_mut().1;
+    session.set_buffer_limit(Some(SEND_BUFFER_BYTES.min(limits.frame_bytes as usize * 2)));
+    let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
+
+    let has_request = AtomicBool::new(false);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: http::Request<Incoming>| {
+        has_request.store(true, Ordering::Relaxed);
+        request.extensions_mut().insert(ConnectInfo(address));
+        router.call(request)
+    });
+    if !is_http2 {
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(REQUEST_HEADER_TIMEOUT);
+        return Ok(builder
+            .max_buf_size(MAX_HTTP1_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+            .await?);
+    }
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(limits.connection_window_bytes)
+        .max_frame_size(limits.frame_bytes)
+        .max_concurrent_streams(limits.stream_count)
+        // After a pause, the server finds every request that its client has cancelled meanwhile.
+        .max_pending_accept_reset_streams(limits.stream_count as usize)
+        .keep_alive_interval(KEEP_ALIVE_DURATION)
+        .keep_alive_timeout(KEEP_ALIVE_DURATION)
+        .serve_connection(TokioIo::new(stream), service);
+    tokio::pin!(connection);
+    match timeout(REQUEST_HEADER_TIMEOUT, &mut connection).await {
+        Err(_) if has_request.load(Ordering::Relaxed) => Ok(connection.await?),
+        result => Ok(result??),
+    }
+}

@@ -1,0 +1,144 @@
+//! TLS configurations built from PEM files, and rebuilt when the files change.
+
+use std::fmt::Display;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+
+use super::{HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, ServerTls};
+
+pub(super) const ALPN_HTTP2: &[u8] = b"h2";
+const ALPN_HTTP1: &[u8] = b"http/1.1";
+
+/// Limit of a connection's encrypted, unsent data: one frame and its header leave in one system call.
+pub(super) const SEND_BUFFER_BYTES: usize = LARGE_FRAME_BYTES as usize + 1024;
+
+/// Inode, length and change time of each file; `None` for a missing file.
+type FileVersions = Vec<Option<(u64, u64, i64, i64)>>;
+
+/// A configuration that follows its files. While they are invalid, as in the middle of a renewal, the last valid
+/// configuration stays in use.
+pub(super) struct ReloadingConfig<T> {
+    paths: Vec<PathBuf>,
+    build_config: Box<dyn Fn() -> Result<T, HttpsSetupError> + Send + Sync>,
+    current: Mutex<(FileVersions, Arc<T>)>,
+}
+
+impl<T> ReloadingConfig<T> {
+    fn load(
+        paths: Vec<PathBuf>,
+        build_config: impl Fn() -> Result<T, HttpsSetupError> + Send + Sync + 'static,
+    ) -> Result<Self, HttpsSetupError> {
+        let current = Mutex::new((read_file_versions(&paths), Arc::new(build_config()?)));
+        Ok(Self { paths, build_config: Box::new(build_config), current })
+    }
+
+    pub fn get_config(&self) -> Arc<T> {
+        let versions = read_file_versions(&self.paths);
+        let mut current = self.current.lock();
+        if current.0 != versions {
+            current.0 = versions;
+            match (self.build_config)() {
+                Ok(config) => current.1 = Arc::new(config),
+                Err(error) => tracing::warn!(%error, "keeping the previous TLS certificates"),
+            }
+        }
+        current.1.clone()
+    }
+}
+
+fn read_file_versions(paths: &[PathBuf]) -> FileVersions {
+    let read_version =
+        |path: &PathBuf| path.metadata().ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+    paths.iter().map(read_version).collect()
+}
+
+pub(super) fn load_client_config(options: &HttpsOptions) -> Result<ReloadingConfig<ClientConfig>, HttpsSetupError> {
+    let (ca_file, identity) = (options.ca_file.clone(), options.client_identity.clone());
+    let identity_paths = identity.clone().into_iter().flat_map(<[PathBuf; 2]>::from);
+    ReloadingConfig::load(identity_paths.chain(ca_file.clone()).collect(), move || {
+        let roots = ca_file.as_deref().map_or_else(load_system_roots, load_roots)?;
+        let builder = ClientConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default protocol versions")
+            .with_root_certificates(roots);
+        let mut config = match &identity {
+            Some((certificate_file, key_file)) => builder
+                .with_client_auth_cert(load_certificates(certificate_file)?, load_key(key_file)?)
+                .map_err(|error| build_file_error(key_file, error))?,
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![ALPN_HTTP2.into(), ALPN_HTTP1.into()];
+        Ok(config)
+    })
+}
+
+pub(super) fn load_server_config(tls: ServerTls) -> Result<ReloadingConfig<ServerConfig>, HttpsSetupError> {
+    let paths = [&tls.certificate_file, &tls.key_file].into_iter().chain(&tls.client_ca_file).cloned().collect();
+    ReloadingConfig::load(paths, move || {
+        let verifier = match &tls.client_ca_file {
+            Some(path) => WebPkiClientVerifier::builder_with_provider(load_roots(path)?.into(), build_provider())
+                .build()
+                .map_err(|error| build_file_error(path, error))?,
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let mut config = ServerConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default protocol versions")
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(load_certificates(&tls.certificate_file)?, load_key(&tls.key_file)?)
+            .map_err(|error| build_file_error(&tls.key_file, error))?;
+        config.alpn_protocols = vec![ALPN_HTTP2.into(), ALPN_HTTP1.into()];
+        Ok(config)
+    })
+}
+
+/// Prefers AES-128-GCM, which has 10 rounds against the 14 of the default AES-256-GCM.
+fn build_provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn build_file_error(path: &Path, cause: impl Display) -> HttpsSetupError {
+    HttpsSetupError::InvalidFile { path: path.into(), cause: cause.to_string() }
+}
+
+fn read_pem_file(path: &Path) -> Result<Vec<u8>, HttpsSetupError> {
+    let contents = std::fs::read(path).map_err(|error| build_file_error(path, error))?;
+    Ok(contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents).to_vec())
+}
+
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, HttpsSetupError> {
+    let certificates: Result<Vec<_>, pem::Error> = CertificateDer::pem_slice_iter(&read_pem_file(path)?).collect();
+    match certificates {
+        Ok(certificates) if certificates.is_empty() => Err(build_file_error(path, "it holds no PEM certificate")),
+        result => result.map_err(|error| build_file_error(path, error)),
+    }
+}
+
+fn load_key(path: &Path) -> Result<PrivateKeyDer<'static>, HttpsSetupError> {
+    PrivateKeyDer::from_pem_slice(&read_pem_file(path)?)
+        .map_err(|error| build_file_error(path, format!("it holds no valid PEM private key: {error}")))
+}
+
+fn load_roots(path: &Path) -> Result<RootCertStore, HttpsSetupError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in load_certificates(path)? {
+        roots.add(certificate).map_err(|error| build_file_error(path, error))?;
+    }
+    Ok(roots)
+}
+
+fn load_system_roots() -> Result<RootCertStore, HttpsSetupError> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    if roots.is_empty() { Err(HttpsSetupError::NoRootCertificates) } else { Ok(roots) }
+}

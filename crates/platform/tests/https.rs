@@ -1,0 +1,180 @@
+//! The HTTPS transport against the HTTPS server, on loopback.
+
+mod common;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{Authority, build_request, build_router, start_server};
+use futures::future::try_join_all;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use moefed_platform::*;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::{TcpListener, TcpStream};
+
+const FUTURE_YEAR: i32 = 3000;
+const PAST_YEAR: i32 = 2001;
+
+async fn get_client_address(transport: &HttpsTransport, server: SocketAddr, lane: Lane) -> Result<Bytes, String> {
+    let mut request = build_request(server, "/client", "");
+    request.extensions_mut().insert(lane);
+    transport.send(request).await.map(|response| response.into_body()).map_err(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn large_body_is_echoed_and_counted_through_a_shaped_link() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let link = Link::new(LinkShape { uplink_mbps: Some(900.0), downlink_mbps: Some(900.0), ..LinkShape::default() });
+    let transport =
+        HttpsTransport::new(HttpsOptions { link: Some(link.clone()), ..authority.build_options() }).unwrap();
+    let body: Bytes = (0..12_000_000).map(|index| (index % 251) as u8).collect();
+    let progress = TransferProgress::default();
+    let mut request = build_request(server, "/echo", body.clone());
+    request.extensions_mut().insert(progress.clone());
+    assert!(transport.send(request).await.unwrap().into_body() == body);
+    assert_eq!(progress.sent_bytes.load(Ordering::Relaxed), 12_000_000);
+    assert_eq!(progress.received_bytes.load(Ordering::Relaxed), 12_000_000);
+    for socket_bytes in [link.get_sent_bytes(), link.get_received_bytes()] {
+        assert!((12_000_001..12_050_000).contains(&socket_bytes), "{socket_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn each_lane_has_exactly_one_connection() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let transport = HttpsTransport::new(authority.build_options()).unwrap();
+    let requests = (0..20).map(|_| get_client_address(&transport, server, Lane::Bulk));
+    let mut bulk_addresses = try_join_all(requests).await.unwrap();
+    bulk_addresses.dedup();
+    assert_eq!(bulk_addresses.len(), 1);
+    assert_ne!(get_client_address(&transport, server, Lane::Control).await.unwrap(), bulk_addresses[0]);
+}
+
+#[tokio::test]
+async fn connection_that_stops_answering_is_replaced() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_address = relay.local_addr().unwrap();
+    let stall_signal = Arc::new(tokio::sync::Notify::new());
+    let relay_signal = stall_signal.clone();
+    tokio::spawn(async move {
+        let mut stalled_streams = Vec::new();
+        loop {
+            let mut streams = (relay.accept().await.unwrap().0, TcpStream::connect(server).await.unwrap());
+            tokio::select! {
+                biased;
+                () = relay_signal.notified() => {}
+                _ = tokio::io::copy_bidirectional(&mut streams.0, &mut streams.1) => {}
+            }
+            stalled_streams.push(streams);
+        }
+    });
+    let client_identity = Some(authority.issue_certificate("node", FUTURE_YEAR));
+    let transport = HttpsTransport::new(HttpsOptions { client_identity, ..authority.build_options() }).unwrap();
+    let first_address = get_client_address(&transport, relay_address, Lane::Control).await.unwrap();
+    stall_signal.notify_one();
+    let message = get_client_address(&transport, relay_address, Lane::Control).await.unwrap_err();
+    assert!(message.starts_with("connection interrupted"), "{message}");
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    assert_ne!(get_client_address(&transport, relay_address, Lane::Control).await.unwrap(), first_address);
+}
+
+#[tokio::test]
+async fn errors_name_the_stage() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let untrusting_transport = HttpsTransport::new(Authority::create().build_options()).unwrap();
+    let message = get_client_address(&untrusting_transport, server, Lane::Control).await.unwrap_err();
+    assert!(message.starts_with("TLS handshake failed") && message.contains("ca_file"), "{message}");
+
+    let transport = HttpsTransport::new(HttpsOptions { max_response_bytes: 4, ..authority.build_options() }).unwrap();
+    assert_eq!(transport.send(build_request(server, "/echo", "1234")).await.unwrap().body(), "1234");
+    let message = transport.send(build_request(server, "/echo", "12345")).await.unwrap_err().to_string();
+    assert!(message.contains("exceeds the limit of 4 bytes"), "{message}");
+
+    let unlistening_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    unlistening_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let result = transport.send(build_request(unlistening_socket.local_addr().unwrap(), "/echo", "")).await;
+    assert!(matches!(result, Err(TransportError::Connect(_))), "{result:?}");
+
+    let result = transport.send(http::Request::get("https://invalid..name/").body(Bytes::new()).unwrap()).await;
+    assert!(matches!(result, Err(TransportError::Dns(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn expired_server_certificate_is_named_and_renewed_without_a_restart() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(PAST_YEAR)).await;
+    let transport = HttpsTransport::new(authority.build_options()).unwrap();
+    let message = get_client_address(&transport, server, Lane::Control).await.unwrap_err();
+    assert!(message.contains("certificate has expired"), "{message}");
+    let tls = authority.issue_server_tls(FUTURE_YEAR);
+    get_client_address(&transport, server, Lane::Control).await.unwrap();
+    std::fs::write(tls.key_file, "incomplete").unwrap();
+    get_client_address(&transport, server, Lane::Bulk).await.unwrap();
+}
+
+#[tokio::test]
+async fn peer_port_requires_a_valid_client_certificate_which_is_reloaded() {
+    let authority = Authority::create();
+    let tls = ServerTls { client_ca_file: Some(authority.get_ca_file()), ..authority.issue_server_tls(FUTURE_YEAR) };
+    let (server, _) = start_server(tls).await;
+    let other_authority = Authority::create();
+    for client_identity in [None, Some(other_authority.issue_certificate("node", FUTURE_YEAR))] {
+        let transport = HttpsTransport::new(HttpsOptions { client_identity, ..authority.build_options() }).unwrap();
+        get_client_address(&transport, server, Lane::Control).await.unwrap_err();
+    }
+    let client_identity = Some(authority.issue_certificate("node", PAST_YEAR));
+    let transport = HttpsTransport::new(HttpsOptions { client_identity, ..authority.build_options() }).unwrap();
+    get_client_address(&transport, server, Lane::Control).await.unwrap_err();
+    authority.issue_certificate("node", FUTURE_YEAR);
+    get_client_address(&transport, server, Lane::Bulk).await.unwrap();
+}
+
+#[tokio::test]
+async fn server_without_http2_is_reached_by_http1_on_reused_connections() {
+    let authority = Authority::create();
+    let tls = authority.issue_server_tls(FUTURE_YEAR);
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![CertificateDer::from_pem_file(tls.certificate_file).unwrap()],
+            PrivateKeyDer::from_pem_file(tls.key_file).unwrap(),
+        );
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = listener.local_addr().unwrap();
+    // Accepts two connections only, so later requests must reuse them.
+    tokio::spawn(async move {
+        for _ in 0..2 {
+            let stream = TokioIo::new(acceptor.accept(listener.accept().await.unwrap().0).await.unwrap());
+            let service = TowerToHyperService::new(build_router());
+            tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(stream, service));
+        }
+    });
+    let transport = HttpsTransport::new(authority.build_options()).unwrap();
+    for _ in 0..3 {
+        let requests = ["first", "second"].map(|body| transport.send(build_request(server, "/echo", body)));
+        let responses = try_join_all(requests).await.unwrap();
+        assert_eq!(responses[0].version(), http::Version::HTTP_11);
+        assert_eq!([responses[0].body(), responses[1].body()], ["first", "second"]);
+    }
+}
+
+#[test]
+fn invalid_ca_file_is_named() {
+    let authority = Authority::create();
+    std::fs::write(authority.get_ca_file(), "not a certificate").unwrap();
+    let message = HttpsTransport::new(authority.build_options()).err().unwrap().to_string();
+    assert!(message.contains("ca.pem: it holds no PEM certificate"), "{message}");
+}
