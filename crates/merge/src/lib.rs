@@ -25,13 +25,9 @@ pub use stripe_sum::StripeSum;
 /// Deltas are rounded to multiples of the inverse of this value.
 const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 
-/// Returns the index of the first delta that the rule excludes: one that is not finite or not below 1024 in magnitude.
-pub fn find_invalid_delta(deltas: &[f32]) -> Option<usize> {
-    find_delta_outside_limit(deltas, MAX_ABS_DELTA)
-}
-
-/// Like [`find_invalid_delta`], but also finds a magnitude that is not below `max_abs_delta`.
-pub fn find_delta_outside_limit(deltas: &[f32], max_abs_delta: f32) -> Option<usize> {
+/// Returns the index of the first delta that is not finite or whose magnitude is not below `max_abs_delta`. The rule's
+/// own limit, [`MAX_ABS_DELTA`], applies even if `max_abs_delta` is larger.
+pub fn find_invalid_delta(deltas: &[f32], max_abs_delta: f32) -> Option<usize> {
     let is_valid = |delta: f32| delta.abs() < max_abs_delta.min(MAX_ABS_DELTA);
     if is_valid(kernels::get_max_magnitude(deltas)) {
         return None;

@@ -3,7 +3,7 @@
 mod layouts;
 
 use layouts::{create_layout, create_tokens};
-use moefed_merge::{AuditSum, StripeSum, apply_token_cap, find_delta_outside_limit, find_invalid_delta};
+use moefed_merge::{AuditSum, StripeSum, apply_token_cap, find_invalid_delta};
 use moefed_protocol::limits::MAX_EXPERT_COUNT;
 use moefed_protocol::{GateWeighting, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 use proptest::prelude::*;
@@ -220,18 +220,18 @@ fn token_cap_keeps_proportions_and_a_minimum_of_one() {
 
 #[test]
 fn first_invalid_delta_is_found_at_any_index() {
-    assert_eq!(find_invalid_delta(&[]), None);
+    assert_eq!(find_invalid_delta(&[], 1024.0), None);
     let valid_deltas = [MAX_DELTA, -MAX_DELTA, -0.0, 1e-45].repeat(50);
-    assert_eq!(find_invalid_delta(&valid_deltas), None);
-    assert_eq!(find_delta_outside_limit(&[0.4, -0.5, 0.6], 0.5), Some(1));
-    assert_eq!(find_delta_outside_limit(&[0.4, 1024.0], 2000.0), Some(1));
+    assert_eq!(find_invalid_delta(&valid_deltas, 1024.0), None);
+    assert_eq!(find_invalid_delta(&[0.4, -0.5, 0.6], 0.5), Some(1));
+    assert_eq!(find_invalid_delta(&[0.4, 1024.0], 2000.0), Some(1));
     for invalid_delta in [1024.0, -1024.0, f32::INFINITY, f32::NEG_INFINITY, f32::NAN, -f32::NAN] {
         for index in 0..valid_deltas.len() {
             let mut deltas = valid_deltas.clone();
             deltas[index] = invalid_delta;
-            assert_eq!(find_invalid_delta(&deltas), Some(index));
+            assert_eq!(find_invalid_delta(&deltas, 1024.0), Some(index));
             deltas.push(f32::NAN);
-            assert_eq!(find_invalid_delta(&deltas), Some(index));
+            assert_eq!(find_invalid_delta(&deltas, 1024.0), Some(index));
         }
     }
 }
