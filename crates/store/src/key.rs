@@ -1,0 +1,56 @@
+//! Blob keys and their classes.
+
+use moefed_protocol::{Hash, StripeIndex, SubmissionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum BlobKey {
+    Chunk {
+        submission: SubmissionId,
+        stripe: StripeIndex,
+    },
+    Weights {
+        stripe: StripeIndex,
+        hash: Hash,
+    },
+    /// An encoding of weights for download. It can be recomputed, so it is not synced and does not survive a restart.
+    Download {
+        stripe: StripeIndex,
+        hash: Hash,
+        variant: Hash,
+    },
+}
+
+/// Blobs of one class share segments, because they have similar lifetimes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum BlobClass {
+    Chunk,
+    Weights,
+    Download,
+}
+
+impl BlobKey {
+    pub(crate) fn get_class(&self) -> BlobClass {
+        match self {
+            Self::Chunk { .. } => BlobClass::Chunk,
+            Self::Weights { .. } => BlobClass::Weights,
+            Self::Download { .. } => BlobClass::Download,
+        }
+    }
+}
+
+impl BlobClass {
+    pub const ALL: [Self; 3] = [Self::Chunk, Self::Weights, Self::Download];
+
+    pub fn get_file_extension(self) -> &'static str {
+        match self {
+            Self::Chunk => "chunks",
+            Self::Weights => "weights",
+            Self::Download => "downloads",
+        }
+    }
+
+    pub fn is_durable(self) -> bool {
+        self != Self::Download
+    }
+}

@@ -1,0 +1,183 @@
+//! A node's chunks, weights and cached downloads, in append-only segment files.
+//!
+//! Invariants:
+//! - A chunk or weights blob enters the index only after its bytes and its segment's directory entry are durable.
+//! - Bytes leave [`Store::get`] only after their hash has been verified.
+//! - A segment is deleted only when no index entry points into it and no write to it is in progress.
+//! - Each class of blob has its own queue and segments, so a weights write never waits for a chunk write.
+//!
+//! journal/chunk-store.md has the measurements behind the design.
+
+mod buffer;
+mod index;
+mod key;
+mod reader;
+mod reclaim;
+mod recovery;
+mod segment;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use moefed_platform::FileSystem;
+use moefed_platform::process::run_blocking;
+use moefed_protocol::Hash;
+use parking_lot::Mutex;
+
+use index::Index;
+use key::BlobClass;
+pub use key::BlobKey;
+use writer::{Blob, WriteQueue};
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Length at which a segment is sealed. Space is freed in units of this size, and a restart reads the payloads of
+    /// at most one segment per writer.
+    pub segment_bytes: u64,
+    /// Group commits of one class of blob that may be in progress at once.
+    pub writer_count: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self { segment_bytes: 64 << 20, writer_count: 2 }
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("{0} is in use by another process")]
+    Locked(PathBuf),
+    #[error("{path} has format version {actual}, but this release reads version {expected}")]
+    UnsupportedFormat { path: PathBuf, actual: u32, expected: u32 },
+    #[error("cannot access {path}: {cause}")]
+    Io { path: PathBuf, cause: Arc<io::Error> },
+}
+
+impl StoreError {
+    fn from_io(path: &Path, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io { path: path.into(), cause: Arc::new(cause) },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreUsage {
+    /// Payload bytes of the blobs in the index.
+    pub live_bytes: u64,
+    pub file_bytes: u64,
+    /// Free space of the file system, as of the last write or [`Store::reclaim`].
+    pub available_bytes: u64,
+    /// Blobs that failed verification since the store was opened.
+    pub corrupt_blob_count: u64,
+}
+
+#[derive(Clone)]
+pub struct Store(Arc<SharedState>);
+
+struct SharedState {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    options: StoreOptions,
+    index: Mutex<Index>,
+    /// Indexed by [`BlobClass`].
+    queues: [WriteQueue; 3],
+    reserved_bytes: AtomicU64,
+    available_bytes: AtomicU64,
+    corrupt_blob_count: AtomicU64,
+    _directory_lock: Box<dyn Send + Sync>,
+}
+
+impl Store {
+    /// Opens or creates the store in `directory`. Damaged records are skipped, and cached downloads are deleted.
+    pub async fn open(
+        file_system: Arc<dyn FileSystem>,
+        directory: PathBuf,
+        options: StoreOptions,
+    ) -> Result<Store, StoreError> {
+        run_blocking(move || {
+            let directory_lock = recovery::lock_directory(&*file_system, &directory)?;
+            let state = SharedState {
+                index: Mutex::new(recovery::recover_index(&*file_system, &directory)?),
+                file_system,
+                directory,
+                options,
+                queues: Default::default(),
+                reserved_bytes: AtomicU64::new(0),
+                available_bytes: AtomicU64::new(0),
+                corrupt_blob_count: AtomicU64::new(0),
+                _directory_lock: directory_lock,
+            };
+            state.measure_available_bytes()?;
+            Ok(Store(Arc::new(state)))
+        })
+        .await
+    }
+
+    /// Stores `data`, whose BLAKE3 hash the caller has verified to be `hash`. Chunks and weights are durable on return.
+    ///
+    /// Does nothing if `key` is present. If the caller is cancelled, the blob is stored entirely or not at all.
+    pub async fn put(&self, key: BlobKey, hash: Hash, data: Bytes) -> Result<(), StoreError> {
+        self.0.write_blob(Blob { key, hash, data, replaced_location: None }).await
+    }
+
+    /// Returns the blob. One that is corrupt or unreadable leaves the index and is counted.
+    pub async fn get(&self, key: &BlobKey) -> Option<Bytes> {
+        self.0.read_blob(*key).await.map(|(_, data)| data)
+    }
+
+    pub fn contains(&self, key: &BlobKey) -> bool {
+        self.0.index.lock().get_location(key).is_some()
+    }
+
+    /// Returns all keys in ascending order.
+    pub fn list_keys(&self) -> Vec<BlobKey> {
+        self.0.index.lock().list_keys()
+    }
+
+    /// Removes `key` from the index. The blob reappears after a restart unless its segment has been reclaimed.
+    pub fn remove(&self, key: &BlobKey) {
+        self.0.index.lock().remove_blob(key);
+    }
+
+    /// Deletes the segments that hold no blob, which needs no free space, then compacts those that are mostly dead.
+    pub async fn reclaim(&self) {
+        self.0.reclaim_space().await;
+    }
+
+    /// Makes puts of chunks and downloads fail with [`StoreError::DiskFull`] if they would leave less free space.
+    pub fn set_reserved_bytes(&self, reserved_bytes: u64) {
+        self.0.reserved_bytes.store(reserved_bytes, Ordering::Relaxed);
+    }
+
+    pub fn get_usage(&self) -> StoreUsage {
+        let (live_bytes, file_bytes) = self.0.index.lock().count_live_and_file_bytes();
+        StoreUsage {
+            live_bytes,
+            file_bytes,
+            available_bytes: self.0.available_bytes.load(Ordering::Relaxed),
+            corrupt_blob_count: self.0.corrupt_blob_count.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl SharedState {
+    fn get_queue(&self, class: BlobClass) -> &WriteQueue {
+        &self.queues[class as usize]
+    }
+
+    fn measure_available_bytes(&self) -> Result<u64, StoreError> {
+        let result = self.file_system.get_available_bytes(&self.directory);
+        let available_bytes = result.map_err(|error| StoreError::from_io(&self.directory, error))?;
+        self.available_bytes.store(available_bytes, Ordering::Relaxed);
+        Ok(available_bytes)
+    }
+}

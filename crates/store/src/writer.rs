@@ -1,0 +1,226 @@
+//! Group commit. The blobs that queue while a batch is being written form the next batch: one write and one fsync.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_platform::OpenMode;
+use moefed_platform::process::{abort_process, generate_random_u64, run_blocking, spawn};
+use moefed_protocol::Hash;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::buffer::AlignedBuffer;
+use crate::index::{Location, OpenSegment};
+use crate::key::{BlobClass, BlobKey};
+use crate::segment::{Extent, RecordHeader, SegmentId, encode_blob_record, get_record_bytes, write_footer};
+use crate::{SharedState, StoreError};
+
+/// A batch ends with the blob that reaches this length. Larger batches add latency and no throughput.
+const BATCH_BYTES: usize = 4 << 20;
+/// Bytes of one class that may be queued or being written. Further puts wait.
+const QUEUE_BYTES: usize = 64 << 20;
+
+pub(crate) struct Blob {
+    pub key: BlobKey,
+    pub hash: Hash,
+    pub data: Bytes,
+    /// Set by compaction: the copy enters the index only if the key is still at this location.
+    pub replaced_location: Option<Location>,
+}
+
+type WriteResult = Option<Result<(), StoreError>>;
+
+struct QueuedBlob {
+    blob: Blob,
+    result: watch::Sender<WriteResult>,
+    _permit: OwnedSemaphorePermit,
+}
+
+pub(crate) struct WriteQueue {
+    byte_permits: Arc<Semaphore>,
+    state: Mutex<QueueState>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    blobs: VecDeque<QueuedBlob>,
+    /// The puts that are queued or being written, so that a retry waits for the first attempt.
+    pending_puts: BTreeMap<BlobKey, watch::Receiver<WriteResult>>,
+    writer_count: usize,
+    /// Reused, because writing to memory that was never touched is several times slower.
+    idle_buffers: Vec<AlignedBuffer>,
+}
+
+impl Default for WriteQueue {
+    fn default() -> Self {
+        Self { byte_permits: Arc::new(Semaphore::new(QUEUE_BYTES)), state: Mutex::default() }
+    }
+}
+
+impl QueueState {
+    fn take_batch(&mut self) -> Vec<QueuedBlob> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while let Some(queued) = self.blobs.pop_front_if(|_| batch_bytes < BATCH_BYTES) {
+            batch_bytes += get_record_bytes(queued.blob.data.len());
+            batch.push(queued);
+        }
+        batch
+    }
+}
+
+/// Stops the process if an fsync failed: the kernel may have dropped the data, and a retry would report success.
+pub(crate) fn require_sync_success(result: io::Result<()>, path: &Path) {
+    if let Err(error) = result {
+        abort_process(&format!("fsync of {} failed: {error}", path.display()));
+    }
+}
+
+impl SharedState {
+    pub async fn write_blob(self: &Arc<Self>, blob: Blob) -> Result<(), StoreError> {
+        let permit_count = get_record_bytes(blob.data.len()).min(QUEUE_BYTES) as u32;
+        let permit = self.get_queue(blob.key.get_class()).byte_permits.clone().acquire_many_owned(permit_count).await;
+        let Some(mut receiver) = self.enqueue_blob(blob, permit.expect("the semaphore is never closed")) else {
+            return Ok(());
+        };
+        match receiver.wait_for(Option::is_some).await.ok().and_then(|result| result.clone()) {
+            Some(result) => result,
+            None => Err(StoreError::from_io(&self.directory, io::Error::other("the writer has stopped"))),
+        }
+    }
+
+    /// Returns the channel of the write's result, or `None` if the key is present.
+    fn enqueue_blob(
+        self: &Arc<Self>,
+        blob: Blob,
+        permit: OwnedSemaphorePermit,
+    ) -> Option<watch::Receiver<WriteResult>> {
+        let class = blob.key.get_class();
+        let mut queue = self.get_queue(class).state.lock();
+        let (result, receiver) = watch::channel(None);
+        if blob.replaced_location.is_none() {
+            if self.index.lock().get_location(&blob.key).is_some() {
+                return None;
+            }
+            if let Some(first_attempt) = queue.pending_puts.get(&blob.key) {
+                return Some(first_attempt.clone());
+            }
+            queue.pending_puts.insert(blob.key, receiver.clone());
+        }
+        queue.blobs.push_back(QueuedBlob { blob, result, _permit: permit });
+        if queue.writer_count < self.options.writer_count.max(1) {
+            queue.writer_count += 1;
+            let (state, buffer) = (self.clone(), queue.idle_buffers.pop().unwrap_or_default());
+            drop(queue);
+            spawn(state.run_writer(class, buffer));
+        }
+        Some(receiver)
+    }
+
+    /// Writes batches until the queue of `class` is empty.
+    async fn run_writer(self: Arc<Self>, class: BlobClass, mut buffer: AlignedBuffer) {
+        loop {
+            let batch = {
+                let mut queue = self.get_queue(class).state.lock();
+                if queue.blobs.is_empty() {
+                    queue.writer_count -= 1;
+                    return queue.idle_buffers.push(buffer);
+                }
+                queue.take_batch()
+            };
+            let state = self.clone();
+            buffer = run_blocking(move || {
+                let blobs: Vec<&Blob> = batch.iter().map(|queued| &queued.blob).collect();
+                let result = state.commit_batch(class, &blobs, &mut buffer);
+                let mut queue = state.get_queue(class).state.lock();
+                for queued in &batch {
+                    if queued.blob.replaced_location.is_none() {
+                        queue.pending_puts.remove(&queued.blob.key);
+                    }
+                    queued.result.send_replace(Some(result.clone()));
+                }
+                buffer
+            })
+            .await;
+        }
+    }
+
+    fn commit_batch(&self, class: BlobClass, blobs: &[&Blob], buffer: &mut AlignedBuffer) -> Result<(), StoreError> {
+        let batch_bytes: usize = blobs.iter().map(|blob| get_record_bytes(blob.data.len())).sum();
+        // Weights are what the reserve is for, and compaction frees more than it writes.
+        let may_use_reserve = class == BlobClass::Weights || blobs.iter().all(|blob| blob.replaced_location.is_some());
+        let reserved_bytes = if may_use_reserve { 0 } else { self.reserved_bytes.load(Ordering::Relaxed) };
+        if self.measure_available_bytes()? < reserved_bytes.saturating_add(batch_bytes as u64) {
+            return Err(StoreError::DiskFull);
+        }
+        let idle_segment = self.index.lock().take_open_segment(class);
+        let mut segment = idle_segment.map_or_else(|| self.create_segment(class), Ok)?;
+        let result = self.append_records(&mut segment, blobs, buffer.get_slice(batch_bytes));
+
+        // After a failed write the segment is closed, so that none of its blocks is written twice.
+        let is_closed = result.is_err() || segment.file_bytes >= self.options.segment_bytes;
+        if is_closed && class.is_durable() {
+            let footer = segment
+                .file
+                .set_length(segment.file_bytes)
+                .and_then(|()| write_footer(&*segment.file, segment.id.salt, &segment.headers, segment.file_bytes));
+            segment.file_bytes = footer.unwrap_or(segment.file_bytes);
+        }
+        let mut index = self.index.lock();
+        for (blob, (key, extent)) in blobs.iter().zip(result.iter().flatten()) {
+            if blob.replaced_location.is_none() || blob.replaced_location == index.get_location(key) {
+                index.insert_blob(*key, Location { segment: segment.id, extent: *extent });
+            }
+        }
+        if is_closed {
+            index.record_segment(segment.id, segment.file_bytes);
+        } else {
+            index.return_open_segment(segment);
+        }
+        result.map(drop)
+    }
+
+    fn create_segment(&self, class: BlobClass) -> Result<OpenSegment, StoreError> {
+        let sequence_number = self.index.lock().allocate_sequence_number();
+        let id = SegmentId { sequence_number, salt: generate_random_u64(), class };
+        let path = id.get_path(&self.directory);
+        // A download is read by many sites right after it is written, so it goes through the page cache.
+        let file = match class {
+            BlobClass::Chunk | BlobClass::Weights => self.file_system.open_direct(&path, OpenMode::Create),
+            BlobClass::Download => self.file_system.open(&path, OpenMode::Create),
+        };
+        let file = file.map_err(|error| StoreError::from_io(&path, error))?;
+        if class.is_durable() {
+            require_sync_success(self.file_system.sync_directory(&self.directory), &self.directory);
+        }
+        Ok(OpenSegment { id, file, file_bytes: 0, headers: Vec::new() })
+    }
+
+    /// Appends `blobs` by way of `buffer`, which has the length of their records, and returns their headers.
+    fn append_records(
+        &self,
+        segment: &mut OpenSegment,
+        blobs: &[&Blob],
+        buffer: &mut [u8],
+    ) -> Result<Vec<RecordHeader>, StoreError> {
+        let (mut headers, mut start) = (Vec::with_capacity(blobs.len()), 0);
+        for Blob { key, hash, data, .. } in blobs {
+            let extent = Extent { offset: segment.file_bytes + start as u64, payload_bytes: data.len(), hash: *hash };
+            let end = start + get_record_bytes(data.len());
+            encode_blob_record(segment.id.salt, &(*key, extent), data, &mut buffer[start..end]);
+            headers.push((*key, extent));
+            start = end;
+        }
+        let path = segment.id.get_path(&self.directory);
+        segment.file.write_all_at(buffer, segment.file_bytes).map_err(|error| StoreError::from_io(&path, error))?;
+        if segment.id.class.is_durable() {
+            require_sync_success(segment.file.sync(), &path);
+        }
+        segment.file_bytes += buffer.len() as u64;
+        segment.headers.extend(&headers);
+        Ok(headers)
+    }
+}
