@@ -49,8 +49,5 @@ fn main() -> ExitCode {
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
     // A node holds several sockets for each site, which exceeds the usual soft limit of 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(command.run(context));
-    runtime.shutdown_background();
-    result
+    command.run(context)
 }

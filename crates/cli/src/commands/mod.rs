@@ -11,7 +11,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub async fn run(self, _context: &Context) -> anyhow::Result<ExitStatus> {
+    pub fn run(self, _context: &Context) -> anyhow::Result<ExitStatus> {
         match self {
             Self::Completions(command) => command.run(),
         }
@@ -20,4 +20,12 @@ impl Command {
     pub fn get_default_log_filter(&self) -> &'static str {
         "warn"
     }
+}
+
+#[allow(dead_code)]
+fn block_on(command: impl Future<Output = anyhow::Result<ExitStatus>>) -> anyhow::Result<ExitStatus> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
 }

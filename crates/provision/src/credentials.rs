@@ -1,0 +1,168 @@
+//! The configuration files that carry tokens: `admin.toml`, site kits, and the files of further accounts.
+//!
+//! A token is on disk before its hash reaches the inventory or the cluster, so no crash leaves an account whose token
+//! nobody holds. A file that was handed out and deleted is not written again; a rotation issues a new one.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use moefed_platform::load_config;
+use moefed_protocol::Hash;
+use moefed_protocol::admin::{AccountSpec, Role};
+use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, SiteConfig, Token};
+use moefed_protocol::limits::validate_name;
+
+use crate::authority::Listener;
+use crate::deployment::{get_admin_config_path, get_site_config_path};
+use crate::description::TrustAnchor;
+use crate::files::{get_parent_directory, read_input, write_private_file, write_toml};
+use crate::{Deployment, InputError, ensure_input};
+
+pub(crate) const OPERATOR_NAME: &str = "operator";
+const AUDITOR_NAME: &str = "auditor";
+const CA_FILE: &str = "ca.pem";
+const SECRET_COMMENT: &str = "Holds a secret token. Keep it readable by its owner only, and keep ca.pem beside it.";
+
+/// A new token that is on disk and that the cluster may not know yet.
+pub struct PendingRotation {
+    pub account: AccountSpec,
+    token_path: PathBuf,
+    token: Token,
+}
+
+impl Deployment {
+    pub fn get_credentials_path(&self, name: &str, role: Role) -> PathBuf {
+        match (name, role) {
+            (OPERATOR_NAME | AUDITOR_NAME, _) => get_admin_config_path(&self.directory),
+            (_, Role::Site) => get_site_config_path(&self.directory, name),
+            _ => self.directory.join("accounts").join(format!("{name}.toml")),
+        }
+    }
+
+    pub(crate) fn write_admin_credentials(&mut self) -> Result<()> {
+        self.create_accounts(&[OPERATOR_NAME.into()], Role::Operator)?;
+        self.create_accounts(&[AUDITOR_NAME.into()], Role::Auditor)?;
+        // The operator's addresses follow the description, so that the file outlives the first set of nodes.
+        let path = get_admin_config_path(&self.directory);
+        match self.read_token(OPERATOR_NAME, Role::Operator)? {
+            Some(token) => self.write_token(&path, OPERATOR_NAME, Role::Operator, token),
+            None => Ok(()),
+        }
+    }
+
+    /// Writes credentials for each of `names` that has none, and returns those names.
+    pub fn create_accounts(&mut self, names: &[String], role: Role) -> Result<Vec<String>> {
+        self.check_account_names(names, role)?;
+        let mut new_names = Vec::new();
+        for name in names {
+            if self.inventory.accounts.contains_key(name) {
+                continue;
+            }
+            let token = self.read_token(name, role)?.unwrap_or_else(generate_token);
+            let account = AccountSpec { name: name.clone(), role, token_hash: token.compute_hash() };
+            self.write_token(&self.get_credentials_path(name, role), name, role, token)?;
+            self.inventory.accounts.insert(name.clone(), account);
+            new_names.push(name.clone());
+        }
+        self.save_inventory()?;
+        Ok(new_names)
+    }
+
+    fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
+        let known_accounts = self.inventory.accounts.values().map(|account| (account.name.as_str(), account.role));
+        let mut accounts: BTreeMap<_, _> = known_accounts.map(|account| (account.0.to_lowercase(), account)).collect();
+        for name in names {
+            validate_name("account", name).map_err(|error| InputError(error.message))?;
+            let (known_name, known_role) = *accounts.entry(name.to_lowercase()).or_insert((name, role));
+            ensure_input!(
+                (known_name, known_role) == (name, role),
+                "the name {name:?} conflicts with account {known_name:?}, whose role is {known_role:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Stores a new token for `name`, or returns the token of an interrupted rotation.
+    pub fn begin_rotation(&self, name: &str, role: Role) -> Result<PendingRotation> {
+        validate_name("account", name).map_err(|error| InputError(error.message))?;
+        let token_path = self.directory.join("authority/rotations").join(name);
+        if !token_path.try_exists()? {
+            write_private_file(&token_path, generate_token().0)?;
+        }
+        let token = Token(fs::read_to_string(&token_path)?);
+        let account = AccountSpec { name: name.into(), role, token_hash: token.compute_hash() };
+        Ok(PendingRotation { account, token_path, token })
+    }
+
+    /// Puts the token into the account's file, once the cluster has accepted it. Returns the file's path.
+    pub fn complete_rotation(&mut self, rotation: PendingRotation) -> Result<PathBuf> {
+        let PendingRotation { account, token_path, token } = rotation;
+        let path = self.get_credentials_path(&account.name, account.role);
+        self.write_token(&path, &account.name, account.role, token)?;
+        self.inventory.accounts.insert(account.name.clone(), account);
+        self.save_inventory()?;
+        fs::remove_file(token_path)?;
+        Ok(path)
+    }
+
+    fn read_token(&self, name: &str, role: Role) -> Result<Option<Token>> {
+        let path = self.get_credentials_path(name, role);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        Ok(match role {
+            Role::Site => Some(load_config::<SiteConfig>(&path)?.token),
+            Role::Operator => load_config::<AdminConfig>(&path)?.operator_token,
+            Role::Auditor => load_config::<AdminConfig>(&path)?.auditor_token,
+        })
+    }
+
+    /// Writes the account's file. An operator's token and an auditor's may share one.
+    fn write_token(&self, path: &Path, name: &str, role: Role, token: Token) -> Result<()> {
+        let format = ConfigFormat::default();
+        let cluster_id = self.inventory.cluster_id.clone();
+        let connection = self.prepare_connection(get_parent_directory(path), role)?;
+        if role == Role::Site {
+            let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
+            let state_directory = parent.join(format!("{name}.state"));
+            let config = SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection };
+            return write_toml(path, SECRET_COMMENT, &config);
+        }
+        let mut config = AdminConfig { format, cluster_id, operator_token: None, auditor_token: None, connection };
+        if path.try_exists()? {
+            AdminConfig { operator_token: config.operator_token, auditor_token: config.auditor_token, .. } =
+                load_config(path)?;
+        }
+        *(if role == Role::Operator { &mut config.operator_token } else { &mut config.auditor_token }) = Some(token);
+        write_toml(path, SECRET_COMMENT, &config)
+    }
+
+    /// Returns how `role` reaches the cluster, and writes the authority that it trusts to `directory`.
+    fn prepare_connection(&self, directory: &Path, role: Role) -> Result<ConnectionConfig> {
+        let description = &self.inventory.description;
+        let api_anchor = description.api_certificate.as_ref().map(|certificate| &certificate.ca);
+        // Operators bypass the public address, unless an external certificate may name no other.
+        let public_address = description.public_address.as_ref().filter(|_| role == Role::Site || api_anchor.is_some());
+        let (addresses, anchor) = match public_address {
+            Some(address) => (vec![address.to_string()], description.public_ca.as_ref().or(api_anchor)),
+            None => (self.list_nodes().into_iter().map(|node| node.api_address).collect(), api_anchor),
+        };
+        let ca_pem = match anchor {
+            None => Some(self.load_authority(Listener::Api)?.certificate_pem.into_bytes()),
+            Some(TrustAnchor::File(path)) => Some(read_input(path)?),
+            Some(TrustAnchor::System) => None,
+        };
+        if let Some(ca_pem) = &ca_pem {
+            write_private_file(&directory.join(CA_FILE), ca_pem)?;
+        }
+        let ca_file = ca_pem.map(|_| CA_FILE.into());
+        Ok(ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() })
+    }
+}
+
+/// Returns 256 random bits. The prefix lets secret scanners recognize a token.
+fn generate_token() -> Token {
+    Token(format!("moefed_{}", Hash(rand::random())))
+}

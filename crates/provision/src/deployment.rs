@@ -1,0 +1,211 @@
+//! A deployment directory: every file that provisioning generates for one cluster.
+//!
+//! ```text
+//! admin.toml, ca.pem             the first operator and auditor
+//! authority/                     the authorities' keys, and the inventory
+//! nodes/NAME/                    everything that one node needs
+//! sites/NAME.toml, ca.pem        one site's kit is its TOML file and ca.pem
+//! accounts/NAME.toml, ca.pem     further operators and auditors
+//! ```
+//!
+//! Provisioning again adds what is missing. It never changes an existing key, certificate, token or node id.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use moefed_client::{Admin, ClusterSpec, StripeSource};
+use moefed_platform::load_config;
+use moefed_protocol::admin::{AccountSpec, Role};
+use moefed_protocol::{ModelLayout, NodeId, NodeSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::authority::{Authority, Listener};
+use crate::description::NodeDescription;
+use crate::files::{create_private_directory, get_parent_directory, write_private_file, write_toml};
+use crate::{Description, ensure_input};
+
+pub const DEFAULT_VALID_DAYS: u16 = 397;
+
+/// What has been provisioned so far. It holds no token.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Inventory {
+    pub cluster_id: String,
+    pub description: Description,
+    /// Every node that any description has named, so that an id is never given twice.
+    pub nodes: BTreeMap<String, NodeSpec>,
+    pub accounts: BTreeMap<String, AccountSpec>,
+}
+
+/// An open deployment directory. It is locked against other processes until it is dropped.
+pub struct Deployment {
+    pub(crate) directory: PathBuf,
+    pub(crate) inventory: Inventory,
+    _lock: File,
+}
+
+/// The names that one run of [`Deployment::provision`] created files for.
+#[derive(Debug, Default, Serialize)]
+pub struct ProvisionReport {
+    pub new_nodes: Vec<String>,
+    pub new_sites: Vec<String>,
+}
+
+impl Deployment {
+    pub fn is_provisioned(directory: &Path) -> bool {
+        get_inventory_path(directory).exists()
+    }
+
+    pub fn open(directory: &Path) -> Result<Self> {
+        ensure_input!(
+            Self::is_provisioned(directory),
+            "{directory:?} has no authority/inventory.toml: use the directory that `moefed cluster provision` wrote"
+        );
+        let lock = lock_directory(directory)?;
+        Ok(Self { directory: directory.into(), inventory: load_config(&get_inventory_path(directory))?, _lock: lock })
+    }
+
+    /// Opens the directory that holds `admin_config_path`.
+    pub fn open_beside(admin_config_path: &Path) -> Result<Self> {
+        Self::open(get_parent_directory(admin_config_path))
+    }
+
+    /// Creates the files that `description` and `site_names` require and that `directory` lacks.
+    pub fn provision(
+        directory: &Path,
+        description: Description,
+        site_names: &[String],
+    ) -> Result<(Self, ProvisionReport)> {
+        description.validate()?;
+        let mut deployment =
+            if Self::is_provisioned(directory) { Self::open(directory)? } else { Self::create(directory)? };
+        deployment.inventory.description = description;
+        let new_nodes = deployment.assign_node_ids()?;
+        deployment.write_admin_credentials()?;
+        let new_sites = deployment.create_accounts(site_names, Role::Site)?;
+        deployment.write_node_files()?;
+        Ok((deployment, ProvisionReport { new_nodes, new_sites }))
+    }
+
+    fn create(directory: &Path) -> Result<Self> {
+        let authority_directory = get_authority_directory(directory);
+        create_private_directory(&authority_directory)?;
+        let lock = lock_directory(directory)?;
+        ensure_input!(
+            !get_admin_config_path(directory).exists(),
+            "{directory:?} has an admin.toml but no authority/inventory.toml: restore that file or use another directory"
+        );
+        let cluster_id = format!("{:016x}", rand::random::<u64>());
+        for listener in [Listener::Api, Listener::Peer] {
+            Authority::create(&authority_directory, listener, &cluster_id)?;
+        }
+        let inventory = Inventory {
+            cluster_id,
+            description: Description::default(),
+            nodes: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+        };
+        let deployment = Self { directory: directory.into(), inventory, _lock: lock };
+        deployment.save_inventory()?;
+        Ok(deployment)
+    }
+
+    /// Returns the names of the new nodes.
+    fn assign_node_ids(&mut self) -> Result<Vec<String>> {
+        let mut new_names = Vec::new();
+        for NodeDescription { name, zone, api_address, peer_address, .. } in &self.inventory.description.nodes {
+            let known_node = self.inventory.nodes.get(name);
+            let node = NodeSpec {
+                id: known_node.map_or(NodeId(self.inventory.nodes.len() as u32), |node| node.id),
+                name: name.clone(),
+                zone: zone.clone(),
+                api_address: api_address.to_string(),
+                peer_address: peer_address.to_string(),
+            };
+            ensure_input!(
+                known_node.is_none_or(|known_node| *known_node == node),
+                "the zone or an address of node {name} has changed: describe it under a new name and remove the old node"
+            );
+            if self.inventory.nodes.insert(name.clone(), node).is_none() {
+                new_names.push(name.clone());
+            }
+        }
+        Ok(new_names)
+    }
+
+    pub(crate) fn save_inventory(&self) -> Result<()> {
+        write_toml(&get_inventory_path(&self.directory), "Written by moefed. Do not edit.", &self.inventory)
+    }
+
+    pub(crate) fn load_authority(&self, listener: Listener) -> Result<Authority> {
+        Authority::load(&get_authority_directory(&self.directory), listener)
+    }
+
+    pub fn is_initialized(directory: &Path) -> bool {
+        get_initialized_marker_path(directory).exists()
+    }
+
+    /// Creates the cluster on running, empty nodes, with `model` as version 0. It resumes an interrupted call.
+    pub async fn initialize_cluster(
+        &self,
+        admin: &Admin,
+        layout: ModelLayout,
+        model: Arc<dyn StripeSource>,
+    ) -> Result<()> {
+        let settings = self.inventory.description.settings.clone();
+        let spec = ClusterSpec { layout, nodes: self.list_nodes(), accounts: self.list_accounts(), settings };
+        admin.create_cluster(spec, model).await?;
+        write_private_file(&get_initialized_marker_path(&self.directory), "")
+    }
+
+    pub fn get_cluster_id(&self) -> &str {
+        &self.inventory.cluster_id
+    }
+
+    pub fn get_description(&self) -> &Description {
+        &self.inventory.description
+    }
+
+    /// Returns the nodes of the latest description.
+    pub fn list_nodes(&self) -> Vec<NodeSpec> {
+        self.inventory.description.nodes.iter().map(|node| self.inventory.nodes[&node.name].clone()).collect()
+    }
+
+    pub fn list_accounts(&self) -> Vec<AccountSpec> {
+        self.inventory.accounts.values().cloned().collect()
+    }
+}
+
+pub fn get_admin_config_path(directory: &Path) -> PathBuf {
+    directory.join("admin.toml")
+}
+
+pub fn get_site_config_path(directory: &Path, name: &str) -> PathBuf {
+    directory.join("sites").join(format!("{name}.toml"))
+}
+
+pub fn get_node_directory(directory: &Path, name: &str) -> PathBuf {
+    directory.join("nodes").join(name)
+}
+
+fn get_authority_directory(directory: &Path) -> PathBuf {
+    directory.join("authority")
+}
+
+fn get_inventory_path(directory: &Path) -> PathBuf {
+    get_authority_directory(directory).join("inventory.toml")
+}
+
+fn get_initialized_marker_path(directory: &Path) -> PathBuf {
+    get_authority_directory(directory).join("initialized")
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let path = get_authority_directory(directory);
+    let file = File::open(&path).with_context(|| format!("cannot open {path:?}"))?;
+    file.lock().with_context(|| format!("cannot lock {path:?}"))?;
+    Ok(file)
+}

@@ -1,0 +1,31 @@
+//! Turns a description of a cluster into the files that its nodes, operators and sites need, and runs local clusters.
+
+mod authority;
+mod credentials;
+pub mod deployment;
+pub mod description;
+mod files;
+pub mod local_cluster;
+mod node_files;
+mod node_process;
+mod ports;
+pub mod site_list;
+
+pub use deployment::Deployment;
+pub use description::Description;
+pub use local_cluster::{LocalCluster, LocalClusterOptions};
+pub use node_process::NodeProcess;
+pub use ports::PortReservation;
+
+/// An error in a file or an argument that the operator wrote.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InputError(pub String);
+
+/// Returns an [`InputError`] with a formatted message unless `condition` holds.
+macro_rules! ensure_input {
+    ($condition:expr, $($message:tt)+) => {
+        anyhow::ensure!($condition, $crate::InputError(format!($($message)+)))
+    };
+}
+pub(crate) use ensure_input;

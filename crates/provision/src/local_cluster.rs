@@ -1,0 +1,249 @@
+//! A cluster of node processes on this machine's loopback interface. No node is restarted unless the caller asks.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use moefed_client::{Admin, ClientOptions, StripeSource};
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::{ModelLayout, Settings};
+
+use crate::deployment::{get_admin_config_path, get_node_directory, get_site_config_path};
+use crate::description::NodeDescription;
+use crate::{Deployment, Description, NodeProcess, PortReservation};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Maps the address that a node listens on to the one that others connect to, such as a relay's.
+pub type AddressMapper = Arc<dyn Fn(SocketAddr) -> io::Result<SocketAddr> + Send + Sync>;
+
+/// An existing `data_directory` keeps its own nodes, sites and settings.
+#[derive(Clone)]
+pub struct LocalClusterOptions {
+    /// The `moefed` executable.
+    pub binary: PathBuf,
+    pub data_directory: PathBuf,
+    pub node_count: usize,
+    pub site_count: usize,
+    /// Nodes join this many zones in turn; 0 gives no zones.
+    pub zone_count: usize,
+    pub site_data_directory: Option<PathBuf>,
+    pub settings: Settings,
+    pub resources: NodeResources,
+    pub advertise: Option<AddressMapper>,
+    /// Bounds each wait for the nodes.
+    pub timeout: Duration,
+}
+
+impl LocalClusterOptions {
+    pub fn new(binary: impl Into<PathBuf>, data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            data_directory: data_directory.into(),
+            node_count: 5,
+            site_count: 8,
+            zone_count: 0,
+            site_data_directory: None,
+            settings: Settings::default(),
+            resources: NodeResources::default(),
+            advertise: None,
+            timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Dropping it kills every node.
+pub struct LocalCluster {
+    directory: PathBuf,
+    timeout: Duration,
+    nodes: Vec<(String, NodeProcess)>,
+    _ports: Vec<PortReservation>,
+}
+
+impl LocalCluster {
+    /// Starts the nodes, imports `model` unless the cluster exists, and waits until every node is ready.
+    pub async fn start(
+        options: LocalClusterOptions,
+        layout: ModelLayout,
+        model: Arc<dyn StripeSource>,
+    ) -> Result<Self> {
+        let cluster = Self::start_nodes(options)?;
+        if !cluster.is_initialized() {
+            cluster.initialize(layout, model).await?;
+        }
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
+    }
+
+    /// Provisions the directory unless that has been done, and starts the node processes.
+    pub fn start_nodes(options: LocalClusterOptions) -> Result<Self> {
+        let directory = std::path::absolute(&options.data_directory)?;
+        let (deployment, ports) =
+            if Deployment::is_provisioned(&directory) { reopen(&directory)? } else { provision(&directory, &options)? };
+        let mut nodes = Vec::new();
+        for node in deployment.list_nodes() {
+            let process = NodeProcess::new(options.binary.clone(), get_node_directory(&directory, &node.name));
+            process.start()?;
+            nodes.push((node.name, process));
+        }
+        Ok(Self { directory, timeout: options.timeout, nodes, _ports: ports })
+    }
+
+    pub fn is_initialized(&self) -> bool {
+        Deployment::is_initialized(&self.directory)
+    }
+
+    /// Creates the cluster with `model` as version 0.
+    pub async fn initialize(&self, layout: ModelLayout, model: Arc<dyn StripeSource>) -> Result<()> {
+        let (deployment, admin) = (Deployment::open(&self.directory)?, self.connect_admin()?);
+        self.watch_nodes(deployment.initialize_cluster(&admin, layout, model)).await
+    }
+
+    /// Fails if a node exits by itself meanwhile.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let admin = self.connect_admin()?;
+        let deadline = tokio::time::Instant::now() + self.timeout;
+        self.watch_nodes(async {
+            loop {
+                let status = admin.get_status().await?;
+                let Some(node) = status.nodes.iter().find(|node| !node.ready) else { return Ok(()) };
+                if tokio::time::Instant::now() >= deadline {
+                    bail!("node {} is not ready after {:?}. {}", node.name, self.timeout, status.problems.join(" "));
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        })
+        .await
+    }
+
+    /// Runs `work` until it completes or a node exits.
+    async fn watch_nodes(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            result = work => result,
+            description = self.wait_for_node_exit() => Err(anyhow!(description)),
+        }
+    }
+
+    /// Waits until a node exits other than by [`Self::kill_node`], and describes the exit.
+    pub async fn wait_for_node_exit(&self) -> String {
+        loop {
+            for (name, process) in &self.nodes {
+                if let Some(status) = process.reap() {
+                    let log = std::fs::read_to_string(process.get_log_path()).unwrap_or_default();
+                    let last_line = log.lines().last().unwrap_or_default();
+                    return format!(
+                        "node {name} exited ({status}); {:?} ends with: {last_line}",
+                        process.get_log_path()
+                    );
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub fn connect_admin(&self) -> Result<Admin> {
+        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        connect_admin(&self.get_admin_config_path(), options)
+    }
+
+    pub fn get_admin_config_path(&self) -> PathBuf {
+        get_admin_config_path(&self.directory)
+    }
+
+    pub fn get_site_config_path(&self, index: usize) -> PathBuf {
+        get_site_config_path(&self.directory, &format_site_name(index))
+    }
+
+    pub fn list_node_names(&self) -> Vec<String> {
+        self.nodes.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn get_node(&self, name: &str) -> Result<&NodeProcess> {
+        let node = self.nodes.iter().find(|(node_name, _)| node_name == name);
+        node.map(|(_, process)| process).with_context(|| format!("the cluster has no node named {name:?}"))
+    }
+
+    pub fn get_node_pid(&self, name: &str) -> Option<u32> {
+        self.get_node(name).ok()?.get_pid()
+    }
+
+    pub fn get_node_data_directory(&self, name: &str) -> PathBuf {
+        get_node_directory(&self.directory, name).join("data")
+    }
+
+    pub fn kill_node(&self, name: &str) -> Result<()> {
+        self.get_node(name)?.kill()
+    }
+
+    pub fn start_node(&self, name: &str) -> Result<()> {
+        self.get_node(name)?.start()
+    }
+
+    pub fn pause_node(&self, name: &str) -> Result<()> {
+        self.get_node(name)?.pause()
+    }
+
+    pub fn resume_node(&self, name: &str) -> Result<()> {
+        self.get_node(name)?.resume()
+    }
+
+    /// Kills every node. Everything acknowledged is already durable, so there is nothing to flush.
+    pub fn stop(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|(_, process)| process.kill())
+    }
+}
+
+pub fn format_site_name(index: usize) -> String {
+    format!("site-{index:03}")
+}
+
+fn reopen(directory: &Path) -> Result<(Deployment, Vec<PortReservation>)> {
+    let deployment = Deployment::open(directory)?;
+    let mut ports = Vec::new();
+    for node in &deployment.get_description().nodes {
+        for address in [node.get_api_listen_address(), node.get_peer_listen_address()] {
+            let describe = || format!("cannot bind {address} for node {}; is the cluster already running?", node.name);
+            ports.push(PortReservation::reserve(address).with_context(describe)?);
+        }
+    }
+    Ok((deployment, ports))
+}
+
+fn provision(directory: &Path, options: &LocalClusterOptions) -> Result<(Deployment, Vec<PortReservation>)> {
+    let advertise =
+        |port: &PortReservation| options.advertise.as_ref().map_or(Ok(port.address), |map| map(port.address));
+    let mut ports = Vec::new();
+    let mut nodes = Vec::new();
+    for index in 0..options.node_count {
+        let (api_port, peer_port) = (PortReservation::reserve_any()?, PortReservation::reserve_any()?);
+        nodes.push(NodeDescription {
+            name: format!("node-{index}"),
+            zone: index.checked_rem(options.zone_count).map(|zone_index| format!("zone-{zone_index}")),
+            api_address: advertise(&api_port)?.into(),
+            peer_address: advertise(&peer_port)?.into(),
+            api_listen_address: Some(api_port.address),
+            peer_listen_address: Some(peer_port.address),
+            data_directory: None,
+        });
+        ports.extend([api_port, peer_port]);
+    }
+    let description = Description {
+        nodes,
+        settings: options.settings.clone(),
+        resources: options.resources.clone(),
+        site_state_directory: options.site_data_directory.as_ref().map(std::path::absolute).transpose()?,
+        ..Description::default()
+    };
+    let site_names: Vec<_> = (0..options.site_count).map(format_site_name).collect();
+    Ok((Deployment::provision(directory, description, &site_names)?.0, ports))
+}
+
+pub fn connect_admin(path: &Path, options: ClientOptions) -> Result<Admin> {
+    let mut config: moefed_protocol::config::AdminConfig = moefed_platform::load_config(path)?;
+    config.resolve_paths(crate::files::get_parent_directory(path));
+    let https = moefed_platform::HttpsOptions { ca_file: config.connection.ca_file.clone(), ..Default::default() };
+    Ok(Admin::open(config, options, Arc::new(moefed_platform::HttpsTransport::new(https)?))?)
+}

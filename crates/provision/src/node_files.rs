@@ -1,0 +1,84 @@
+//! The files of each node: `node.toml`, which follows the description, and certificates, which only a renewal changes.
+
+use std::path::Path;
+
+use anyhow::Result;
+use moefed_protocol::config::{ConfigFormat, NodeConfig};
+
+use crate::authority::Listener;
+use crate::credentials::OPERATOR_NAME;
+use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
+use crate::description::NodeDescription;
+use crate::files::{read_input, write_private_file, write_toml};
+use crate::{Deployment, ensure_input};
+
+const PEER_CA_FILE: &str = "peer-ca.pem";
+const NODE_CONFIG_COMMENT: &str = "Written by `moefed cluster provision`, which overwrites it. Edit the description.";
+
+impl Deployment {
+    pub(crate) fn write_node_files(&self) -> Result<()> {
+        let peer_ca_pem = self.load_authority(Listener::Peer)?.certificate_pem;
+        for node in &self.inventory.description.nodes {
+            let directory = get_node_directory(&self.directory, &node.name);
+            for listener in [Listener::Api, Listener::Peer] {
+                if !listener.get_certificate_files(&directory).certificate_file.try_exists()? {
+                    self.write_certificate(node, listener, DEFAULT_VALID_DAYS)?;
+                }
+            }
+            write_private_file(&directory.join(PEER_CA_FILE), &peer_ca_pem)?;
+            write_toml(&directory.join("node.toml"), NODE_CONFIG_COMMENT, &self.build_node_config(node))?;
+        }
+        Ok(())
+    }
+
+    /// Replaces both certificates of the named nodes, or of all if `node_names` is empty. Returns the nodes' names.
+    pub fn renew_certificates(&self, node_names: &[String], valid_days: u16) -> Result<Vec<String>> {
+        let nodes = &self.inventory.description.nodes;
+        for name in node_names {
+            ensure_input!(nodes.iter().any(|node| node.name == *name), "the description has no node named {name:?}");
+        }
+        let mut renewed_names = Vec::new();
+        for node in nodes.iter().filter(|node| node_names.is_empty() || node_names.contains(&node.name)) {
+            self.write_certificate(node, Listener::Api, valid_days)?;
+            self.write_certificate(node, Listener::Peer, valid_days)?;
+            renewed_names.push(node.name.clone());
+        }
+        Ok(renewed_names)
+    }
+
+    fn write_certificate(&self, node: &NodeDescription, listener: Listener, valid_days: u16) -> Result<()> {
+        let description = &self.inventory.description;
+        let directory = get_node_directory(&self.directory, &node.name);
+        let addresses = match (listener, &description.api_certificate) {
+            (Listener::Api, Some(external)) => {
+                let (certificate, key) = (read_input(&external.certificate_file)?, read_input(&external.key_file)?);
+                let files = listener.get_certificate_files(&directory);
+                write_private_file(&files.key_file, key)?;
+                return write_private_file(&files.certificate_file, certificate);
+            }
+            (Listener::Api, None) => description.public_address.iter().chain([&node.api_address]).collect(),
+            (Listener::Peer, _) => vec![&node.peer_address],
+        };
+        let hosts = addresses.into_iter().map(|address| address.host.clone()).collect();
+        self.load_authority(listener)?.issue_certificate(&directory, &node.name, hosts, valid_days)
+    }
+
+    fn build_node_config(&self, node: &NodeDescription) -> NodeConfig {
+        let inventory = &self.inventory;
+        NodeConfig {
+            format: ConfigFormat::default(),
+            cluster_id: inventory.cluster_id.clone(),
+            node_id: inventory.nodes[&node.name].id,
+            data_directory: node.data_directory.clone().unwrap_or_else(|| "data".into()),
+            api_listen_address: node.get_api_listen_address(),
+            peer_listen_address: node.get_peer_listen_address(),
+            ca_file: PEER_CA_FILE.into(),
+            bootstrap_token_hash: inventory.accounts[OPERATOR_NAME].token_hash,
+            assume_no_disk_rollback: inventory.description.assume_no_disk_rollback,
+            api_certificate: Listener::Api.get_certificate_files(Path::new("")),
+            peer_certificate: Listener::Peer.get_certificate_files(Path::new("")),
+            resources: inventory.description.resources.clone(),
+            nodes: self.list_nodes(),
+        }
+    }
+}

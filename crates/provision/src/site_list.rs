@@ -1,0 +1,65 @@
+//! Reads site names from a CSV file as spreadsheets save it.
+//!
+//! The header is the first row with a name column; it also fixes the delimiter. Rows above it, empty rows, comment rows
+//! and other columns are ignored.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use moefed_protocol::limits::validate_name;
+
+use crate::files::read_input;
+use crate::{InputError, ensure_input};
+
+/// In order of preference, without case, spaces or punctuation.
+const NAME_HEADERS: [&str; 3] = ["site", "sitename", "name"];
+
+pub fn read_site_names(path: &Path) -> Result<Vec<String>> {
+    let bytes = read_input(path)?;
+    // A byte-order mark selects UTF-16. Valid names are ASCII, so a legacy encoding affects ignored columns only.
+    let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
+    parse_site_names(&text).with_context(|| format!("invalid site list {path:?}"))
+}
+
+fn parse_site_names(text: &str) -> Result<Vec<String>> {
+    let mut tables = Vec::new();
+    for delimiter in *b",;\t|" {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        let rows = builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
+        let header = rows.iter().enumerate().find_map(|(index, row)| Some((index, find_name_column(row)?)));
+        tables.extend(header.map(|(header_index, column)| (header_index, column, rows)));
+    }
+    let (header_index, column, rows) = tables
+        .into_iter()
+        .min_by_key(|(header_index, ..)| *header_index)
+        .ok_or_else(|| InputError("expected a header row with a column called \"site\" or \"name\"".into()))?;
+    collect_names(&rows[header_index + 1..], column)
+}
+
+fn find_name_column(row: &StringRecord) -> Option<usize> {
+    let normalize = |cell: &str| cell.to_lowercase().replace([' ', '\u{a0}', '_', '-'], "");
+    NAME_HEADERS.iter().find_map(|header| row.iter().position(|cell| normalize(cell) == *header))
+}
+
+fn collect_names(rows: &[StringRecord], column: usize) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    // Names that differ only in case would share a file on some file systems.
+    let mut lines_by_lowercase_name = BTreeMap::new();
+    for row in rows.iter().filter(|row| !row.as_slice().is_empty() && !row[0].starts_with('#')) {
+        let line = row.position().map_or(0, csv::Position::line);
+        let name = row.get(column).unwrap_or_default();
+        validate_name("site", name).map_err(|error| InputError(format!("line {line}: {error}")))?;
+        ensure_input!(find_name_column(&StringRecord::from(vec![name])).is_none(), "line {line} repeats the header");
+        let first_line = *lines_by_lowercase_name.entry(name.to_lowercase()).or_insert(line);
+        ensure_input!(
+            lines_by_lowercase_name.len() > names.len(),
+            "line {line}: site {name:?} is also on line {first_line}"
+        );
+        names.push(name.to_owned());
+    }
+    ensure_input!(!names.is_empty(), "no site follows the header row");
+    Ok(names)
+}

@@ -1,0 +1,139 @@
+//! The files that provisioning writes, and what a second run leaves alone.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use moefed_platform::load_config;
+use moefed_protocol::admin::Role;
+use moefed_protocol::config::{AdminConfig, NodeConfig, SiteConfig};
+use moefed_provision::{Deployment, Description};
+
+fn describe_nodes(names: &[&str]) -> String {
+    let describe =
+        |name| format!("[[nodes]]\nname = '{name}'\napi_address = '{name}.test:1'\npeer_address = '{name}.test:2'\n");
+    names.iter().map(describe).collect()
+}
+
+fn provision(directory: &Path, description: &str, site_names: &[&str]) -> Result<Deployment, String> {
+    let path = directory.join("cluster.toml");
+    fs::write(&path, format!("format = 1\n{description}")).unwrap();
+    let site_names: Vec<_> = site_names.iter().map(ToString::to_string).collect();
+    Description::load(&path)
+        .and_then(|description| Deployment::provision(&directory.join("output"), description, &site_names))
+        .map(|(deployment, _)| deployment)
+        .map_err(|error| format!("{error:#}"))
+}
+
+/// Also asserts that every file and directory is private.
+fn read_private_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?} is not private");
+        if path.is_dir() {
+            files.extend(read_private_files(&path));
+        } else {
+            files.insert(path.clone(), fs::read(path).unwrap());
+        }
+    }
+    files
+}
+
+fn list_changed_files(before: &BTreeMap<PathBuf, Vec<u8>>, directory: &Path) -> Vec<String> {
+    let after = read_private_files(directory);
+    let changed_paths = before.keys().filter(|path| after.get(*path) != before.get(*path));
+    changed_paths.map(|path| path.strip_prefix(directory).unwrap().display().to_string()).collect()
+}
+
+#[test]
+fn second_run_adds_files_and_keeps_credentials_and_node_ids() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("output");
+    provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north", "south"]).unwrap();
+    fs::remove_file(output.join("sites/south.toml")).unwrap();
+    let files = read_private_files(&output);
+    let admin: AdminConfig = load_config(output.join("admin.toml")).unwrap();
+    provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north", "south"]).unwrap();
+    assert_eq!(read_private_files(&output), files);
+
+    let deployment = provision(directory.path(), &describe_nodes(&["d", "c", "b"]), &["east", "north"]).unwrap();
+    assert_eq!(deployment.list_nodes().iter().map(|node| node.id.0).collect::<Vec<_>>(), [3, 2, 1]);
+    let expected_changes = ["admin.toml", "authority/inventory.toml", "nodes/b/node.toml", "nodes/c/node.toml"];
+    assert_eq!(list_changed_files(&files, &output), expected_changes);
+    let new_admin: AdminConfig = load_config(output.join("admin.toml")).unwrap();
+    assert_eq!(new_admin.connection.addresses, ["d.test:1", "c.test:1", "b.test:1"]);
+    assert_eq!((new_admin.operator_token, new_admin.auditor_token), (admin.operator_token, admin.auditor_token));
+    assert!(output.join("sites/east.toml").exists());
+    assert_eq!(load_config::<NodeConfig>(output.join("nodes/d/node.toml")).unwrap().node_id.0, 3);
+}
+
+#[test]
+fn renewal_changes_only_the_certificates_of_the_named_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("output");
+    let deployment = provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north"]).unwrap();
+    let files = read_private_files(&output);
+    deployment.renew_certificates(&["b".into()], 30).unwrap();
+    assert_eq!(list_changed_files(&files, &output), ["nodes/b/api.pem", "nodes/b/peer.pem"]);
+    assert!(deployment.renew_certificates(&["x".into()], 30).unwrap_err().to_string().contains("\"x\""));
+}
+
+#[test]
+fn interrupted_rotation_keeps_the_old_kit_and_resumes_with_the_same_token() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("output");
+    let mut deployment = provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north", "south"]).unwrap();
+    let files = read_private_files(&output);
+    let token_hash = deployment.begin_rotation("north", Role::Site).unwrap().account.token_hash;
+    assert!(list_changed_files(&files, &output).is_empty());
+    let rotation = deployment.begin_rotation("north", Role::Site).unwrap();
+    let path = deployment.complete_rotation(rotation).unwrap();
+    assert_eq!(load_config::<SiteConfig>(path).unwrap().token.compute_hash(), token_hash);
+    assert_eq!(list_changed_files(&files, &output), ["authority/inventory.toml", "sites/north.toml"]);
+    assert_ne!(deployment.begin_rotation("north", Role::Site).unwrap().account.token_hash, token_hash);
+}
+
+#[test]
+fn public_address_and_external_certificate_reach_the_kits_and_nodes() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["certificate.pem", "key.pem", "proxy-ca.pem"] {
+        fs::write(directory.path().join(name), name).unwrap();
+    }
+    let header = "public_address = '[::1]:443'\npublic_ca = 'proxy-ca.pem'\n\
+                  [api_certificate]\ncertificate_file = 'certificate.pem'\nkey_file = 'key.pem'\nca = 'system'\n";
+    provision(directory.path(), &(header.to_owned() + &describe_nodes(&["a", "b", "c"])), &["north"]).unwrap();
+    let output = directory.path().join("output");
+    let connection = load_config::<SiteConfig>(output.join("sites/north.toml")).unwrap().connection;
+    assert_eq!((connection.addresses, connection.connect_to_nodes), (vec!["[::1]:443".to_owned()], false));
+    assert_eq!(fs::read(output.join("sites").join(connection.ca_file.unwrap())).unwrap(), b"proxy-ca.pem");
+    assert_eq!(fs::read(output.join("nodes/a/api.pem")).unwrap(), b"certificate.pem");
+    assert_eq!(fs::read(output.join("nodes/a/api.key")).unwrap(), b"key.pem");
+    assert!(fs::read(output.join("nodes/a/peer.pem")).unwrap().starts_with(b"-----BEGIN CERTIFICATE"));
+}
+
+#[test]
+fn invalid_descriptions_name_the_cause_and_change_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let nodes = describe_nodes(&["a", "b", "c"]);
+    provision(directory.path(), &nodes, &["north"]).unwrap();
+    let files = read_private_files(&directory.path().join("output"));
+    for (description, site_name, expected_text) in [
+        (describe_nodes(&["a", "b"]), "north", "the node count is 2"),
+        (describe_nodes(&["a", "b", "A"]), "north", "two nodes are named"),
+        (nodes.replace("b.test:2", "a.test:1"), "north", "a.test:1 of node b is used twice"),
+        (nodes.replace("b.test:2", "b.test"), "north", "line 9: address is \"b.test\""),
+        (nodes.replace("b.test:2", "https://b.test:2"), "north", "expected host:port"),
+        (nodes.replace("b.test:2", "b.test:3"), "north", "an address of node b has changed"),
+        (nodes.replace("name = 'c'", "name = 'c'\nzone = 'x'"), "north", "node a has no zone"),
+        (format!("public_adress = 'x:1'\n{nodes}"), "north", "unknown field `public_adress`"),
+        (format!("[settings]\nretained_rounds = 0\n{nodes}"), "north", "retained_rounds is 0"),
+        (nodes.clone(), "operator", "conflicts with account \"operator\""),
+        (nodes.clone(), "North", "conflicts with account \"north\""),
+    ] {
+        let message = provision(directory.path(), &description, &[site_name]).err().expect(expected_text);
+        assert!(message.contains(expected_text), "{message}");
+        assert_eq!(read_private_files(&directory.path().join("output")), files, "{expected_text}");
+    }
+}

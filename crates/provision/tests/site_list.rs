@@ -1,0 +1,46 @@
+//! Site lists as people and spreadsheets save them.
+
+use moefed_provision::site_list::read_site_names;
+
+fn read_list(content: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, content).unwrap();
+    read_site_names(file.path()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn saved_variants_give_the_same_names() {
+    let utf16: Vec<u8> =
+        "\u{feff}site\tcity\r\nnorth\tZürich\r\n007\t\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let variants: [&[u8]; 9] = [
+        b"site\nnorth\n007",
+        b"\xef\xbb\xbfsite,city\r\nnorth,Oslo\r\n007,Rome\r\n,\r\n\r\n",
+        b"sep=;\ncity;Site Name\nZ\xfcrich;north\n\"Rome; Italy\";007\n;\n",
+        b"Hospitals of the network,,\n,,\nbeds,NAME,city\n12, north ,\"Oslo,\nNorway\"\n3,007\n",
+        b"name,site\nNorth General Hospital,north\nSt. Mary's,007\n",
+        b"site\rnorth\r# closed: east\r007\r",
+        b"\"site\",\"city\"\n\"north\",\"Oslo\"\n  \n\"007\",\"Rome\"\n",
+        "site|city\nnorth\u{a0}|Oslo\n007|Rome\n".as_bytes(),
+        &utf16,
+    ];
+    for variant in variants {
+        assert_eq!(read_list(variant).unwrap(), ["north", "007"], "{}", variant.escape_ascii());
+    }
+}
+
+#[test]
+fn invalid_lists_name_the_line_and_the_cause() {
+    for (content, expected_text) in [
+        ("", "expected a header row"),
+        ("north\nsouth\n", "expected a header row"),
+        ("site,city\n", "no site follows"),
+        ("site,city\nnorth,Oslo\n,Rome\n", "line 3: site name \"\""),
+        ("site\nnorth\nSt. Mary\n", "line 3: site name \"St. Mary\""),
+        ("site\n../north\n", "line 2: site name \"../north\""),
+        ("site\nnorth\nsouth\nNorth\n", "line 4: site \"North\" is also on line 2"),
+        ("site\nnorth\nsite\nsouth\n", "line 3 repeats the header"),
+    ] {
+        let message = read_list(content).unwrap_err();
+        assert!(message.contains(expected_text), "{content:?}: {message}");
+    }
+}
