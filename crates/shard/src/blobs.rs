@@ -1,0 +1,148 @@
+//! Reads chunks and weights from the local store or, when it lacks them, from another replica.
+//!
+//! Whatever comes from a peer is verified against its hash, and stored if this node holds the stripe.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use moefed_platform::Lane;
+use moefed_platform::process::run_compute;
+use moefed_protocol::{ApiError, ErrorCode, Hash, NodeId, StripeIndex, SubmissionId, Version};
+use moefed_store::{BlobKey, Store, StoreError};
+
+use crate::cache::Cache;
+use crate::ledger_view::{LedgerReader, get_layout};
+use crate::peer_api::format_read_operation;
+use crate::peers::Peers;
+
+/// Holds the bases that base-aware chunks are decoded against, and the versions that downloads are encoded from.
+const WEIGHTS_CACHE_BYTES: usize = 192 << 20;
+
+pub(crate) type Weights = Arc<Vec<f32>>;
+
+/// A chunk of `submission` or, without one, a stripe's weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BlobId {
+    pub stripe: StripeIndex,
+    pub hash: Hash,
+    pub submission: Option<SubmissionId>,
+}
+
+impl BlobId {
+    pub fn for_weights(stripe: StripeIndex, hash: Hash) -> Self {
+        Self { stripe, hash, submission: None }
+    }
+
+    pub fn get_key(&self) -> BlobKey {
+        match self.submission {
+            Some(submission) => BlobKey::Chunk { submission, stripe: self.stripe },
+            None => BlobKey::Weights { stripe: self.stripe, hash: self.hash },
+        }
+    }
+
+    pub async fn verify(&self, data: &Bytes) -> Result<(), ApiError> {
+        let data = data.clone();
+        match run_compute(move || Hash::compute(&data)).await {
+            actual if actual == self.hash => Ok(()),
+            actual => Err(ApiError::invalid_input(format!("{self} has hash {actual}, expected {}", self.hash))),
+        }
+    }
+}
+
+impl fmt::Display for BlobId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.submission {
+            Some(submission) => {
+                write!(formatter, "the chunk of submission {submission:.16} for stripe {}", self.stripe)
+            }
+            None => write!(formatter, "weights {:.16} of stripe {}", self.hash, self.stripe),
+        }
+    }
+}
+
+/// Lets the store write cached weights without a copy.
+struct WeightsBytes(Weights);
+
+impl AsRef<[u8]> for WeightsBytes {
+    fn as_ref(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+}
+
+pub(crate) struct Blobs {
+    node_id: NodeId,
+    store: Store,
+    ledger: LedgerReader,
+    peers: Arc<Peers>,
+    weights_cache: Cache<Hash, Weights>,
+    pub repaired_count: AtomicU64,
+}
+
+impl Blobs {
+    pub fn new(node_id: NodeId, store: Store, ledger: LedgerReader, peers: Arc<Peers>) -> Self {
+        let weights_cache = Cache::new(WEIGHTS_CACHE_BYTES);
+        Self { node_id, store, ledger, peers, weights_cache, repaired_count: AtomicU64::new(0) }
+    }
+
+    /// Stores `data`, which has been verified against `blob.hash`, durably.
+    pub async fn put(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        self.store.put(blob.get_key(), blob.hash, data).await.map_err(|error| {
+            let code = if matches!(error, StoreError::DiskFull) { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
+            ApiError::new(code, format!("node {} cannot store {blob}: {error}", self.node_id))
+        })
+    }
+
+    pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
+        self.weights_cache.insert(hash, 4 * weights.len(), weights.clone());
+        self.put(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
+    }
+
+    pub async fn load(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        if let Some(data) = self.store.get(&blob.get_key()).await {
+            return Ok(data);
+        }
+        let data = self.fetch(blob).await?;
+        if self.ledger.read(|ledger| ledger.get_placement().get_stripe(blob.stripe).is_held_by(self.node_id)) {
+            // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
+            let _ = self.restore(blob, data.clone()).await;
+        }
+        Ok(data)
+    }
+
+    /// Reads `blob` from another replica.
+    pub async fn fetch(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        let placement = self.ledger.read(|ledger| ledger.get_placement().get_stripe(blob.stripe).clone());
+        let operation = &format_read_operation(blob);
+        let read = |node| async move {
+            let data = self.peers.send(node, operation, Bytes::new(), Lane::Bulk).await?;
+            blob.verify(&data).await?;
+            Ok(data)
+        };
+        let result = self.peers.read_from_any(&placement, read).await;
+        result.map_err(|error| ApiError::unavailable(format!("cannot fetch {blob}: {error}")))
+    }
+
+    /// Stores a blob that this node should have held already.
+    pub async fn restore(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        self.put(blob, data).await?;
+        self.repaired_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
+        let parameter_count = self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
+        let load = async {
+            let data = self.load(BlobId::for_weights(stripe, hash)).await?;
+            Ok(Arc::new(run_compute(move || bytemuck::pod_collect_to_vec(&data)).await))
+        };
+        self.weights_cache.get_or_load(hash, 4 * parameter_count, load).await
+    }
+
+    pub async fn load_version_weights(&self, stripe: StripeIndex, version: Version) -> Result<Weights, ApiError> {
+        let hash = self.ledger.read(|ledger| ledger.get_version(version).map(|hashes| hashes[stripe.to_usize()]));
+        let hash = hash.ok_or_else(|| ApiError::unavailable(format!("version {version} has been released")))?;
+        self.load_weights(stripe, hash).await
+    }
+}

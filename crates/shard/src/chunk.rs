@@ -1,0 +1,75 @@
+//! A submission's chunk for one stripe, and its decoding.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use moefed_platform::process::run_compute;
+use moefed_protocol::{ApiError, ChunkInfo, Manifest, ModelLayout, StripeIndex, SubmissionId};
+
+use crate::blobs::{BlobId, Blobs};
+use crate::ledger_view::HeldStripes;
+
+thread_local! {
+    /// Reused, so that decoding touches no fresh pages. The decoder overwrites all of it.
+    static DECODE_BUFFER: RefCell<Vec<f32>> = const { RefCell::new(Vec::new()) };
+}
+
+#[derive(Clone)]
+pub(crate) struct Chunk {
+    pub submission: SubmissionId,
+    pub manifest: Arc<Manifest>,
+    index: usize,
+}
+
+impl Chunk {
+    pub fn find(submission: SubmissionId, manifest: Arc<Manifest>, stripe: StripeIndex) -> Result<Self, ApiError> {
+        match manifest.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe) {
+            Ok(index) => Ok(Self { submission, manifest, index }),
+            Err(_) => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
+        }
+    }
+
+    pub fn iterate_held(
+        submission: SubmissionId,
+        manifest: &Arc<Manifest>,
+        held_stripes: &HeldStripes,
+    ) -> impl Iterator<Item = Self> {
+        let indexes = (0..manifest.chunks.len()).filter(|index| held_stripes.contains(manifest.chunks[*index].stripe));
+        indexes.map(move |index| Self { submission, manifest: manifest.clone(), index })
+    }
+
+    pub fn get_info(&self) -> &ChunkInfo {
+        &self.manifest.chunks[self.index]
+    }
+
+    pub fn get_blob(&self) -> BlobId {
+        BlobId { stripe: self.get_info().stripe, hash: self.get_info().hash, submission: Some(self.submission) }
+    }
+
+    /// Decodes `encoded` and passes the deltas to `consume` on the same core, while they are in its cache.
+    pub async fn decode<T: Send + 'static>(
+        &self,
+        encoded: Bytes,
+        layout: &ModelLayout,
+        blobs: &Blobs,
+        consume: impl FnOnce(&[f32]) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let stripe = self.get_info().stripe;
+        let (group, parameter_count) = (layout.get_stripe(stripe).group, layout.get_stripe(stripe).parameter_count);
+        let base = match moefed_codec::requires_base(&encoded) {
+            true => Some(blobs.load_version_weights(stripe, self.manifest.base_version).await?),
+            false => None,
+        };
+        let decode = move |buffer: &mut Vec<f32>| {
+            if buffer.len() < parameter_count {
+                buffer.resize(parameter_count, 0.0);
+            }
+            let deltas = &mut buffer[..parameter_count];
+            moefed_codec::decode_delta(&encoded, base.as_deref().map(Vec::as_slice), deltas).map(|()| consume(deltas))
+        };
+        let result = run_compute(move || DECODE_BUFFER.with_borrow_mut(decode)).await;
+        result
+            .map_err(|error| ApiError::invalid_input(format!("cannot decode {} of {group}: {error}", self.get_blob())))
+    }
+}

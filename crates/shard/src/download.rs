@@ -1,0 +1,123 @@
+//! Serves published weights, encoded against the stripe that the site holds.
+//!
+//! Each variant is encoded once per node: concurrent requests share one encoding, and the store keeps it for later ones.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_ledger::Ledger;
+use moefed_platform::Lane;
+use moefed_platform::process::{run_compute, spawn};
+use moefed_platform::record::encode_message;
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex};
+use moefed_store::BlobKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Shard;
+use crate::blobs::BlobId;
+use crate::cache::Cache;
+use crate::ledger_view::{find_retained_weights, get_layout};
+use crate::peer_api::ENCODE_WEIGHTS;
+
+const DOWNLOAD_CACHE_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct DownloadRequest {
+    stripe: StripeIndex,
+    hash: Hash,
+    held: Option<Hash>,
+    format: WeightsFormat,
+}
+
+/// Encoded stripes, by the hash of their [`DownloadRequest`].
+pub(crate) struct Downloads(Cache<Hash, Bytes>);
+
+impl Default for Downloads {
+    fn default() -> Self {
+        Self(Cache::new(DOWNLOAD_CACHE_BYTES))
+    }
+}
+
+fn encode_download(weights: &[f32], held: Option<&[f32]>, format: WeightsFormat) -> Vec<u8> {
+    let round_to_bf16 = |values: &[f32]| {
+        let mut rounded = values.to_vec();
+        moefed_codec::round_to_bf16(&mut rounded);
+        rounded
+    };
+    match format {
+        WeightsFormat::F32 => moefed_codec::encode_weights(weights, held),
+        WeightsFormat::Bf16 => {
+            let rounded = round_to_bf16(weights);
+            let encoded = moefed_codec::encode_weights(&rounded, held.map(round_to_bf16).as_deref());
+            [&Hash::compute(bytemuck::cast_slice(&rounded)).0[..], &encoded].concat()
+        }
+    }
+}
+
+impl Shard {
+    /// Returns the weights `hash` of `stripe`. They are encoded against `held` only if that is retained too.
+    pub async fn read_weights(
+        &self,
+        stripe: StripeIndex,
+        hash: Hash,
+        held: Option<Hash>,
+        format: WeightsFormat,
+    ) -> Result<Bytes, ApiError> {
+        let placement = self.ledger.read(|ledger| find_retained_weights(ledger, stripe, hash).cloned());
+        let placement = placement.ok_or_else(|| {
+            let blob = BlobId::for_weights(stripe, hash);
+            ApiError::new(ErrorCode::Released, format!("no retained version contains {blob}"))
+        })?;
+        if format == WeightsFormat::Bf16 && self.ledger.read(get_layout).get_stripe(stripe).group == Group::Frozen {
+            return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has no bf16 format")));
+        }
+        let request = DownloadRequest { stripe, hash, held, format };
+        let encoded = if placement.is_held_by(self.node_id) {
+            self.load_download(request).await?
+        } else {
+            let body = Bytes::from(encode_message(&request));
+            let forward = |node| self.peers.send(node, ENCODE_WEIGHTS, body.clone(), Lane::Bulk);
+            self.peers.read_from_any(&placement, forward).await?
+        };
+        self.reporter.served_weights_bytes.fetch_add(encoded.len() as u64, Ordering::Relaxed);
+        Ok(encoded)
+    }
+
+    pub(crate) async fn serve_forwarded_download(&self, request: DownloadRequest) -> Result<Bytes, ApiError> {
+        let find_weights = |ledger: &Ledger| find_retained_weights(ledger, request.stripe, request.hash).map(drop);
+        self.ledger.wait_for_entry("the weights", find_weights).await?;
+        self.load_download(request).await
+    }
+
+    async fn load_download(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
+        let DownloadRequest { stripe, hash, format, .. } = request;
+        let parameter_count = self.ledger.read(|ledger| {
+            request.held = request.held.filter(|held| find_retained_weights(ledger, stripe, *held).is_some());
+            get_layout(ledger).get_stripe(stripe).parameter_count
+        });
+        let variant = Hash::compute(&encode_message(&request));
+        let key = BlobKey::Download { stripe, hash, variant };
+        let load = async {
+            if let Some(encoded) = self.store.get(&key).await {
+                return Ok(encoded);
+            }
+            let weights = self.blobs.load_weights(stripe, hash).await?;
+            let held = match request.held {
+                // The held stripe only saves bytes, so the download goes on without it.
+                Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
+                None => None,
+            };
+            let (checksum, encoded) = run_compute(move || {
+                let encoded = encode_download(&weights, held.as_deref().map(Vec::as_slice), format);
+                (Hash::compute(&encoded), Bytes::from(encoded.into_boxed_slice()))
+            })
+            .await;
+            let (store, stored) = (self.store.clone(), encoded.clone());
+            // If the disk is full, the next cache miss encodes the stripe again.
+            spawn(async move { store.put(key, checksum, stored).await });
+            Ok(encoded)
+        };
+        self.downloads.0.get_or_load(variant, 4 * parameter_count, load).await
+    }
+}

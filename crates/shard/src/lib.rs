@@ -1,0 +1,98 @@
+//! One node's replicas of the stripes that the ledger places on it.
+//!
+//! A chunk passes through `upload` (validation, fan-out, fsync), `durability` (the check before its commit), `sums`
+//! (the running sum), `publisher` (the new weights), `agreement` (a majority of equal hashes) and `download`.
+//! `repair` and `release` remove any difference between the store and the ledger.
+//!
+//! The ledger is the only source of truth. Everything in memory here can be rebuilt from it and from stored blobs.
+
+mod agreement;
+mod blobs;
+mod cache;
+mod chunk;
+mod download;
+mod durability;
+mod ledger_view;
+mod peer_api;
+mod peers;
+mod publisher;
+mod release;
+mod repair;
+mod report;
+mod scrub;
+mod sums;
+mod upload;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use moefed_platform::Transport;
+use moefed_platform::process::spawn;
+use moefed_protocol::NodeId;
+use moefed_protocol::config::NodeResources;
+use moefed_store::Store;
+
+pub use crate::agreement::RoundHashes;
+use crate::blobs::Blobs;
+use crate::download::Downloads;
+pub use crate::durability::Durability;
+use crate::ledger_view::LedgerReader;
+pub use crate::ledger_view::LedgerView;
+use crate::peers::Peers;
+use crate::publisher::Publisher;
+use crate::report::Reporter;
+use crate::sums::Sums;
+
+pub struct ShardConfig {
+    pub node_id: NodeId,
+    pub resources: NodeResources,
+}
+
+#[derive(Clone)]
+pub struct Shard {
+    node_id: NodeId,
+    store: Store,
+    ledger: LedgerReader,
+    peers: Arc<Peers>,
+    blobs: Arc<Blobs>,
+    sums: Arc<Sums>,
+    publisher: Arc<Publisher>,
+    downloads: Arc<Downloads>,
+    reporter: Arc<Reporter>,
+}
+
+impl Shard {
+    /// Starts the background tasks, which run until the process ends.
+    pub fn start(config: ShardConfig, store: Store, view: Arc<dyn LedgerView>, transport: Arc<dyn Transport>) -> Self {
+        let ShardConfig { node_id, resources } = config;
+        let ledger = LedgerReader::new(view);
+        let peers = Arc::new(Peers::new(node_id, ledger.clone(), transport));
+        let shard = Self {
+            node_id,
+            blobs: Arc::new(Blobs::new(node_id, store.clone(), ledger.clone(), peers.clone())),
+            sums: Arc::new(Sums::new(resources.sum_memory_bytes)),
+            publisher: Arc::default(),
+            downloads: Arc::default(),
+            reporter: Arc::default(),
+            store,
+            ledger,
+            peers,
+        };
+        spawn(shard.clone().run_background_tasks(resources));
+        shard
+    }
+
+    async fn run_background_tasks(self, resources: NodeResources) {
+        // A restarted node's ledger may lack entries that its store already reflects.
+        self.ledger.wait_until_current().await;
+        spawn(self.clone().run_publisher());
+        spawn(self.clone().run_release());
+        spawn(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
+        self.run_repair(resources).await;
+    }
+
+    /// Sets the nodes that are believed to be down. They are tried last and not waited for; no result depends on it.
+    pub fn set_down_nodes(&self, down_nodes: BTreeSet<NodeId>) {
+        self.peers.set_down_nodes(down_nodes);
+    }
+}

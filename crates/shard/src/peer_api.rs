@@ -1,0 +1,82 @@
+//! The operations that replicas offer to each other under `/peer/shard/`.
+//!
+//! An operation with a payload has its parameters in the path, so that the payload is never copied into a message.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+use moefed_platform::Lane;
+use moefed_platform::record::{decode_message, encode_message};
+use moefed_protocol::{ApiError, ErrorCode, NodeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Shard;
+use crate::blobs::BlobId;
+
+pub(crate) const CONFIRM_CHUNKS: &str = "confirm-chunks";
+pub(crate) const REPORT_HASHES: &str = "report-hashes";
+pub(crate) const ENCODE_WEIGHTS: &str = "encode-weights";
+
+pub(crate) fn format_store_operation(blob: BlobId) -> String {
+    format!("store/{}", format_blob(blob))
+}
+
+pub(crate) fn format_read_operation(blob: BlobId) -> String {
+    format!("read/{}", format_blob(blob))
+}
+
+fn format_blob(blob: BlobId) -> String {
+    match blob.submission {
+        Some(submission) => format!("{}/{}/{submission}", blob.stripe, blob.hash),
+        None => format!("{}/{}", blob.stripe, blob.hash),
+    }
+}
+
+fn parse_blob(stripe: &str, hash: &str, submission: &[&str]) -> Result<BlobId, ApiError> {
+    fn parse<T: FromStr>(segment: &str) -> Result<T, ApiError> {
+        segment.parse().map_err(|_| ApiError::invalid_input(format!("invalid path segment {segment:.80?}")))
+    }
+    let submission = submission.first().map(|segment| parse(segment)).transpose()?;
+    Ok(BlobId { stripe: parse(stripe)?, hash: parse(hash)?, submission })
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    decode_message(body).map_err(|error| ApiError::unavailable(error.to_string()))
+}
+
+impl Shard {
+    pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ApiError> {
+        match operation.split('/').collect::<Vec<_>>()[..] {
+            ["store", stripe, hash, ref submission @ ..] => {
+                self.accept_replicated_blob(parse_blob(stripe, hash, submission)?, body).await?;
+                Ok(Bytes::new())
+            }
+            ["read", stripe, hash, ref submission @ ..] => {
+                let blob = parse_blob(stripe, hash, submission)?;
+                let data = self.store.get(&blob.get_key()).await;
+                data.ok_or_else(|| ApiError::unavailable(format!("no reachable replica holds {blob}")))
+            }
+            [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode(&body)?).await?).into()),
+            [REPORT_HASHES] => Ok(encode_message(&self.report_hashes(decode(&body)?).await?).into()),
+            [ENCODE_WEIGHTS] => self.serve_forwarded_download(decode(&body)?).await,
+            _ => Err(ApiError::new(ErrorCode::NotFound, format!("unknown shard operation {operation:.80?}"))),
+        }
+    }
+
+    /// Exchanges messages with `node`, which may be this node.
+    pub(crate) async fn call_replica<R: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        operation: &str,
+        request: &impl Serialize,
+    ) -> Result<R, ApiError> {
+        let body = encode_message(request).into();
+        let response = if node == self.node_id {
+            self.handle_peer_request(operation, body).await?
+        } else {
+            self.peers.send(node, operation, body, Lane::Control).await?
+        };
+        decode(&response)
+    }
+}

@@ -1,0 +1,90 @@
+//! Requests to other nodes' replicas. Every request has a timeout, and no peer can hold unbounded memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use moefed_platform::{Lane, Transport};
+use moefed_protocol::{ApiError, NodeId, StripePlacement};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::ledger_view::LedgerReader;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A read goes to the next replica too when the previous one has not answered within this time.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// Payload bytes that may be in flight to one peer.
+const SEND_WINDOW_BYTES: usize = 48 << 20;
+
+pub(crate) struct Peers {
+    node_id: NodeId,
+    ledger: LedgerReader,
+    transport: Arc<dyn Transport>,
+    down_nodes: watch::Sender<BTreeSet<NodeId>>,
+    send_windows: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+}
+
+impl Peers {
+    pub fn new(node_id: NodeId, ledger: LedgerReader, transport: Arc<dyn Transport>) -> Self {
+        Self { node_id, ledger, transport, down_nodes: watch::Sender::default(), send_windows: Mutex::default() }
+    }
+
+    pub fn set_down_nodes(&self, down_nodes: BTreeSet<NodeId>) {
+        self.down_nodes.send_if_modified(|current| std::mem::replace(current, down_nodes) != *current);
+    }
+
+    pub async fn wait_until_down(&self, nodes: &BTreeSet<NodeId>) {
+        // The sender is a field of `self`, so the channel cannot close.
+        let _ = self.down_nodes.subscribe().wait_for(|down_nodes| nodes.is_subset(down_nodes)).await;
+    }
+
+    pub async fn reserve_send_window(&self, node: NodeId, payload_bytes: usize) -> OwnedSemaphorePermit {
+        let create_window = || Arc::new(Semaphore::new(SEND_WINDOW_BYTES));
+        let window = self.send_windows.lock().entry(node).or_insert_with(create_window).clone();
+        window.acquire_many_owned(payload_bytes as u32).await.expect("send windows are never closed")
+    }
+
+    pub async fn send(&self, node: NodeId, operation: &str, body: Bytes, lane: Lane) -> Result<Bytes, ApiError> {
+        let spec = self.ledger.read(|ledger| ledger.get_node(node).cloned());
+        let spec = spec.ok_or_else(|| ApiError::unavailable(format!("node {node} has been removed")))?;
+        let create_error = |cause: &dyn std::fmt::Display| ApiError::unavailable(format!("{}: {cause}", spec.name));
+        let request = http::Request::post(format!("https://{}/peer/shard/{operation}", spec.peer_address))
+            .extension(lane)
+            .body(body)
+            .map_err(|error| create_error(&error))?;
+        let response = tokio::time::timeout(REQUEST_TIMEOUT, self.transport.send(request))
+            .await
+            .map_err(|_| create_error(&format_args!("no answer within {REQUEST_TIMEOUT:?}")))?
+            .map_err(|error| create_error(&error))?;
+        if response.status().is_success() {
+            return Ok(response.into_body());
+        }
+        Err(serde_json::from_slice(response.body()).unwrap_or_else(|_| create_error(&response.status())))
+    }
+
+    /// Returns the first successful `read` from the other holders of a stripe, or the last error.
+    pub async fn read_from_any<F: Future<Output = Result<Bytes, ApiError>>>(
+        &self,
+        placement: &StripePlacement,
+        read: impl Fn(NodeId) -> F,
+    ) -> Result<Bytes, ApiError> {
+        let mut candidates: Vec<_> = placement.iterate_holders().filter(|node| *node != self.node_id).collect();
+        candidates.sort_by_key(|node| self.down_nodes.borrow().contains(node));
+        let mut candidates = candidates.into_iter();
+        let mut reads = FuturesUnordered::new();
+        let mut last_error = ApiError::unavailable("the stripe has no other replica");
+        loop {
+            reads.extend(candidates.next().map(&read));
+            match tokio::time::timeout(HEDGE_DELAY, reads.next()).await {
+                Ok(Some(Ok(data))) => return Ok(data),
+                Ok(Some(Err(error))) => last_error = error,
+                Ok(None) => return Err(last_error),
+                Err(_) => {}
+            }
+        }
+    }
+}

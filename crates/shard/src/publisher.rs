@@ -1,0 +1,296 @@
+//! Keeps the sums in step with the ledger and, when a round closes, turns them into durable weights.
+//!
+//! One task does both, so the sums never serve two rounds at once. A hash is reported only while its weights are
+//! durable on this node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use moefed_ledger::Ledger;
+use moefed_platform::process::{get_core_count, run_compute, spawn};
+use moefed_protocol::{ApiError, Hash, ModelLayout, StripeIndex, Version};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+
+use crate::Shard;
+use crate::blobs::{BlobId, Weights};
+use crate::chunk::Chunk;
+use crate::ledger_view::{HeldStripes, get_layout};
+use crate::sums::{ChunkSet, Operation, RunningSum, SharedSum, SumRound};
+
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After this time a replica reports the hashes that it has, so that the controller can name what is missing.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// New weights that may be in memory, between the start of their computation and their fsync.
+const UNSYNCED_WEIGHTS_BYTES: usize = 64 << 20;
+/// Bounds the temporary sums of stripes beyond the memory budget.
+const MAX_CONCURRENT_MERGES: usize = 16;
+const CONCURRENT_CHUNKS_PER_STRIPE: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportRequest {
+    pub round: Version,
+    /// Stripes whose replicas reported different hashes.
+    pub stripes_to_rebuild: BTreeSet<StripeIndex>,
+}
+
+#[derive(Default)]
+struct Results {
+    round: Version,
+    hashes: BTreeMap<StripeIndex, Hash>,
+    /// Every stripe has been attempted at least once.
+    is_attempted: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    results: watch::Sender<Results>,
+}
+
+impl Publisher {
+    /// Returns whether this node is still computing `version`, in which case fetching its weights would be wasted.
+    pub fn is_computing(&self, version: Version) -> bool {
+        let results = self.results.borrow();
+        results.round == version && version > Version(0) && !results.is_attempted
+    }
+}
+
+/// The chunks that each stripe of this node should contain in one round.
+pub(crate) struct RoundPlan {
+    layout: Arc<ModelLayout>,
+    round: SumRound,
+    pub targets: BTreeMap<StripeIndex, ChunkSet>,
+}
+
+impl Shard {
+    /// Returns `None` if `round` has been released or is a revert. The open round includes the pending submissions.
+    pub(crate) fn plan_round(&self, round: Version) -> Option<RoundPlan> {
+        let (layout, policy, held_stripes, manifests) = self.ledger.read(|ledger| {
+            let policy = ledger.get_round(round)?.policy;
+            let manifests: Vec<_> = ledger
+                .iterate_submissions()
+                .filter(|(_, record)| record.round.unwrap_or(ledger.get_open_round()) == round)
+                .map(|(submission, record)| (*submission, record.manifest.clone()))
+                .collect();
+            Some((get_layout(ledger), policy, HeldStripes::new(ledger, self.node_id), manifests))
+        })?;
+        let mut targets = BTreeMap::<_, ChunkSet>::new();
+        for (submission, manifest) in &manifests {
+            for chunk in Chunk::iterate_held(*submission, manifest, &held_stripes) {
+                targets.entry(chunk.get_info().stripe).or_default().insert(*submission, chunk);
+            }
+        }
+        Some(RoundPlan { layout, round: SumRound { round, policy }, targets })
+    }
+
+    pub(crate) async fn run_publisher(self) {
+        loop {
+            let (open_round, closing_round) =
+                self.ledger.read(|ledger| (ledger.get_open_round(), ledger.get_closing_round()));
+            match closing_round {
+                Some(round) => self.publish_round(round).await,
+                None => tokio::select! {
+                    biased;
+                    () = self.ledger.wait_for(|ledger| (ledger.get_open_round() != open_round).then_some(())) => {}
+                    () = self.follow_open_round(open_round) => {}
+                },
+            }
+        }
+    }
+
+    /// Adds the stored chunks that were not added on arrival, and subtracts released ones. Never returns.
+    async fn follow_open_round(&self, round: Version) {
+        loop {
+            if let Some(policy) = self.ledger.read(|ledger| ledger.get_round(round).map(|round| round.policy)) {
+                self.sums.begin_round(SumRound { round, policy });
+            }
+            if self.sums.take_catch_up_request()
+                && let Some(mut plan) = self.plan_round(round)
+            {
+                for stripe in self.sums.list_stripes() {
+                    plan.targets.entry(stripe).or_default();
+                }
+                let layout = &plan.layout;
+                stream::iter(plan.targets)
+                    .for_each_concurrent(get_core_count().div_ceil(4), |(stripe, target)| {
+                        self.catch_up_stripe(layout, stripe, round, target)
+                    })
+                    .await;
+            }
+            tokio::time::sleep(CATCH_UP_INTERVAL).await;
+        }
+    }
+
+    async fn catch_up_stripe(
+        &self,
+        layout: &Arc<ModelLayout>,
+        stripe: StripeIndex,
+        round: Version,
+        mut target: ChunkSet,
+    ) {
+        target.retain(|_, chunk| self.store.contains(&chunk.get_blob().get_key()));
+        let sum =
+            if target.is_empty() { self.sums.find(stripe) } else { self.sums.get_or_create(layout, stripe, round) };
+        let Some(sum) = sum else { return };
+        // Keep what has arrived since the plan was made.
+        let mut added_chunks = sum.lock().list_chunks();
+        self.ledger.read(|ledger| {
+            let is_held = ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id);
+            added_chunks.retain(|submission, _| is_held && ledger.get_submission(submission).is_some());
+        });
+        target.append(&mut added_chunks);
+        if let Err(error) = self.reconcile_sum(layout, &sum, round, &target).await {
+            tracing::debug!(%error, %stripe, "cannot update a running sum yet");
+            self.sums.request_catch_up();
+        }
+    }
+
+    async fn reconcile_sum(
+        &self,
+        layout: &ModelLayout,
+        sum: &SharedSum,
+        round: Version,
+        target: &ChunkSet,
+    ) -> Result<(), ApiError> {
+        let operations = sum.lock().plan_operations(target);
+        let apply_operation = |(operation, chunk): (Operation, Chunk)| async move {
+            let result = async {
+                let encoded = self.blobs.load(chunk.get_blob()).await?;
+                let (sum, applied_chunk) = (sum.clone(), chunk.clone());
+                let apply = move |deltas: &[f32]| sum.lock().apply(round, operation, applied_chunk, deltas);
+                chunk.decode(encoded, layout, &self.blobs, apply).await
+            }
+            .await;
+            if result.is_err() && operation == Operation::Subtract {
+                // The round does not need this chunk, so its loss must not block the round.
+                sum.lock().clear();
+            }
+            result
+        };
+        stream::iter(operations).map(Ok).try_for_each_concurrent(CONCURRENT_CHUNKS_PER_STRIPE, apply_operation).await
+    }
+
+    /// Computes this node's stripes of `round`, and retries the failed ones until the round is published.
+    async fn publish_round(&self, round: Version) {
+        self.publisher.results.send_replace(Results { round, ..Results::default() });
+        let find_published = |ledger: &Ledger| (ledger.get_closing_round() != Some(round)).then_some(());
+        loop {
+            if let Some(plan) = self.plan_round(round) {
+                self.compute_stripes(plan).await;
+            }
+            self.publisher.results.send_modify(|results| results.is_attempted = true);
+            if tokio::time::timeout(RETRY_DELAY, self.ledger.wait_for(find_published)).await.is_ok() {
+                break;
+            }
+        }
+        let Some(published) = self.ledger.read(|ledger| ledger.get_version(round).cloned()) else { return };
+        for (stripe, hash) in &self.publisher.results.borrow().hashes {
+            if published[stripe.to_usize()] != *hash {
+                self.raise_mismatch_alarm(round, *stripe);
+            }
+        }
+    }
+
+    async fn compute_stripes(&self, plan: RoundPlan) {
+        self.sums.begin_round(plan.round);
+        let unsynced_bytes = Arc::new(Semaphore::new(UNSYNCED_WEIGHTS_BYTES));
+        let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
+        let durable_hashes = self.list_durable_hashes(plan.round.round);
+        let mut tasks = Vec::new();
+        for (stripe, target) in plan.targets.into_iter().filter(|(stripe, _)| !durable_hashes.contains_key(stripe)) {
+            let size_bytes = 4 * plan.layout.get_stripe(stripe).parameter_count as u32;
+            let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
+            let merge_slot = merge_slots.clone().acquire_owned().await;
+            let (shard, layout, round) = (self.clone(), plan.layout.clone(), plan.round);
+            tasks.push(spawn(async move {
+                let sum = shard.sums.get_or_create(&layout, stripe, round.round);
+                let sum = sum.unwrap_or_else(|| RunningSum::create(&layout, stripe, round));
+                let (hash, weights) = shard.merge_stripe(&layout, stripe, round.round, sum, target).await?;
+                drop(merge_slot);
+                shard.blobs.put_weights(stripe, hash, weights).await?;
+                drop(memory);
+                shard.publisher.results.send_if_modified(|results| {
+                    results.hashes.insert(stripe, hash);
+                    false
+                });
+                Ok::<_, ApiError>(())
+            }));
+        }
+        let mut errors = futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err());
+        if let Some(error) = errors.next()
+            && !self.publisher.results.borrow().is_attempted
+        {
+            tracing::warn!(%error, round = %plan.round.round, stripe_count = 1 + errors.count(), "cannot compute weights");
+        }
+    }
+
+    async fn merge_stripe(
+        &self,
+        layout: &ModelLayout,
+        stripe: StripeIndex,
+        round: Version,
+        sum: SharedSum,
+        target: ChunkSet,
+    ) -> Result<(Hash, Weights), ApiError> {
+        let base_version = round.get_previous().expect("round numbers start at 1");
+        let base = self.blobs.load_version_weights(stripe, base_version).await?;
+        let target = Arc::new(target);
+        loop {
+            self.reconcile_sum(layout, &sum, round, &target).await?;
+            let (sum, target, base) = (sum.clone(), target.clone(), base.clone());
+            let result = run_compute(move || {
+                let weights = sum.lock().compute_weights(round, &target, &base)?;
+                Some((Hash::compute(bytemuck::cast_slice(&weights)), Arc::new(weights)))
+            });
+            // `None` means that an upload which began before the close has added its chunk meanwhile.
+            if let Some(result) = result.await {
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Restores published weights that no replica holds, from the previous version and the round's chunks.
+    pub(crate) async fn recompute_weights(&self, blob: BlobId, version: Version) -> Result<(), ApiError> {
+        let create_error = || ApiError::unavailable(format!("cannot recompute {blob} from round {version}"));
+        let mut plan = self.plan_round(version).ok_or_else(create_error)?;
+        let target = plan.targets.remove(&blob.stripe).ok_or_else(create_error)?;
+        let sum = RunningSum::create(&plan.layout, blob.stripe, plan.round);
+        match self.merge_stripe(&plan.layout, blob.stripe, version, sum, target).await? {
+            (hash, weights) if hash == blob.hash => self.blobs.put_weights(blob.stripe, hash, weights).await,
+            _ => Err(create_error()),
+        }
+    }
+
+    pub(crate) async fn report_hashes(&self, request: ReportRequest) -> Result<BTreeMap<StripeIndex, Hash>, ApiError> {
+        for stripe in request.stripes_to_rebuild {
+            let discard_hash =
+                |results: &mut Results| results.round == request.round && results.hashes.remove(&stripe).is_some();
+            if let Some(sum) = self.sums.find(stripe) {
+                sum.lock().clear();
+                self.sums.request_catch_up();
+            }
+            if self.publisher.results.send_if_modified(discard_hash) {
+                self.raise_mismatch_alarm(request.round, stripe);
+            }
+        }
+        let mut results = self.publisher.results.subscribe();
+        let is_attempted = |results: &Results| results.round == request.round && results.is_attempted;
+        let _ = tokio::time::timeout(REPORT_TIMEOUT, results.wait_for(is_attempted)).await;
+        Ok(self.list_durable_hashes(request.round))
+    }
+
+    fn list_durable_hashes(&self, round: Version) -> BTreeMap<StripeIndex, Hash> {
+        let results = self.publisher.results.borrow();
+        let hashes = results.hashes.iter().map(|(stripe, hash)| (*stripe, *hash)).filter(|_| results.round == round);
+        hashes.filter(|(stripe, hash)| self.store.contains(&BlobId::for_weights(*stripe, *hash).get_key())).collect()
+    }
+
+    fn raise_mismatch_alarm(&self, round: Version, stripe: StripeIndex) {
+        tracing::error!(%round, %stripe, "another replica computed different weights; check this node's memory");
+        self.reporter.hash_mismatch_count.fetch_add(1, Ordering::Relaxed);
+    }
+}

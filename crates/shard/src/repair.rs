@@ -1,0 +1,205 @@
+//! Finds the blobs that the ledger expects on this node and the store lacks, and copies them from other replicas.
+//!
+//! A skipped fan-out, a restart, an empty or old disk, bit rot and an incoming move are all the same case here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::status::LostChunk;
+use moefed_protocol::{ApiError, StripeIndex, SubmissionId, Version};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Shard;
+use crate::blobs::BlobId;
+use crate::chunk::Chunk;
+use crate::ledger_view::{HeldStripes, get_layout};
+use crate::report::Inventory;
+
+const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+/// A batch holds this much time's worth of the repair rate, so that the report and the priorities stay current.
+const BATCH_DURATION: Duration = Duration::from_millis(500);
+const MAX_BATCH_LENGTH: usize = 2048;
+const REPAIR_CONCURRENCY: usize = 16;
+const MAX_REPORTED_LOST_CHUNKS: usize = 100;
+
+struct MissingBlob {
+    blob: BlobId,
+    length: u64,
+    /// The chunk's round, or the oldest retained version with these weights.
+    version: Version,
+    /// The latest version or an unpublished round needs the blob.
+    is_urgent: bool,
+}
+
+/// What one scan passes to the next.
+#[derive(Default)]
+struct RepairState {
+    /// The placement epoch and corrupt blob count for which `complete_submissions` holds.
+    validity: (u64, u64),
+    /// Committed submissions whose chunks are all here, with the bytes of those chunks.
+    complete_submissions: BTreeMap<SubmissionId, u64>,
+    failure_counts: BTreeMap<BlobId, u32>,
+}
+
+impl Shard {
+    pub(crate) async fn run_repair(&self, resources: NodeResources) {
+        let mut state = RepairState::default();
+        let bytes_per_second = resources.repair_bytes_per_second.max(1) as f64;
+        loop {
+            let started_at = Instant::now();
+            let (mut missing_blobs, inventory) = self.scan_store(&mut state, resources.reserved_disk_bytes);
+            self.store.set_reserved_bytes(inventory.reserved_bytes);
+            let placement_epoch = state.validity.0;
+            *self.reporter.inventory.lock() = Some(inventory);
+
+            missing_blobs
+                .retain(|missing| missing.blob.submission.is_some() || !self.publisher.is_computing(missing.version));
+            missing_blobs.sort_by_key(|missing| (state.failure_counts.get(&missing.blob).copied(), !missing.is_urgent));
+            let mut remaining_bytes = (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as i64;
+            let batch: Vec<_> = missing_blobs
+                .into_iter()
+                .take(MAX_BATCH_LENGTH)
+                .take_while(|missing| {
+                    remaining_bytes -= missing.length as i64;
+                    remaining_bytes + missing.length as i64 > 0
+                })
+                .collect();
+            match self.repair_batch(batch, &mut state).await {
+                0 => {
+                    let find_move = |ledger: &moefed_ledger::Ledger| {
+                        (ledger.get_placement().epoch != placement_epoch).then_some(())
+                    };
+                    let _ = timeout(SCAN_INTERVAL, self.ledger.wait_for(find_move)).await;
+                }
+                repaired_bytes => {
+                    let duration = Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second);
+                    sleep(duration.saturating_sub(started_at.elapsed())).await;
+                }
+            }
+        }
+    }
+
+    /// Returns the bytes repaired.
+    async fn repair_batch(&self, batch: Vec<MissingBlob>, state: &mut RepairState) -> u64 {
+        let repair = |missing: MissingBlob| async move {
+            let mut result = self.copy_from_peer(missing.blob).await;
+            if result.is_err() && missing.blob.submission.is_none() {
+                result = self.recompute_weights(missing.blob, missing.version).await;
+            }
+            (missing, result)
+        };
+        let mut results = stream::iter(batch).map(repair).buffer_unordered(REPAIR_CONCURRENCY);
+        let mut repaired_bytes = 0;
+        while let Some((missing, result)) = results.next().await {
+            match result {
+                Ok(()) => repaired_bytes += missing.length,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot repair a blob yet");
+                    *state.failure_counts.entry(missing.blob).or_default() += 1;
+                }
+            }
+        }
+        repaired_bytes
+    }
+
+    pub(crate) async fn copy_from_peer(&self, blob: BlobId) -> Result<(), ApiError> {
+        if !self.store.contains(&blob.get_key()) {
+            self.blobs.restore(blob, self.blobs.fetch(blob).await?).await?;
+            self.sums.request_catch_up();
+        }
+        Ok(())
+    }
+
+    fn scan_store(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> (Vec<MissingBlob>, Inventory) {
+        let corrupt_blob_count = self.store.get_usage().corrupt_blob_count;
+        let (layout, held_stripes, epoch, incoming_moves, versions, submissions) = self.ledger.read(|ledger| {
+            let placement = ledger.get_placement();
+            let incoming_moves: Vec<_> = placement
+                .iterate_stripes()
+                .filter(|(_, stripe)| {
+                    stripe.replica_move.is_some_and(|replica_move| replica_move.incoming == self.node_id)
+                })
+                .map(|(index, stripe)| (index, stripe.epoch))
+                .collect();
+            let versions: BTreeMap<_, _> =
+                ledger.iterate_versions().map(|(version, hashes)| (version, hashes.clone())).collect();
+            let submissions: Vec<_> =
+                ledger.iterate_submissions().map(|(id, record)| (*id, record.round, record.manifest.clone())).collect();
+            (
+                get_layout(ledger),
+                HeldStripes::new(ledger, self.node_id),
+                placement.epoch,
+                incoming_moves,
+                versions,
+                submissions,
+            )
+        });
+        let (latest_version, latest_hashes) = versions.last_key_value().expect("the latest version is retained");
+        let mut inventory = Inventory { reserved_bytes: reserved_disk_bytes, ..Inventory::default() };
+        let mut missing_blobs = Vec::new();
+
+        for stripe in held_stripes.iterate() {
+            let length = 4 * layout.get_stripe(stripe).parameter_count as u64;
+            inventory.reserved_bytes += length;
+            let mut previous_hash = None;
+            for (version, hashes) in &versions {
+                let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
+                if previous_hash.replace(blob.hash) != Some(blob.hash) && !self.store.contains(&blob.get_key()) {
+                    let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
+                    missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent });
+                }
+            }
+        }
+
+        let mut known_complete = std::mem::take(&mut state.complete_submissions);
+        if std::mem::replace(&mut state.validity, (epoch, corrupt_blob_count)) != state.validity {
+            known_complete.clear();
+        }
+        for (submission, round, manifest) in submissions {
+            let (mut stored_bytes, mut absent_chunks) =
+                (known_complete.get(&submission).copied().unwrap_or(0), Vec::new());
+            if !known_complete.contains_key(&submission) {
+                for chunk in Chunk::iterate_held(submission, &manifest, &held_stripes) {
+                    let (blob, length) = (chunk.get_blob(), u64::from(chunk.get_info().length));
+                    match self.store.contains(&blob.get_key()) {
+                        true => stored_bytes += length,
+                        false => absent_chunks.push((blob, length)),
+                    }
+                }
+            }
+            let Some(round) = round else {
+                inventory.expected_bytes += absent_chunks.iter().map(|(_, length)| length).sum::<u64>();
+                continue;
+            };
+            *inventory.round_chunk_bytes.entry(round).or_default() += stored_bytes;
+            if absent_chunks.is_empty() {
+                state.complete_submissions.insert(submission, stored_bytes);
+            }
+            let is_urgent = round > *latest_version;
+            missing_blobs.extend(absent_chunks.into_iter().map(|(blob, length)| MissingBlob {
+                blob,
+                length,
+                version: round,
+                is_urgent,
+            }));
+        }
+
+        let missing_ids: BTreeSet<_> = missing_blobs.iter().map(|missing| missing.blob).collect();
+        state.failure_counts.retain(|blob, _| missing_ids.contains(blob));
+        let incomplete_stripes: BTreeSet<StripeIndex> = missing_ids.iter().map(|blob| blob.stripe).collect();
+        inventory.completed_moves =
+            incoming_moves.into_iter().filter(|(stripe, _)| !incomplete_stripes.contains(stripe)).collect();
+        inventory.missing_blob_count = missing_blobs.len() as u64;
+        inventory.lost_chunks = missing_blobs
+            .iter()
+            .filter(|missing| missing.is_urgent && state.failure_counts.contains_key(&missing.blob))
+            .filter_map(|missing| {
+                Some(LostChunk { submission_id: missing.blob.submission?, stripe: missing.blob.stripe })
+            })
+            .take(MAX_REPORTED_LOST_CHUNKS)
+            .collect();
+        (missing_blobs, inventory)
+    }
+}

@@ -1,0 +1,187 @@
+//! The running sum of each stripe, together with the set of chunks that it contains.
+//!
+//! A sum and its set change under one lock, and weights are computed only when the set equals the round's. Adding a
+//! chunk on arrival is therefore only a guess that saves time at the close: a wrong guess is subtracted again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use moefed_merge::StripeSum;
+use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex, SubmissionId, Version};
+use parking_lot::Mutex;
+
+use crate::chunk::Chunk;
+
+pub(crate) type ChunkSet = BTreeMap<SubmissionId, Chunk>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SumRound {
+    pub round: Version,
+    pub policy: MergePolicy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Add,
+    Subtract,
+}
+
+pub(crate) struct RunningSum {
+    layout: Arc<ModelLayout>,
+    stripe: StripeIndex,
+    round: SumRound,
+    /// Allocated by the first addition, and cleared by the first addition of each round.
+    sum: Option<StripeSum>,
+    chunks: ChunkSet,
+}
+
+pub(crate) type SharedSum = Arc<Mutex<RunningSum>>;
+
+impl RunningSum {
+    pub fn create(layout: &Arc<ModelLayout>, stripe: StripeIndex, round: SumRound) -> SharedSum {
+        Arc::new(Mutex::new(Self { layout: layout.clone(), stripe, round, sum: None, chunks: ChunkSet::new() }))
+    }
+
+    /// Does nothing if the sum has moved to another round, or if the operation has been applied already.
+    pub fn apply(&mut self, round: Version, operation: Operation, chunk: Chunk, deltas: &[f32]) {
+        if round != self.round.round || self.chunks.contains_key(&chunk.submission) == (operation == Operation::Add) {
+            return;
+        }
+        let sum = match &mut self.sum {
+            Some(sum) if self.chunks.is_empty() => {
+                sum.reset(self.round.policy);
+                sum
+            }
+            sum => sum.get_or_insert_with(|| StripeSum::new(&self.layout, self.stripe, self.round.policy)),
+        };
+        match operation {
+            Operation::Add => {
+                sum.add(&chunk.manifest.tokens, deltas);
+                self.chunks.insert(chunk.submission, chunk);
+            }
+            Operation::Subtract => {
+                sum.subtract(&chunk.manifest.tokens, deltas);
+                self.chunks.remove(&chunk.submission);
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.chunks.clear();
+    }
+
+    /// Returns the operations after which the sum contains `target`, starting from zero if that takes fewer.
+    pub fn plan_operations(&mut self, target: &ChunkSet) -> Vec<(Operation, Chunk)> {
+        let list_difference = |left: &ChunkSet, right: &ChunkSet, operation| -> Vec<_> {
+            let chunks = left.values().filter(|chunk| !right.contains_key(&chunk.submission));
+            chunks.map(|chunk| (operation, chunk.clone())).collect()
+        };
+        let mut operations = list_difference(&self.chunks, target, Operation::Subtract);
+        if 2 * operations.len() >= self.chunks.len() {
+            operations.clear();
+            self.clear();
+        }
+        operations.extend(list_difference(target, &self.chunks, Operation::Add));
+        operations
+    }
+
+    pub fn list_chunks(&self) -> ChunkSet {
+        self.chunks.clone()
+    }
+
+    /// Returns `None` unless the sum contains exactly the chunks of `target`, which is not empty.
+    pub fn compute_weights(&self, round: Version, target: &ChunkSet, base: &[f32]) -> Option<Vec<f32>> {
+        let is_exact = round == self.round.round && self.chunks.keys().eq(target.keys());
+        self.sum.as_ref().filter(|_| is_exact).map(|sum| sum.compute_weights(base))
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    round: SumRound,
+    /// Each sum with its size in bytes.
+    sums: BTreeMap<StripeIndex, (u64, SharedSum)>,
+}
+
+/// The sums of one node. All of them are for the same round.
+pub(crate) struct Sums {
+    budget_bytes: u64,
+    table: Mutex<Table>,
+    memory_bytes: AtomicU64,
+    needs_catch_up: AtomicBool,
+}
+
+impl Sums {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes, table: Mutex::default(), memory_bytes: 0.into(), needs_catch_up: false.into() }
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Notes that a sum may lack a stored chunk, or contain a released one.
+    pub fn request_catch_up(&self) {
+        self.needs_catch_up.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_catch_up_request(&self) -> bool {
+        self.needs_catch_up.swap(false, Ordering::Relaxed)
+    }
+
+    /// Empties every sum for `round`, and frees those that the previous round did not use.
+    pub fn begin_round(&self, round: SumRound) {
+        let mut table = self.table.lock();
+        if std::mem::replace(&mut table.round, round) == round {
+            return;
+        }
+        table.sums.retain(|_, (size_bytes, sum)| {
+            let mut sum = sum.lock();
+            sum.round = round;
+            let was_used = !std::mem::take(&mut sum.chunks).is_empty();
+            if !was_used {
+                self.memory_bytes.fetch_sub(*size_bytes, Ordering::Relaxed);
+            }
+            was_used
+        });
+        self.request_catch_up();
+    }
+
+    /// Returns `None` if the sums are for another round, or if this one would exceed the memory budget.
+    pub fn get_or_create(&self, layout: &Arc<ModelLayout>, stripe: StripeIndex, round: Version) -> Option<SharedSum> {
+        let mut table = self.table.lock();
+        if table.round.round != round {
+            return None;
+        }
+        if let Some((_, sum)) = table.sums.get(&stripe) {
+            return Some(sum.clone());
+        }
+        let size_bytes = StripeSum::get_memory_bytes(layout.get_stripe(stripe).parameter_count) as u64;
+        if self.get_memory_bytes() + size_bytes > self.budget_bytes {
+            return None;
+        }
+        self.memory_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let sum = RunningSum::create(layout, stripe, table.round);
+        table.sums.insert(stripe, (size_bytes, sum.clone()));
+        Some(sum)
+    }
+
+    pub fn find(&self, stripe: StripeIndex) -> Option<SharedSum> {
+        self.table.lock().sums.get(&stripe).map(|(_, sum)| sum.clone())
+    }
+
+    pub fn contains_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> bool {
+        self.find(stripe).is_some_and(|sum| sum.lock().chunks.contains_key(&submission))
+    }
+
+    pub fn list_stripes(&self) -> Vec<StripeIndex> {
+        self.table.lock().sums.keys().copied().collect()
+    }
+
+    /// Returns whether the chunk was added.
+    pub fn add_on_arrival(&self, layout: &Arc<ModelLayout>, round: Version, chunk: Chunk, deltas: &[f32]) -> bool {
+        let sum = self.get_or_create(layout, chunk.get_info().stripe, round);
+        sum.map(|sum| sum.lock().apply(round, Operation::Add, chunk, deltas)).is_some()
+    }
+}

@@ -1,0 +1,189 @@
+//! Takes a chunk or imported weights, and returns once a majority of the stripe's replicas has fsynced it.
+//!
+//! The receiving node decides nothing, so any node can do this. Each replica verifies and validates for itself, so a
+//! stored chunk can never fail a merge.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_ledger::Ledger;
+use moefed_platform::Lane;
+use moefed_platform::process::spawn;
+use moefed_protocol::{
+    ApiError, ErrorCode, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, SubmissionId, Version,
+};
+use tokio::sync::mpsc;
+
+use crate::Shard;
+use crate::blobs::BlobId;
+use crate::chunk::Chunk;
+use crate::ledger_view::{describe_missing_majority, find_retained_weights, get_layout};
+use crate::peer_api::format_store_operation;
+
+/// A chunk with what the ledger says about its submission.
+struct Arrival {
+    chunk: Chunk,
+    /// The round that the submission is in or, while it is pending, is expected to be in.
+    round: Version,
+    max_abs_delta: f32,
+}
+
+fn find_arrival(ledger: &Ledger, submission: SubmissionId, stripe: StripeIndex) -> Option<Result<Arrival, ApiError>> {
+    let record = ledger.get_submission(&submission)?;
+    let round = record.round.unwrap_or(ledger.get_open_round());
+    let chunk = Chunk::find(submission, record.manifest.clone(), stripe);
+    Some(chunk.map(|chunk| Arrival { chunk, round, max_abs_delta: record.max_abs_delta }))
+}
+
+fn validate_deltas(layout: &ModelLayout, stripe: StripeIndex, deltas: &[f32], limit: f32) -> Result<(), ApiError> {
+    match moefed_merge::find_invalid_delta(deltas, limit) {
+        None => Ok(()),
+        Some(position) => {
+            let (tensor, offset) = layout.locate_parameter(stripe, position);
+            Err(ApiError::invalid_input(format!(
+                "element {offset} of tensor {} is {}, expected a finite delta with a magnitude below {limit}",
+                tensor.name, deltas[position]
+            )))
+        }
+    }
+}
+
+impl Shard {
+    /// The caller has authorised the upload and applied the submission's begin entry.
+    pub async fn upload_chunk(
+        &self,
+        submission: SubmissionId,
+        stripe: StripeIndex,
+        data: Bytes,
+    ) -> Result<(), ApiError> {
+        let chunk = self.find_chunk(submission, stripe)?;
+        let (blob, expected_length) = (chunk.get_blob(), chunk.get_info().length);
+        if data.len() != expected_length as usize {
+            return Err(ApiError::invalid_input(format!(
+                "{blob} has {} bytes, expected {expected_length}",
+                data.len()
+            )));
+        }
+        let placement = self.ledger.read(|ledger| ledger.get_placement().get_stripe(stripe).clone());
+        self.replicate(blob, data, placement).await
+    }
+
+    /// Takes the raw f32 weights of a stripe whose hash the ledger lists.
+    pub async fn import_weights(&self, stripe: StripeIndex, hash: Hash, data: Bytes) -> Result<(), ApiError> {
+        let blob = BlobId::for_weights(stripe, hash);
+        let placement = self.ledger.read(|ledger| find_retained_weights(ledger, stripe, hash).cloned());
+        let placement = placement.ok_or_else(|| ApiError::invalid_input(format!("no version contains {blob}")))?;
+        let expected_length = 4 * self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
+        if data.len() != expected_length {
+            return Err(ApiError::invalid_input(format!(
+                "{blob} have {} bytes, expected {expected_length}",
+                data.len()
+            )));
+        }
+        self.replicate(blob, data, placement).await
+    }
+
+    /// Returns a stored chunk, from whichever replica has it.
+    pub async fn read_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Bytes, ApiError> {
+        self.blobs.load(self.find_chunk(submission, stripe)?.get_blob()).await
+    }
+
+    fn find_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Chunk, ApiError> {
+        let arrival = self.ledger.read(|ledger| find_arrival(ledger, submission, stripe));
+        Ok(arrival.ok_or_else(|| create_released_error(submission))??.chunk)
+    }
+
+    async fn replicate(&self, blob: BlobId, data: Bytes, placement: StripePlacement) -> Result<(), ApiError> {
+        blob.verify(&data).await?;
+        let (result_sender, mut results) = mpsc::channel(placement.iterate_holders().count());
+        for node in placement.iterate_holders() {
+            spawn(self.clone().send_to_replica(node, blob, data.clone(), result_sender.clone()));
+        }
+        drop(result_sender);
+        let (mut stored, mut failed) = (BTreeSet::new(), BTreeSet::new());
+        while let Some((node, result)) = results.recv().await {
+            let Err(error) = result else {
+                stored.insert(node);
+                if placement.has_majority(|node| stored.contains(&node)) {
+                    return Ok(());
+                }
+                continue;
+            };
+            failed.insert(node);
+            if error.code == ErrorCode::InvalidInput {
+                return Err(error);
+            }
+            if !placement.has_majority(|node| !failed.contains(&node)) {
+                let is_healthy = |_, node| !failed.contains(&node);
+                let description =
+                    self.ledger.read(|ledger| describe_missing_majority(ledger, &[blob.stripe], is_healthy));
+                let code = if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
+                return Err(ApiError::new(code, format!("{description} ({error})")));
+            }
+        }
+        Err(ApiError::unavailable("the node is shutting down"))
+    }
+
+    /// Continues after the upload has been answered, unless `node` is so slow that its send window is still full then.
+    /// Repair brings such a replica up to date.
+    async fn send_to_replica(
+        self,
+        node: NodeId,
+        blob: BlobId,
+        data: Bytes,
+        results: mpsc::Sender<(NodeId, Result<(), ApiError>)>,
+    ) {
+        let _window = tokio::select! {
+            biased;
+            window = self.peers.reserve_send_window(node, data.len()) => window,
+            () = results.closed() => return,
+        };
+        let result = if node == self.node_id {
+            self.store_verified_blob(blob, data).await
+        } else {
+            self.peers.send(node, &format_store_operation(blob), data, Lane::Bulk).await.map(drop)
+        };
+        let _ = results.send((node, result)).await;
+    }
+
+    pub(crate) async fn accept_replicated_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        // The sender verified the same bytes, so a mismatch is not the site's fault.
+        blob.verify(&data).await.map_err(|error| ApiError::unavailable(error.message))?;
+        self.store_verified_blob(blob, data).await
+    }
+
+    async fn store_verified_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        if self.store.contains(&blob.get_key()) {
+            return Ok(());
+        }
+        let Some(submission) = blob.submission else {
+            let find_weights = |ledger: &Ledger| find_retained_weights(ledger, blob.stripe, blob.hash).map(drop);
+            self.ledger.wait_for_entry("the weights", find_weights).await?;
+            return self.blobs.put(blob, data).await;
+        };
+        let Arrival { chunk, round, max_abs_delta } = self
+            .ledger
+            .wait_for_entry("the submission", |ledger| find_arrival(ledger, submission, blob.stripe))
+            .await??;
+        let layout = self.ledger.read(get_layout);
+        let validate_and_add = {
+            let (layout, chunk, sums) = (layout.clone(), chunk.clone(), self.sums.clone());
+            move |deltas: &[f32]| {
+                validate_deltas(&layout, blob.stripe, deltas, max_abs_delta)?;
+                Ok::<_, ApiError>(sums.add_on_arrival(&layout, round, chunk, deltas))
+            }
+        };
+        let is_added = chunk.decode(data.clone(), &layout, &self.blobs, validate_and_add).await??;
+        self.reporter.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+        self.blobs.put(blob, data).await?;
+        if !is_added {
+            self.sums.request_catch_up();
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn create_released_error(submission: SubmissionId) -> ApiError {
+    ApiError::new(ErrorCode::Released, format!("the chunks of submission {submission} have been released"))
+}
