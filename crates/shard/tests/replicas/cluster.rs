@@ -1,0 +1,258 @@
+//! Three replicas on real stores, with one shared ledger and an in-memory network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use moefed_ledger::{Command, Ledger, Operation};
+use moefed_merge::AuditSum;
+use moefed_platform::{OsFileSystem, Transport, TransportError};
+use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::layout::Striping;
+use moefed_protocol::*;
+use moefed_shard::{LedgerView, Shard, ShardConfig};
+use moefed_store::{Store, StoreOptions};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+pub const GATE_STRIPE: StripeIndex = StripeIndex(0);
+pub const EXPERT_STRIPE: StripeIndex = StripeIndex(1);
+const PARAMETER_COUNT: usize = 3000;
+
+#[derive(Default)]
+struct SharedLedger {
+    ledger: RwLock<Ledger>,
+    applied: watch::Sender<u64>,
+}
+
+#[async_trait::async_trait]
+impl LedgerView for SharedLedger {
+    fn read(&self, reader: &mut dyn FnMut(&Ledger)) {
+        reader(&self.ledger.read());
+    }
+
+    fn subscribe_applied(&self) -> watch::Receiver<u64> {
+        self.applied.subscribe()
+    }
+
+    async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {
+        Ok(*self.applied.borrow())
+    }
+}
+
+#[derive(Default)]
+struct Network {
+    shards: OnceLock<Vec<Shard>>,
+    isolated_nodes: Mutex<BTreeSet<usize>>,
+}
+
+struct Endpoint {
+    network: Arc<Network>,
+    node_index: usize,
+}
+
+#[async_trait::async_trait]
+impl Transport for Endpoint {
+    async fn send(&self, request: http::Request<Bytes>) -> Result<http::Response<Bytes>, TransportError> {
+        let destination = usize::from(request.uri().port_u16().unwrap());
+        let is_isolated =
+            [self.node_index, destination].iter().any(|node| self.network.isolated_nodes.lock().contains(node));
+        let shards = self.network.shards.get().filter(|_| !is_isolated);
+        let shard = &shards.ok_or_else(|| TransportError::Connect("isolated".into()))?[destination];
+        let operation = request.uri().path().strip_prefix("/peer/shard/").unwrap();
+        let (status, body) = match shard.handle_peer_request(operation, request.body().clone()).await {
+            Ok(body) => (200, body),
+            Err(error) => (error.code.get_http_status(), serde_json::to_vec(&error).unwrap().into()),
+        };
+        Ok(http::Response::builder().status(status).body(body).unwrap())
+    }
+}
+
+/// A submission for expert 0, whose deltas all have one value.
+pub struct Submission {
+    pub id: SubmissionId,
+    pub chunks: BTreeMap<StripeIndex, Bytes>,
+    manifest: Arc<Manifest>,
+    delta: f32,
+}
+
+pub struct Cluster {
+    pub shards: Vec<Shard>,
+    pub stores: Vec<Store>,
+    layout: ModelLayout,
+    ledger: Arc<SharedLedger>,
+    network: Arc<Network>,
+    /// The latest version, computed without the replicas.
+    weights: Vec<Vec<f32>>,
+    _directory: tempfile::TempDir,
+}
+
+fn hash_weights(weights: &[f32]) -> Hash {
+    Hash::compute(bytemuck::cast_slice(weights))
+}
+
+fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
+    let create_node = |index| NodeSpec {
+        id: NodeId(index),
+        name: format!("node-{index}"),
+        zone: None,
+        api_address: format!("api:{index}"),
+        peer_address: format!("peer:{index}"),
+    };
+    let accounts =
+        [("admin", Role::Operator), ("a", Role::Site), ("b", Role::Site), ("c", Role::Site), ("d", Role::Site)];
+    let create_account =
+        |(name, role): (&str, _)| AccountSpec { name: name.into(), role, token_hash: Hash::compute(name.as_bytes()) };
+    Genesis {
+        cluster_id: "test".into(),
+        layout: layout.clone(),
+        stripe_hashes: weights.iter().map(|stripe| hash_weights(stripe)).collect(),
+        nodes: (0..3).map(create_node).collect(),
+        accounts: accounts.map(create_account).into(),
+        settings: Settings::default(),
+    }
+}
+
+pub async fn wait_until(description: &str, predicate: impl Fn() -> bool) {
+    let poll = async {
+        while !predicate() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll).await.unwrap_or_else(|_| panic!("timeout: {description}"));
+}
+
+impl Cluster {
+    pub async fn start(resources: NodeResources) -> Self {
+        let create_tensor = |name: &str, role| TensorInfo {
+            name: name.into(),
+            dtype: Dtype::F32,
+            shape: vec![PARAMETER_COUNT as u64],
+            role,
+        };
+        let expert_roles = [0, 1].map(|expert| TensorRole::Expert { expert: ExpertIndex(expert) });
+        let tensors = vec![
+            create_tensor("gate.norm", TensorRole::Shared),
+            create_tensor("experts.0.weight", expert_roles[0]),
+            create_tensor("experts.1.weight", expert_roles[1]),
+        ];
+        let layout = ModelLayout::new(2, tensors, Striping::default()).unwrap();
+        let create_weights =
+            |stripe| (0..PARAMETER_COUNT).map(|index| 1.0 + (index + stripe) as f32 / 4096.0).collect();
+        let weights: Vec<Vec<f32>> = (0..3).map(create_weights).collect();
+        let (directory, ledger, network) =
+            (tempfile::tempdir().unwrap(), Arc::<SharedLedger>::default(), Arc::<Network>::default());
+        *ledger.ledger.write() = Ledger::from_genesis(&create_genesis(&layout, &weights)).unwrap();
+        let (mut shards, mut stores) = (Vec::new(), Vec::new());
+        for node_index in 0..3 {
+            let path = directory.path().join(node_index.to_string());
+            let store = Store::open(Arc::new(OsFileSystem), path, StoreOptions::default()).await.unwrap();
+            let config = ShardConfig { node_id: NodeId(node_index as u32), resources: resources.clone() };
+            let endpoint = Arc::new(Endpoint { network: network.clone(), node_index });
+            shards.push(Shard::start(config, store.clone(), ledger.clone(), endpoint));
+            stores.push(store);
+        }
+        network.shards.get_or_init(|| shards.clone());
+        for (stripe, weights) in layout.iterate_stripes().zip(&weights) {
+            let data = Bytes::copy_from_slice(bytemuck::cast_slice(weights));
+            shards[0].import_weights(stripe, hash_weights(weights), data).await.unwrap();
+        }
+        let cluster = Self { shards, stores, layout, ledger, network, weights, _directory: directory };
+        cluster.apply_operation(Operation::OpenCluster);
+        wait_until("the import is complete", || cluster.stores.iter().all(|store| store.list_keys().len() == 3)).await;
+        cluster
+    }
+
+    fn apply_operation(&self, operation: Operation) {
+        self.ledger.ledger.write().apply(Command { time_ms: 0, operation }, &mut Vec::new()).unwrap();
+        self.ledger.applied.send_modify(|index| *index += 1);
+    }
+
+    pub fn isolate_nodes(&self, node_indexes: &[usize]) {
+        *self.network.isolated_nodes.lock() = node_indexes.iter().copied().collect();
+    }
+
+    pub fn get_expert_hash(&self) -> Hash {
+        hash_weights(&self.weights[EXPERT_STRIPE.to_usize()])
+    }
+
+    pub fn begin_submission(&self, site: &str, token_count: u32, delta: f32) -> Submission {
+        let encode = |stripe: StripeIndex| {
+            let base = &self.weights[stripe.to_usize()];
+            (stripe, Bytes::from(moefed_codec::encode_delta(&[delta; PARAMETER_COUNT], Some(base), Encoding::Lossless)))
+        };
+        let chunks = BTreeMap::from([GATE_STRIPE, EXPERT_STRIPE].map(encode));
+        let describe = |(stripe, data): (&StripeIndex, &Bytes)| ChunkInfo {
+            stripe: *stripe,
+            hash: Hash::compute(data),
+            length: data.len() as u32,
+        };
+        let manifest = Arc::new(Manifest {
+            cluster_id: "test".into(),
+            site: site.into(),
+            base_version: self.ledger.ledger.read().get_latest_version(),
+            tokens: TokenCounts([(ExpertIndex(0), token_count)].into()),
+            chunks: chunks.iter().map(describe).collect(),
+            nonce: 0,
+        });
+        self.apply_operation(Operation::BeginSubmission(manifest.clone()));
+        Submission { id: manifest.compute_id(), chunks, manifest, delta }
+    }
+
+    pub async fn upload_submission(&self, site: &str, token_count: u32, delta: f32) -> Submission {
+        let submission = self.begin_submission(site, token_count, delta);
+        for (stripe, data) in &submission.chunks {
+            self.shards[0].upload_chunk(submission.id, *stripe, data.clone()).await.unwrap();
+        }
+        submission
+    }
+
+    pub async fn commit_submission(&self, submission: &Submission) {
+        let durability = self.shards[0].check_durability(submission.id).await.unwrap();
+        assert_eq!(durability.missing_stripes, []);
+        self.apply_operation(Operation::CommitSubmission {
+            site: submission.manifest.site.clone(),
+            id: submission.id,
+            base_version: submission.manifest.base_version,
+            placement_epoch: durability.placement_epoch,
+        });
+    }
+
+    pub fn close_round(&self) -> Version {
+        let round = self.ledger.ledger.read().get_open_round();
+        let request = ActionRequest { request_id: round.0, action: AdminAction::CloseRound { round } };
+        self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
+        round
+    }
+
+    /// Publishes `round`, and asserts that its version is the merge of exactly `expected_submissions`.
+    pub async fn publish_round(&mut self, round: Version, expected_submissions: &[&Submission]) {
+        for stripe in [GATE_STRIPE, EXPERT_STRIPE] {
+            let mut sum = AuditSum::new(&self.layout, stripe, MergePolicy::default());
+            for submission in expected_submissions {
+                sum.add(&submission.manifest.tokens, &[submission.delta; PARAMETER_COUNT]);
+            }
+            self.weights[stripe.to_usize()] = sum.compute_weights(&self.weights[stripe.to_usize()]);
+        }
+        let collect = async {
+            loop {
+                if let Ok(result) = self.shards[0].collect_round_hashes(round).await {
+                    return result;
+                }
+            }
+        };
+        let result = tokio::time::timeout(Duration::from_secs(120), collect).await.unwrap();
+        assert_eq!(result.hashes, self.weights.iter().map(|stripe| hash_weights(stripe)).collect::<Vec<_>>());
+        let (placement_epoch, hashes) = (result.placement_epoch, result.hashes.into());
+        self.apply_operation(Operation::PublishRound { round, placement_epoch, hashes });
+    }
+
+    pub async fn run_round(&mut self) -> Submission {
+        let submission = self.upload_submission("a", 5, 0.25).await;
+        self.commit_submission(&submission).await;
+        self.publish_round(self.close_round(), &[&submission]).await;
+        submission
+    }
+}

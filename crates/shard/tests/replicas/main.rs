@@ -1,0 +1,153 @@
+mod cluster;
+
+use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, wait_until};
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::status::LostChunk;
+use moefed_protocol::{ErrorCode, Hash};
+use moefed_store::BlobKey;
+
+async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cluster {
+    let mut cluster = Cluster::start(resources).await;
+    let mut on_time = Vec::new();
+    for (site, token_count, delta) in [("a", 1, 0.5), ("b", u32::MAX, -0.125), ("c", 1 << 31, 0.75)] {
+        on_time.push(cluster.upload_submission(site, token_count, delta).await);
+        cluster.commit_submission(on_time.last().unwrap()).await;
+    }
+    let straggler = cluster.upload_submission("d", u32::MAX, 3.0).await;
+    let round = cluster.close_round();
+    cluster.commit_submission(&straggler).await;
+    cluster.publish_round(round, &on_time.iter().collect::<Vec<_>>()).await;
+    let fresh = cluster.upload_submission("d", u32::MAX, 1.0).await;
+    cluster.commit_submission(&fresh).await;
+    cluster.publish_round(cluster.close_round(), &[&straggler, &fresh]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn chunk_added_on_arrival_counts_only_in_the_round_of_its_commit() {
+    let cluster = check_straggler_lands_in_the_next_round(NodeResources::default()).await;
+    assert!(cluster.shards.iter().all(|shard| shard.get_report().hash_mismatch_count == 0));
+}
+
+#[tokio::test]
+async fn sums_beyond_the_memory_budget_give_the_same_version() {
+    let cluster =
+        check_straggler_lands_in_the_next_round(NodeResources { sum_memory_bytes: 0, ..Default::default() }).await;
+    assert!(cluster.shards.iter().all(|shard| shard.get_report().sum_bytes == 0));
+}
+
+#[tokio::test]
+async fn superseded_submission_leaves_the_sum_and_the_disk() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let superseded = cluster.upload_submission("a", 9, 7.0).await;
+    cluster.upload_submission("a", 9, 5.0).await;
+    let last = cluster.upload_submission("a", 9, 0.5).await;
+    cluster.commit_submission(&last).await;
+    let key = BlobKey::Chunk { submission: superseded.id, stripe: EXPERT_STRIPE };
+    wait_until("the chunk is released", || cluster.stores.iter().all(|store| !store.contains(&key))).await;
+    cluster.publish_round(cluster.close_round(), &[&last]).await;
+}
+
+#[tokio::test]
+async fn invalid_chunks_are_refused_with_their_cause_and_not_stored() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.begin_submission("a", 1, f32::NAN);
+    let chunk = &submission.chunks[&EXPERT_STRIPE];
+    let altered = chunk.iter().map(|byte| !byte).collect();
+    for (data, cause) in [(chunk.clone(), "experts.0.weight is NaN"), (chunk.slice(1..), "bytes"), (altered, "hash")] {
+        let error = cluster.shards[1].upload_chunk(submission.id, EXPERT_STRIPE, data).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidInput);
+        assert!(error.message.contains(cause), "{error}");
+    }
+    let durability = cluster.shards[0].check_durability(submission.id).await.unwrap();
+    assert_eq!(durability.missing_stripes, [GATE_STRIPE, EXPERT_STRIPE]);
+}
+
+#[tokio::test]
+async fn minority_never_acknowledges_and_its_copy_spares_a_second_upload() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.begin_submission("a", 1, 0.5);
+    cluster.isolate_nodes(&[1, 2]);
+    let upload =
+        cluster.shards[0].upload_chunk(submission.id, EXPERT_STRIPE, submission.chunks[&EXPERT_STRIPE].clone());
+    let upload_error = upload.await.unwrap_err();
+    let key = BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE };
+    wait_until("node 0 stores the chunk", || cluster.stores[0].contains(&key)).await;
+    for error in [upload_error, cluster.shards[0].check_durability(submission.id).await.unwrap_err()] {
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.message.contains("expert 0: waiting for node-1, node-2"), "{error}");
+    }
+    cluster.isolate_nodes(&[2]);
+    assert_eq!(cluster.shards[0].check_durability(submission.id).await.unwrap().missing_stripes, [GATE_STRIPE]);
+    assert!(cluster.stores[1].contains(&key));
+}
+
+#[tokio::test]
+async fn replica_that_missed_a_round_is_repaired() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    cluster.isolate_nodes(&[2]);
+    cluster.run_round().await;
+    wait_until("node 2 reports missing blobs", || cluster.shards[2].get_report().missing_blob_count == 4).await;
+    assert!(!cluster.shards[2].get_report().is_reconciled);
+    cluster.isolate_nodes(&[]);
+    wait_until("node 2 is reconciled", || cluster.shards[2].get_report().is_reconciled).await;
+    assert_eq!(cluster.stores[2].list_keys(), cluster.stores[0].list_keys());
+}
+
+#[tokio::test]
+async fn blocked_round_names_its_chunk_and_publishes_after_another_upload() {
+    let mut cluster = Cluster::start(NodeResources { sum_memory_bytes: 0, ..Default::default() }).await;
+    cluster.isolate_nodes(&[2]);
+    let submission = cluster.upload_submission("a", 1, 0.5).await;
+    cluster.commit_submission(&submission).await;
+    let key = BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE };
+    cluster.stores.iter().for_each(|store| store.remove(&key));
+    cluster.isolate_nodes(&[]);
+    let round = cluster.close_round();
+    let error = cluster.shards[0].collect_round_hashes(round).await.unwrap_err();
+    assert!(error.message.contains("expert 0"), "{error}");
+    let lost_chunk = LostChunk { submission_id: submission.id, stripe: EXPERT_STRIPE };
+    wait_until("the chunk is reported", || cluster.shards[2].get_report().lost_chunks == [lost_chunk]).await;
+    cluster.shards[1]
+        .upload_chunk(submission.id, EXPERT_STRIPE, submission.chunks[&EXPERT_STRIPE].clone())
+        .await
+        .unwrap();
+    cluster.publish_round(round, &[&submission]).await;
+}
+
+#[tokio::test]
+async fn weights_lost_on_every_replica_are_recomputed_from_chunks() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    cluster.run_round().await;
+    let key = BlobKey::Weights { stripe: EXPERT_STRIPE, hash: cluster.get_expert_hash() };
+    wait_until("all replicas publish", || cluster.stores.iter().all(|store| store.contains(&key))).await;
+    cluster.stores.iter().for_each(|store| store.remove(&key));
+    wait_until("the weights are restored", || cluster.stores.iter().all(|store| store.contains(&key))).await;
+    assert_eq!(Hash::compute(&cluster.stores[1].get(&key).await.unwrap()), cluster.get_expert_hash());
+}
+
+#[tokio::test]
+async fn released_chunks_and_weights_are_deleted_and_refused() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let first_hash = cluster.get_expert_hash();
+    let first_submission = cluster.run_round().await;
+    for _ in 0..3 {
+        cluster.run_round().await;
+    }
+    let keys = [
+        BlobKey::Chunk { submission: first_submission.id, stripe: EXPERT_STRIPE },
+        BlobKey::Weights { stripe: EXPERT_STRIPE, hash: first_hash },
+    ];
+    wait_until("the blobs are deleted", || {
+        cluster.stores.iter().all(|store| !keys.iter().any(|key| store.contains(key)))
+    })
+    .await;
+    let shard = &cluster.shards[0];
+    assert_eq!(shard.read_chunk(first_submission.id, EXPERT_STRIPE).await.unwrap_err().code, ErrorCode::Released);
+    let download = shard.read_weights(EXPERT_STRIPE, first_hash, None, WeightsFormat::F32).await;
+    assert_eq!(download.unwrap_err().code, ErrorCode::Released);
+    let download =
+        shard.read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), Some(first_hash), WeightsFormat::F32).await;
+    assert!(!moefed_codec::requires_base(&download.unwrap()));
+}
