@@ -10,6 +10,8 @@ mod https;
 mod os_file_system;
 pub mod process;
 pub mod record;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 pub mod transport;
 
 pub use config::{ConfigError, load_config};

@@ -1,4 +1,6 @@
 //! Tasks, blocking work, the wall clock, randomness and process termination.
+//!
+//! Inside a simulation, each function acts on the simulated process whose task calls it.
 
 use std::future::Future;
 use std::sync::LazyLock;
@@ -9,17 +11,29 @@ use tokio::task::JoinHandle;
 
 static COMPUTE_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count()));
 
+/// Returns `$result` from the enclosing function if the caller runs in the simulated process `$process`.
+macro_rules! return_if_simulated {
+    ($process:pat => $result:expr) => {
+        #[cfg(feature = "simulation")]
+        if let Some($process) = crate::simulation::get_current_process() {
+            return $result;
+        }
+    };
+}
+
 /// Spawns a task that ends with the current process.
 pub fn spawn<F>(future: F) -> JoinHandle<F::Output>
 where
     F: Future + Send + 'static,
     F::Output: Send + 'static,
 {
+    return_if_simulated!(process => process.spawn(future));
     tokio::spawn(future)
 }
 
 /// Runs file-system calls off the async workers. `work` completes even if the caller is cancelled.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    return_if_simulated!(process => process.run_blocking(work).await);
     match tokio::task::spawn_blocking(work).await {
         Ok(output) => output,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -30,6 +44,7 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
 
 /// Runs CPU-bound `work` off the async workers, with at most one such call per core at a time.
 pub async fn run_compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    return_if_simulated!(process => process.run_blocking(work).await);
     let permit = COMPUTE_PERMITS.acquire().await;
     run_blocking(move || {
         let _permit = permit;
@@ -40,21 +55,28 @@ pub async fn run_compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 's
 
 /// Returns the number of cores that the process may use.
 pub fn get_core_count() -> usize {
+    return_if_simulated!(_ => crate::simulation::CORE_COUNT);
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Returns the wall clock, which may be skewed or jump. It may affect timing only.
 pub fn get_unix_millis() -> u64 {
+    return_if_simulated!(process => process.get_unix_millis());
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 /// Returns a cryptographically secure random number.
 pub fn generate_random_u64() -> u64 {
+    return_if_simulated!(process => process.get_simulation().generate_random_u64());
     rand::random()
 }
 
 /// Stops the process at once, after a fault such as an fsync error that leaves its disk state unknown.
 pub fn abort_process(reason: &str) -> ! {
+    #[cfg(feature = "simulation")]
+    if let Some(process) = crate::simulation::get_current_process() {
+        process.abort(reason);
+    }
     tracing::error!(reason, "stopping the process");
     std::process::exit(1)
 }
