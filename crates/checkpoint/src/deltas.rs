@@ -1,0 +1,62 @@
+//! Checks that a set of deltas is exactly what its token counts require, so that nothing is dropped silently.
+
+use std::collections::BTreeSet;
+
+use moefed_protocol::{Group, ModelLayout, TensorInfo, TensorRole, TokenCounts};
+
+use crate::error::{CheckpointError, Result};
+use crate::parts::list_group_parts;
+use crate::reader::Checkpoint;
+
+impl Checkpoint {
+    /// Checks names, shapes and dtypes: the tensors of the gate and of the experts in `tokens`, and no others.
+    pub fn check_deltas(&self, layout: &ModelLayout, tokens: &TokenCounts) -> Result<()> {
+        let expert_count = layout.get_expert_count();
+        if let Some(expert) = tokens.iterate_experts().find(|expert| expert.0 >= expert_count) {
+            let message = format!("the token counts name unknown expert {expert}: expected 0 to {}", expert_count - 1);
+            return Err(CheckpointError::InvalidTokens(message));
+        }
+        // A misspelt name is both unknown and missing. The name that the user wrote is the more useful one.
+        if let Some(name) = self.tensors.keys().find(|name| find_tensor(layout, name).is_none()) {
+            return Err(CheckpointError::invalid_tensor(name, self.describe_unknown_tensor(layout, tokens)));
+        }
+        let mut used_names = BTreeSet::new();
+        for group in iterate_groups(tokens) {
+            for part in list_group_parts(layout, group) {
+                used_names.insert(self.find_part(part)?.0.get_name());
+            }
+        }
+        let unused_names = self.tensors.keys().filter(|name| !used_names.contains(*name));
+        let mut unused_tensors = unused_names.filter_map(|name| Some((name, find_tensor(layout, name)?)));
+        let Some((name, tensor)) = unused_tensors.find(|(_, tensor)| tensor.get_element_count() > 0) else {
+            return Ok(());
+        };
+        let message = match tensor.role {
+            TensorRole::Expert { expert } => format!("belongs to expert {expert}, which has no token count"),
+            TensorRole::FusedExperts { .. } => "belongs to no expert with a token count, or is given twice".into(),
+            _ => "is frozen or local, so it takes no delta".into(),
+        };
+        Err(CheckpointError::invalid_tensor(name, message))
+    }
+
+    fn describe_unknown_tensor(&self, layout: &ModelLayout, tokens: &TokenCounts) -> String {
+        let mut parts = iterate_groups(tokens).flat_map(|group| list_group_parts(layout, group));
+        match parts.find_map(|part| self.find_part(part).err()) {
+            Some(error) => format!("is not in the model, and {error}"),
+            None => "is not in the model".into(),
+        }
+    }
+}
+
+fn iterate_groups(tokens: &TokenCounts) -> impl Iterator<Item = Group> {
+    std::iter::once(Group::Gate).chain(tokens.iterate_experts().map(Group::Expert))
+}
+
+/// Looks up `NAME`, or `NAME[i]` if the tensor is fused.
+fn find_tensor<'a>(layout: &'a ModelLayout, name: &str) -> Option<&'a TensorInfo> {
+    let tensors = layout.get_tensors();
+    let find_exact = |name: &str| Some(&tensors[tensors.binary_search_by(|tensor| (*tensor.name).cmp(name)).ok()?]);
+    find_exact(name).or_else(|| {
+        find_exact(name.rsplit_once('[')?.0).filter(|tensor| matches!(tensor.role, TensorRole::FusedExperts { .. }))
+    })
+}

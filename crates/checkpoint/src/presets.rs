@@ -1,0 +1,58 @@
+//! The naming conventions of known model families. `{layer}` captures the name of the MoE block.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use serde::Deserialize;
+
+use crate::rules::RuleRole::{self, Expert, FusedExperts, Router, Shared};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Preset {
+    /// experts.N.* and gate.*
+    Default,
+    /// Mixtral: experts.N.w1, w2 and w3
+    Mixtral,
+    /// Qwen2-MoE and Qwen3-MoE: experts.N.gate_proj, up_proj and down_proj
+    QwenMoe,
+    /// OLMoE, which names its experts like Qwen-MoE
+    Olmoe,
+    /// Switch Transformers: experts.expert_N.wi and wo
+    Switch,
+    /// Three-dimensional tensors whose axis 0 is the expert
+    Fused,
+}
+
+impl Preset {
+    pub(crate) fn list_patterns(self) -> &'static [(&'static str, RuleRole)] {
+        match self {
+            Self::Default => {
+                &[("experts.{expert}.*", Expert), ("gate.weight", Router), ("gate.bias", Router), ("gate.*", Shared)]
+            }
+            Self::Mixtral => &[("{layer}.experts.{expert}.w*", Expert), ("{layer}.gate.weight", Router)],
+            Self::QwenMoe | Self::Olmoe => {
+                &[("{layer}.experts.{expert}.*_proj.*", Expert), ("{layer}.gate.weight", Router)]
+            }
+            Self::Switch => &[("{layer}.experts.expert_{expert}.*", Expert), ("{layer}.router.classifier.*", Router)],
+            Self::Fused => &[
+                ("{layer}.experts.gate_up_proj*", FusedExperts),
+                ("{layer}.experts.gate_proj*", FusedExperts),
+                ("{layer}.experts.up_proj*", FusedExperts),
+                ("{layer}.experts.down_proj*", FusedExperts),
+                ("{layer}.input_linear.weight", FusedExperts),
+                ("{layer}.output_linear.weight", FusedExperts),
+                ("{layer}.gate.weight", Router),
+                ("{layer}.router.weight", Router),
+                ("{layer}.router.bias", Router),
+                ("{layer}.router.layer.weight", Router),
+            ],
+        }
+    }
+}
+
+impl fmt::Display for Preset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}
