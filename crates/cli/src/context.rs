@@ -21,7 +21,6 @@ pub struct Context {
     pub log_format: LogFormat,
 }
 
-#[allow(dead_code)]
 impl Context {
     /// Prints `value` with `--json`, and the result of `format_text` otherwise.
     pub fn print_result(&self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> anyhow::Result<()> {

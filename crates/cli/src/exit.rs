@@ -3,14 +3,17 @@
 use std::fmt::Display;
 use std::process::ExitCode;
 
+use moefed_checkpoint::CheckpointError;
+use moefed_client::ClientError;
+use moefed_platform::ConfigError;
 use moefed_protocol::layout::LayoutError;
+use moefed_provision::InputError;
 use serde::Serialize;
 
 use crate::context::print_line;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(dead_code)]
 pub enum ExitStatus {
     Success = 0,
     Failure = 1,
@@ -54,5 +57,13 @@ fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatu
     if let Some(error) = error.downcast_ref::<CommandError>() {
         return Some(error.status);
     }
-    error.is::<LayoutError>().then_some(ExitStatus::BadInput)
+    if let Some(error) = error.downcast_ref::<ClientError>() {
+        let statuses = [ExitStatus::BadInput, ExitStatus::Refused, ExitStatus::Unavailable];
+        return statuses.into_iter().find(|status| *status as u8 == error.get_exit_code());
+    }
+    let is_bad_input = error.is::<ConfigError>()
+        || error.is::<InputError>()
+        || error.is::<LayoutError>()
+        || error.downcast_ref().is_some_and(CheckpointError::is_bad_input);
+    is_bad_input.then_some(ExitStatus::BadInput)
 }

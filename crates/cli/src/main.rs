@@ -2,10 +2,13 @@
 //!
 //! With `--json`, standard output is exactly one JSON object, for errors too. Logs and progress go to standard error.
 
+mod admin_options;
 mod commands;
 mod context;
+mod describe;
 mod exit;
 mod logging;
+mod model_file;
 
 use std::process::ExitCode;
 

@@ -65,7 +65,7 @@ impl Deployment {
             "{directory:?} has no authority/inventory.toml: use the directory that `moefed cluster provision` wrote"
         );
         let lock = lock_directory(directory)?;
-        Ok(Self { directory: directory.into(), inventory: load_config(&get_inventory_path(directory))?, _lock: lock })
+        Ok(Self { directory: directory.into(), inventory: load_config(get_inventory_path(directory))?, _lock: lock })
     }
 
     /// Opens the directory that holds `admin_config_path`.

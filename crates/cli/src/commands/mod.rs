@@ -1,18 +1,57 @@
 //! The subcommands, one module for each group.
 
+mod account;
+mod audit;
+mod cluster;
+mod cluster_start;
 mod completions;
+mod model;
+mod records;
+mod round;
+mod settings;
+mod status;
+
+use anyhow::Result;
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Provision, create and resize a cluster, or run a local one
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    Status(status::StatusCommand),
+    /// Close, pause, resume and look up rounds
+    #[command(subcommand)]
+    Round(round::RoundCommand),
+    /// Inspect a checkpoint; export, pin and revert published versions
+    #[command(subcommand)]
+    Model(model::ModelCommand),
+    Audit(audit::AuditCommand),
+    /// Add, suspend and revoke sites, operators and auditors, and rotate their tokens
+    #[command(subcommand)]
+    Account(account::AccountCommand),
+    /// Show or change the round length, the merge policy and the limits
+    #[command(subcommand)]
+    Settings(settings::SettingsCommand),
+    Receipts(records::ReceiptsCommand),
+    Actions(records::ActionsCommand),
     Completions(completions::CompletionsCommand),
 }
 
 impl Command {
-    pub fn run(self, _context: &Context) -> anyhow::Result<ExitStatus> {
+    pub fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Cluster(command) => block_on(command.run(context)),
+            Self::Status(command) => block_on(command.run(context)),
+            Self::Round(command) => block_on(command.run(context)),
+            Self::Model(command) => block_on(command.run(context)),
+            Self::Audit(command) => block_on(command.run(context)),
+            Self::Account(command) => block_on(command.run(context)),
+            Self::Settings(command) => block_on(command.run(context)),
+            Self::Receipts(command) => block_on(command.run(context)),
+            Self::Actions(command) => block_on(command.run(context)),
             Self::Completions(command) => command.run(),
         }
     }
@@ -22,10 +61,10 @@ impl Command {
     }
 }
 
-#[allow(dead_code)]
-fn block_on(command: impl Future<Output = anyhow::Result<ExitStatus>>) -> anyhow::Result<ExitStatus> {
+fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(command);
+    // Blocking work that the command abandoned, such as a DNS lookup, must not delay the exit.
     runtime.shutdown_background();
     result
 }

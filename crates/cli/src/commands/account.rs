@@ -1,0 +1,140 @@
+//! `moefed account`: the sites, operators and auditors of a running cluster.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use moefed_protocol::admin::{AccountState, AdminAction, Role};
+use moefed_provision::Deployment;
+use moefed_provision::site_list::read_site_names;
+use serde_json::json;
+
+use crate::admin_options::AdminOptions;
+use crate::context::Context;
+use crate::describe::{format_table, format_variant};
+use crate::exit::{ExitStatus, create_error};
+
+/// Keeps a request well below the limit on request bodies.
+const ACCOUNTS_PER_REQUEST: usize = 5000;
+
+#[derive(clap::Subcommand)]
+pub enum AccountCommand {
+    Add(AddCommand),
+    /// List every account with its role and state
+    #[command(after_help = "Example:\n  moefed account list --config admin.toml")]
+    List(AdminOptions),
+    /// Refuse an account's requests until it is resumed
+    #[command(after_help = "Example:\n  moefed account suspend st-marys --config admin.toml")]
+    Suspend(AccountArguments),
+    /// End a suspension
+    #[command(after_help = "Example:\n  moefed account resume st-marys --config admin.toml")]
+    Resume(AccountArguments),
+    /// Invalidate an account's token for good
+    #[command(after_help = "Example:\n  moefed account revoke st-marys --config admin.toml")]
+    Revoke(AccountArguments),
+    /// Replace an account's token and rewrite its file; the old token stops working at once
+    #[command(after_help = "Example:\n  moefed account rotate-token st-marys --config admin.toml")]
+    RotateToken(AccountArguments),
+}
+
+#[derive(clap::Args)]
+pub struct AccountArguments {
+    #[command(flatten)]
+    admin: AdminOptions,
+    /// The name of a site, an operator or an auditor
+    name: String,
+}
+
+/// Write credentials for new accounts and register them; existing accounts are left unchanged
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  moefed account add st-marys --config admin.toml
+  moefed account add --from-csv sites.csv --config admin.toml
+  moefed account add alice --role operator --config admin.toml")]
+pub struct AddCommand {
+    #[command(flatten)]
+    admin: AdminOptions,
+    #[arg(required_unless_present = "from_csv")]
+    names: Vec<String>,
+    /// A list with a column called "site" or "name"
+    #[arg(long, value_name = "FILE")]
+    from_csv: Option<PathBuf>,
+    #[arg(long, default_value = "site", value_parser = PossibleValuesParser::new(["site", "operator", "auditor"])
+        .try_map(|text| serde_json::from_value::<Role>(text.into())))]
+    role: Role,
+}
+
+impl AccountCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        match self {
+            Self::Add(command) => command.run(context).await,
+            Self::List(admin) => list_accounts(context, &admin).await,
+            Self::Suspend(account) => account.set_state(context, AccountState::Suspended).await,
+            Self::Resume(account) => account.set_state(context, AccountState::Active).await,
+            Self::Revoke(account) => account.set_state(context, AccountState::Revoked).await,
+            Self::RotateToken(account) => account.rotate_token(context).await,
+        }
+    }
+}
+
+impl AddCommand {
+    async fn run(mut self, context: &Context) -> Result<ExitStatus> {
+        if let Some(path) = &self.from_csv {
+            self.names.extend(read_site_names(path)?);
+        }
+        let client = self.admin.connect(context)?;
+        let mut deployment = Deployment::open_beside(&self.admin.config)?;
+        let mut new_names: BTreeSet<_> = self.names.into_iter().collect();
+        for account in client.list_accounts().await?.into_iter().filter(|account| account.role == self.role) {
+            new_names.remove(&account.name);
+        }
+        deployment.create_accounts(&Vec::from_iter(new_names.clone()), self.role)?;
+        let mut accounts = deployment.list_accounts();
+        accounts.retain(|account| new_names.contains(&account.name));
+        for batch in accounts.chunks(ACCOUNTS_PER_REQUEST) {
+            client.execute(AdminAction::AddAccounts { accounts: batch.to_vec() }).await?;
+        }
+        context.print_result(&json!({"added_accounts": new_names}), || {
+            let get_path = |name| deployment.get_credentials_path(name, self.role).display().to_string();
+            let lines: String = new_names.iter().map(|name| format!("{name}: {}\n", get_path(name))).collect();
+            format!("{lines}New accounts: {}. Each needs its file and the ca.pem beside it.", new_names.len())
+        })?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+impl AccountArguments {
+    async fn set_state(self, context: &Context, state: AccountState) -> Result<ExitStatus> {
+        self.admin.execute_action(context, AdminAction::SetAccountState { name: self.name, state }).await
+    }
+
+    async fn rotate_token(self, context: &Context) -> Result<ExitStatus> {
+        let name = self.name;
+        let mut deployment = Deployment::open_beside(&self.admin.config)?;
+        let client = self.admin.connect(context)?;
+        let account = client.list_accounts().await?.into_iter().find(|account| account.name == name);
+        let account =
+            account.ok_or_else(|| create_error(ExitStatus::BadInput, format!("no account is named {name:?}")))?;
+        let rotation = deployment.begin_rotation(&name, account.role)?;
+        client
+            .execute(AdminAction::RotateToken { name: name.clone(), token_hash: rotation.account.token_hash })
+            .await?;
+        let path = deployment.complete_rotation(rotation)?;
+        context.print_result(&json!({"name": name, "file": path}), || {
+            format!("The new token of {name} is in {}. The old one no longer works.", path.display())
+        })?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+async fn list_accounts(context: &Context, admin: &AdminOptions) -> Result<ExitStatus> {
+    let accounts = admin.connect(context)?.list_accounts().await?;
+    context.print_result(&json!({"accounts": accounts}), || {
+        let rows = accounts
+            .iter()
+            .map(|account| [account.name.clone(), format_variant(account.role), format_variant(account.state)]);
+        format_table(["NAME", "ROLE", "STATE"], rows)
+    })?;
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,95 @@
+//! `moefed audit`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use moefed_client::{AuditReport, ExpertShares, SiteShare};
+use moefed_platform::OsFileSystem;
+use moefed_protocol::{ExpertIndex, Version};
+
+use super::model::resolve_version;
+use crate::admin_options::AdminOptions;
+use crate::context::Context;
+use crate::describe::{format_list, format_table};
+use crate::exit::ExitStatus;
+
+const SUMMARY_SITE_COUNT: usize = 3;
+
+/// Recompute a version from its stored contributions, and show each site's share of each expert
+///
+/// The exit status is 1 if the recomputed weights differ from the published ones.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  moefed audit --version 5 --config admin.toml
+  moefed audit --version 5 --experts 3,17 --export round-5 --config admin.toml")]
+pub struct AuditCommand {
+    #[command(flatten)]
+    admin: AdminOptions,
+    /// [default: the latest]
+    #[arg(long)]
+    version: Option<Version>,
+    /// List every contributor of these experts, instead of the three largest of each expert
+    #[arg(long, value_delimiter = ',')]
+    experts: Vec<ExpertIndex>,
+    /// Also write the round's inputs and result to this directory, for recomputation elsewhere
+    #[arg(long = "export", value_name = "DIR")]
+    export_directory: Option<PathBuf>,
+}
+
+impl AuditCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let client = self.admin.connect(context)?;
+        let version = resolve_version(&client, self.version).await?;
+        let report = client.audit(version).await?;
+        if let Some(directory) = &self.export_directory {
+            client.export_round(version, Arc::new(OsFileSystem), directory).await?;
+        }
+        context.print_result(&report, || format!("{}\n\n{}", self.format_shares(&report), format_verdict(&report)))?;
+        Ok(if report.matches { ExitStatus::Success } else { ExitStatus::Failure })
+    }
+
+    fn format_shares(&self, report: &AuditReport) -> String {
+        if self.experts.is_empty() {
+            return format_table(
+                ["EXPERT", "SITES", "TOKENS", "LARGEST SHARES"],
+                report.experts.iter().map(summarize_expert),
+            );
+        }
+        let rows = report.experts.iter().filter(|shares| self.experts.contains(&shares.expert)).flat_map(|shares| {
+            sort_by_share(shares).into_iter().map(|site| {
+                [shares.expert.to_string(), site.site.clone(), site.token_count.to_string(), format_share(site)]
+            })
+        });
+        format_table(["EXPERT", "SITE", "TOKENS", "SHARE"], rows)
+    }
+}
+
+fn sort_by_share(shares: &ExpertShares) -> Vec<&SiteShare> {
+    let mut sites: Vec<_> = shares.contributors.iter().collect();
+    sites.sort_by(|left, right| right.share.total_cmp(&left.share));
+    sites
+}
+
+fn format_share(site: &SiteShare) -> String {
+    format!("{:.1}%", 100.0 * site.share)
+}
+
+fn summarize_expert(shares: &ExpertShares) -> [String; 4] {
+    let sites = sort_by_share(shares);
+    let token_count: u64 = sites.iter().map(|site| u64::from(site.token_count)).sum();
+    let largest = sites.iter().take(SUMMARY_SITE_COUNT).map(|site| format!("{} {}", site.site, format_share(site)));
+    [shares.expert.to_string(), sites.len().to_string(), token_count.to_string(), format_list(largest)]
+}
+
+fn format_verdict(report: &AuditReport) -> String {
+    let source = match report.reverted_to {
+        Some(version) => format!("the weights of version {version}"),
+        None => format!("the merge of its {} submissions", report.submission_ids.len()),
+    };
+    if report.matches {
+        format!("Version {} matches {source}, bit for bit.", report.version)
+    } else {
+        format!("Version {} DIFFERS from {source}:\n{}", report.version, report.mismatches.join("\n"))
+    }
+}

@@ -1,0 +1,112 @@
+//! `moefed settings`: the cluster-wide settings and the merge policy.
+
+use std::num::ParseIntError;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{GateWeighting, MergePolicy, Settings};
+
+use crate::admin_options::AdminOptions;
+use crate::context::Context;
+use crate::describe::{format_table, list_settings};
+use crate::exit::{ExitStatus, create_error};
+
+#[derive(clap::Subcommand)]
+pub enum SettingsCommand {
+    /// Print the current settings
+    #[command(after_help = "Example:\n  moefed settings show --config admin.toml")]
+    Show(AdminOptions),
+    /// Change settings; the round duration and the merge policy apply from the next round on
+    #[command(
+        after_help = "Example:\n  moefed settings set --round-duration 10m --site-token-cap off --config admin.toml"
+    )]
+    Set {
+        #[command(flatten)]
+        admin: AdminOptions,
+        #[command(flatten)]
+        changes: SettingsOptions,
+    },
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Settings")]
+pub struct SettingsOptions {
+    /// The time from a round's opening to its deadline
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    round_duration: Option<Duration>,
+    /// Whether a router row is merged like its expert or by total tokens
+    #[arg(long, value_parser = PossibleValuesParser::new(["per_row", "total"]).map(parse_gate_weighting))]
+    gate_weighting: Option<GateWeighting>,
+    /// Scale down the counts of a submission whose total exceeds this value
+    #[arg(long, value_name = "TOKENS|off", value_parser = parse_token_cap)]
+    site_token_cap: Option<TokenCap>,
+    /// How many versions a base may be out of date and still be deferred
+    #[arg(long, value_name = "VERSIONS")]
+    max_staleness: Option<u64>,
+    /// How many published rounds keep their chunks for audits
+    #[arg(long, value_name = "ROUNDS")]
+    retained_rounds: Option<u64>,
+    /// The largest token count that a submission may claim for one expert
+    #[arg(long, value_name = "TOKENS")]
+    max_token_count: Option<u32>,
+    /// A delta's magnitude must be below this value
+    #[arg(long, value_name = "NUMBER")]
+    max_abs_delta: Option<f32>,
+    /// How long a node stays down before others take over its stripes
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    replace_node_after: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct TokenCap(Option<u64>);
+
+fn parse_token_cap(text: &str) -> Result<TokenCap, ParseIntError> {
+    (text != "off").then(|| text.parse()).transpose().map(TokenCap)
+}
+
+fn parse_gate_weighting(text: String) -> GateWeighting {
+    if text == "total" { GateWeighting::Total } else { GateWeighting::PerRow }
+}
+
+impl SettingsOptions {
+    pub fn apply_to(&self, current: Settings) -> Result<Settings> {
+        let settings = Settings {
+            round_duration: self.round_duration.unwrap_or(current.round_duration),
+            policy: MergePolicy {
+                gate_weighting: self.gate_weighting.unwrap_or(current.policy.gate_weighting),
+                site_token_cap: self.site_token_cap.map_or(current.policy.site_token_cap, |cap| cap.0),
+            },
+            max_staleness: self.max_staleness.unwrap_or(current.max_staleness),
+            retained_rounds: self.retained_rounds.unwrap_or(current.retained_rounds),
+            max_token_count: self.max_token_count.unwrap_or(current.max_token_count),
+            max_abs_delta: self.max_abs_delta.unwrap_or(current.max_abs_delta),
+            replace_node_after: self.replace_node_after.unwrap_or(current.replace_node_after),
+        };
+        settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
+        Ok(settings)
+    }
+}
+
+impl SettingsCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let settings = match self {
+            Self::Show(admin) => admin.connect(context)?.get_round().await?.settings,
+            Self::Set { changes, .. } if changes == SettingsOptions::default() => {
+                return Err(create_error(
+                    ExitStatus::BadInput,
+                    "no setting is given; see `moefed settings set --help`",
+                ));
+            }
+            Self::Set { admin, changes } => {
+                let client = admin.connect(context)?;
+                let settings = changes.apply_to(client.get_round().await?.settings)?;
+                client.execute(AdminAction::UpdateSettings { settings: settings.clone() }).await?;
+                settings
+            }
+        };
+        context.print_result(&settings, || format_table(["SETTING", "VALUE"], list_settings(&settings)))?;
+        Ok(ExitStatus::Success)
+    }
+}

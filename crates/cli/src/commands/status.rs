@@ -1,0 +1,73 @@
+//! `moefed status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use moefed_protocol::status::{ClusterStatus, NodeStatus};
+
+use crate::admin_options::AdminOptions;
+use crate::context::Context;
+use crate::describe::{format_bytes, format_list, format_optional, format_table};
+use crate::exit::ExitStatus;
+
+/// Show the round, the nodes and anything that needs attention
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  moefed status --config admin.toml")]
+pub struct StatusCommand {
+    #[command(flatten)]
+    admin: AdminOptions,
+}
+
+impl StatusCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let status = self.admin.connect(context)?.get_status().await?;
+        context.print_result(&status, || format_status(&status))?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+fn format_status(status: &ClusterStatus) -> String {
+    let ClusterStatus { version, open_round, acknowledged_count, pending_count, .. } = status;
+    let (retained, pinned) = (format_list(&status.retained_versions), format_list(&status.pinned_versions));
+    let deadline = match status.remaining_ms {
+        _ if status.is_paused => "paused".into(),
+        Some(ms) => format!("closes in {}", humantime::format_duration(Duration::from_secs(ms.div_ceil(1000)))),
+        None => "no deadline".into(),
+    };
+    let mut lines = vec![
+        format!("Version  {version} (retained: {retained}; pinned: {pinned})"),
+        format!("Round    {open_round}, {deadline}; {acknowledged_count} acknowledged, {pending_count} uploading"),
+    ];
+    lines.extend(status.closing_round.map(|round| format!("Closed   round {round}, not yet published")));
+    lines.push(format!("Model    {} experts", status.experts.len()));
+    let header = ["NODE", "ZONE", "STATE", "LEDGER", "STRIPES", "STORED", "FREE"];
+    lines.push(format!("\n{}\n", format_table(header, status.nodes.iter().map(|node| format_node(node, status)))));
+    if status.problems.is_empty() {
+        lines.push("No problems.".into());
+    }
+    lines.extend(status.problems.iter().map(|problem| format!("Problem: {problem}")));
+    lines.join("\n")
+}
+
+fn format_node(node: &NodeStatus, status: &ClusterStatus) -> [String; 7] {
+    let state = match node {
+        NodeStatus { is_reachable: false, .. } => "down",
+        NodeStatus { is_draining: true, .. } => "draining",
+        NodeStatus { ready: false, .. } => "catching up",
+        _ => "ready",
+    };
+    let ledger_role = match node.is_voter {
+        _ if status.ledger_leader.as_ref() == Some(&node.name) => "leader",
+        true => "voter",
+        false => "learner",
+    };
+    [
+        node.name.clone(),
+        format_optional(node.zone.as_ref()),
+        state.into(),
+        ledger_role.into(),
+        node.stripe_count.to_string(),
+        format_optional(node.shard.as_ref().map(|shard| format_bytes(shard.stored_bytes))),
+        format_optional(node.shard.as_ref().map(|shard| format_bytes(shard.available_bytes))),
+    ]
+}

@@ -1,0 +1,72 @@
+//! Text for people: tables, quantities, settings and actions.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use moefed_protocol::Settings;
+use moefed_protocol::admin::AdminAction;
+use serde::Serialize;
+
+pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+pub fn format_bytes(byte_count: u64) -> String {
+    indicatif::DecimalBytes(byte_count).to_string()
+}
+
+pub fn format_time(unix_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
+}
+
+pub fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+pub fn format_list(values: impl IntoIterator<Item = impl ToString>) -> String {
+    let texts: Vec<_> = values.into_iter().map(|value| value.to_string()).collect();
+    if texts.is_empty() { "none".into() } else { texts.join(", ") }
+}
+
+/// Returns the name that a unit variant has in JSON.
+pub fn format_variant(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or("-").to_owned()
+}
+
+pub fn list_settings(settings: &Settings) -> [[String; 2]; 8] {
+    [
+        ("round_duration", humantime::format_duration(settings.round_duration).to_string()),
+        ("gate_weighting", format_variant(settings.policy.gate_weighting)),
+        ("site_token_cap", settings.policy.site_token_cap.map_or("off".into(), |cap| cap.to_string())),
+        ("max_staleness", settings.max_staleness.to_string()),
+        ("retained_rounds", settings.retained_rounds.to_string()),
+        ("max_token_count", settings.max_token_count.to_string()),
+        ("max_abs_delta", settings.max_abs_delta.to_string()),
+        ("replace_node_after", humantime::format_duration(settings.replace_node_after).to_string()),
+    ]
+    .map(|(name, value)| [name.to_owned(), value])
+}
+
+pub fn describe_action(action: &AdminAction) -> String {
+    match action {
+        AdminAction::CloseRound { round } => format!("close round {round}"),
+        AdminAction::PauseRounds => "pause rounds".into(),
+        AdminAction::ResumeRounds => "resume rounds".into(),
+        AdminAction::UpdateSettings { settings } => {
+            format!("set {}", format_list(list_settings(settings).map(|setting| setting.join("="))))
+        }
+        AdminAction::PinVersion { version } => format!("pin version {version}"),
+        AdminAction::UnpinVersion { version } => format!("unpin version {version}"),
+        AdminAction::RevertModel { version } => format!("revert to version {version}"),
+        AdminAction::AddAccounts { accounts } => {
+            format!("add accounts {}", format_list(accounts.iter().map(|account| &account.name)))
+        }
+        AdminAction::SetAccountState { name, state } => format!("set account {name} to {}", format_variant(state)),
+        AdminAction::RotateToken { name, .. } => format!("rotate the token of {name}"),
+        AdminAction::AddNode { node } => format!("add node {}", node.name),
+        AdminAction::DrainNode { name } => format!("drain node {name}"),
+        AdminAction::RemoveNode { name } => format!("remove node {name}"),
+    }
+}
