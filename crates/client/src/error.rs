@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use moefed_platform::ConfigError;
 use moefed_protocol::{ApiError, ErrorCode, SubmissionId};
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
@@ -29,6 +30,12 @@ pub enum ClientError {
     Output(String),
     #[error("invalid response: {0}")]
     InvalidResponse(String),
+}
+
+impl From<ConfigError> for ClientError {
+    fn from(error: ConfigError) -> Self {
+        Self::InvalidInput(error.to_string())
+    }
 }
 
 impl ClientError {

@@ -1,0 +1,142 @@
+//! The client of operators and auditors. It keeps no state on disk.
+
+mod audit;
+mod model;
+mod round_export;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use moefed_platform::process::generate_random_u64;
+use moefed_platform::{Transport, load_config};
+use moefed_protocol::admin::{AccountInfo, ActionRecord, ActionRequest, AdminAction};
+use moefed_protocol::api::RoundInfo;
+use moefed_protocol::config::{AdminConfig, Token};
+use moefed_protocol::limits::validate_name;
+use moefed_protocol::round::RoundRecord;
+use moefed_protocol::status::ClusterStatus;
+use moefed_protocol::{ModelLayout, Receipt, Version};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+pub use self::audit::{AuditReport, ExpertShares, SiteShare};
+pub use self::model::ClusterSpec;
+use crate::connection::{Connection, Request, build_path, create_transport};
+use crate::{ClientError, ClientOptions, Result};
+
+#[derive(Clone)]
+pub struct Admin {
+    operator: Option<Arc<Connection>>,
+    auditor: Option<Arc<Connection>>,
+    /// Either of the two, for the endpoints that both roles may use.
+    reader: Arc<Connection>,
+    layout: Arc<OnceCell<Arc<ModelLayout>>>,
+}
+
+impl Admin {
+    /// Opens the client of the configuration file at `config_path`, on the real network.
+    pub fn connect(config_path: &Path, options: ClientOptions) -> Result<Self> {
+        let mut config: AdminConfig = load_config(config_path)?;
+        config.resolve_paths(config_path.parent().unwrap_or(Path::new("")));
+        let transport = create_transport(&config.connection, None)?;
+        Self::open(config, options, transport)
+    }
+
+    /// Sends no request.
+    pub fn open(config: AdminConfig, options: ClientOptions, transport: Arc<dyn Transport>) -> Result<Self> {
+        let connect = |token: &Token| {
+            Connection::new(&config.cluster_id, &config.connection, token, options.clone(), transport.clone())
+        };
+        let operator = config.operator_token.as_ref().map(connect).transpose()?;
+        let auditor = config.auditor_token.as_ref().map(connect).transpose()?;
+        let reader = require_token(operator.as_ref().or(auditor.as_ref()), "operator_token or auditor_token")?.clone();
+        Ok(Self { operator, auditor, reader, layout: Arc::default() })
+    }
+
+    fn get_operator(&self) -> Result<&Arc<Connection>> {
+        require_token(self.operator.as_ref(), "operator_token")
+    }
+
+    pub async fn get_layout(&self) -> Result<Arc<ModelLayout>> {
+        self.layout.get_or_try_init(|| self.reader.request_json(Request::get("/v1/model".into()))).await.cloned()
+    }
+
+    /// Succeeds if any node answers, with or without a quorum.
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.get_operator()?.request_json(Request::get("/v1/status".into())).await
+    }
+
+    pub async fn get_round(&self) -> Result<RoundInfo> {
+        self.reader.poll_round(None).await
+    }
+
+    /// Waits until `minimum` is published, for as long as the cluster answers.
+    pub async fn wait_for_version(&self, minimum: Version) -> Result<RoundInfo> {
+        loop {
+            let round = self.reader.poll_round(Some(minimum)).await?;
+            if round.version >= minimum {
+                return Ok(round);
+            }
+        }
+    }
+
+    /// Closes the open round and returns its version once that is published.
+    pub async fn close_round(&self) -> Result<Version> {
+        let round = self.get_round().await?.open_round;
+        self.execute(AdminAction::CloseRound { round }).await?;
+        let (closed_at, timeout) = (Instant::now(), self.reader.options.timeout);
+        while self.reader.poll_round(Some(round)).await?.version < round {
+            if closed_at.elapsed() >= timeout {
+                let cause = self.get_status().await?.problems.join(" ");
+                return Err(ClientError::Unavailable {
+                    request: format!("the publication of round {round}"),
+                    timeout,
+                    cause,
+                });
+            }
+        }
+        Ok(round)
+    }
+
+    /// Executes `action` once, however often the request is retried.
+    pub async fn execute(&self, action: AdminAction) -> Result<ActionRecord> {
+        let request = ActionRequest { request_id: generate_random_u64(), action };
+        self.get_operator()?.request_json(Request::post_json("/v1/actions".into(), &request)).await
+    }
+
+    /// Lets a majority of voters resume without the rest. The caller asserts that no disk was rolled back.
+    pub async fn resume_consensus(&self) -> Result<()> {
+        self.get_operator()?.send_request(&Request::post("/v1/consensus/resume".into())).await.map(drop)
+    }
+
+    pub async fn list_actions(&self) -> Result<Vec<ActionRecord>> {
+        self.reader.request_json(Request::get("/v1/actions".into())).await
+    }
+
+    pub async fn list_accounts(&self) -> Result<Vec<AccountInfo>> {
+        self.get_operator()?.request_json(Request::get("/v1/accounts".into())).await
+    }
+
+    /// Returns the receipts of `site` whose base versions lie in the inclusive range.
+    pub async fn list_receipts(
+        &self,
+        site: &str,
+        from_version: Option<Version>,
+        to_version: Option<Version>,
+    ) -> Result<Vec<Receipt>> {
+        validate_name("site", site)?;
+        let parameters = [
+            from_version.map(|version| format!("from_version={version}")),
+            to_version.map(|version| format!("to_version={version}")),
+        ];
+        self.reader.request_json(Request::get(build_path(&format!("/v1/sites/{site}/receipts"), parameters))).await
+    }
+
+    pub async fn get_round_record(&self, round: Version) -> Result<RoundRecord> {
+        self.reader.request_json(Request::get(format!("/v1/rounds/{round}"))).await
+    }
+}
+
+fn require_token<'a>(connection: Option<&'a Arc<Connection>>, key: &str) -> Result<&'a Arc<Connection>> {
+    connection.ok_or_else(|| ClientError::InvalidInput(format!("this operation needs {key} in the configuration file")))
+}

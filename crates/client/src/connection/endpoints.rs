@@ -1,0 +1,273 @@
+//! The addresses that a client may use, what it knows of their health, and the choice among them.
+//!
+//! Health affects timing only: when every endpoint seems down, one is still chosen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::uri::Authority;
+use moefed_platform::Lane;
+use moefed_protocol::api::ClusterInfo;
+use moefed_protocol::config::ConnectionConfig;
+use moefed_protocol::{NodeId, StripeIndex};
+use tokio::time::Instant;
+
+use crate::{ClientError, Result};
+
+/// How long another node's report that a node is down is believed.
+const REPORT_LIFETIME: Duration = Duration::from_secs(20);
+/// A bulk connection that has answered within this time is assumed to be open.
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(30);
+const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+pub(super) type EndpointIndex = usize;
+
+#[derive(Default)]
+struct Endpoint {
+    address: Arc<str>,
+    node: Option<NodeId>,
+    is_configured: bool,
+    /// Counts towards `max_direct_nodes`.
+    carries_stripes: bool,
+    /// The time of the last failure, unless a response followed it.
+    failed_at: Option<Instant>,
+    answered_at: Option<Instant>,
+    bulk_used_at: Option<Instant>,
+    is_probing: bool,
+    probed_at: Option<Instant>,
+}
+
+pub(super) struct Endpoints {
+    /// The configured addresses, then those of other nodes. Entries keep their index.
+    entries: Vec<Endpoint>,
+    node_endpoints: BTreeMap<NodeId, EndpointIndex>,
+    stripe_replicas: Vec<Vec<NodeId>>,
+    connect_to_nodes: bool,
+    max_direct_nodes: usize,
+    reported_down: Option<(Instant, BTreeSet<NodeId>)>,
+    min_latency: Option<Duration>,
+}
+
+fn is_older_than(time: Option<Instant>, age: Duration) -> bool {
+    time.is_none_or(|time| time.elapsed() >= age)
+}
+
+impl Endpoints {
+    pub fn new(config: &ConnectionConfig, rotation: usize, max_direct_nodes: usize) -> Result<Self> {
+        let mut entries = Vec::new();
+        for address in config.addresses.iter().map(|address| address.trim()) {
+            if address.contains('@') || address.parse::<Authority>().is_err() {
+                return Err(ClientError::InvalidInput(format!(
+                    "connection.addresses contains {address:?}, expected host:port without a scheme or a path"
+                )));
+            }
+            entries.push(Endpoint { address: address.into(), is_configured: true, ..Default::default() });
+        }
+        let first_index = rotation.checked_rem(entries.len());
+        entries.rotate_left(first_index.ok_or(ClientError::InvalidInput("connection.addresses is empty".into()))?);
+        Ok(Self {
+            entries,
+            node_endpoints: BTreeMap::new(),
+            stripe_replicas: Vec::new(),
+            connect_to_nodes: config.connect_to_nodes,
+            max_direct_nodes: max_direct_nodes.max(1),
+            reported_down: None,
+            min_latency: None,
+        })
+    }
+
+    pub fn set_cluster_info(&mut self, info: &ClusterInfo) {
+        self.node_endpoints.clear();
+        self.entries.iter_mut().for_each(|entry| entry.node = None);
+        for node in &info.nodes {
+            let index = match self.entries.iter().position(|entry| *entry.address == node.api_address) {
+                Some(index) => index,
+                None if self.connect_to_nodes => {
+                    self.entries.push(Endpoint { address: node.api_address.as_str().into(), ..Default::default() });
+                    self.entries.len() - 1
+                }
+                None => continue,
+            };
+            self.entries[index].node = Some(node.id);
+            self.node_endpoints.insert(node.id, index);
+        }
+        self.stripe_replicas = info.stripe_replicas.clone();
+    }
+
+    pub fn get_address(&self, index: EndpointIndex) -> Arc<str> {
+        self.entries[index].address.clone()
+    }
+
+    /// Returns the shortest time that any request has taken.
+    pub fn get_round_trip(&self) -> Duration {
+        self.min_latency.unwrap_or(ASSUMED_ROUND_TRIP)
+    }
+
+    /// Yields every endpoint except those of nodes that have left the cluster.
+    fn iterate_current(&self) -> impl Iterator<Item = EndpointIndex> {
+        (0..self.entries.len())
+            .filter(|index| self.entries[*index].is_configured || self.entries[*index].node.is_some())
+    }
+
+    pub fn is_up(&self, index: EndpointIndex) -> bool {
+        let entry = &self.entries[index];
+        let is_reported_down = self.reported_down.as_ref().is_some_and(|(reported_at, nodes)| {
+            entry.node.is_some_and(|node| nodes.contains(&node)) && reported_at.elapsed() < REPORT_LIFETIME
+        });
+        entry.failed_at.is_none() && !is_reported_down
+    }
+
+    pub fn find_other_up(&self, excluded: EndpointIndex) -> Option<EndpointIndex> {
+        self.iterate_current().find(|index| *index != excluded && self.is_up(*index))
+    }
+
+    /// Returns the endpoint for the next attempt at a request, avoiding those in `tried` and those that are down.
+    pub fn select_endpoint(&mut self, stripe: Option<StripeIndex>, tried: &[EndpointIndex]) -> EndpointIndex {
+        let is_eligible = |index: &EndpointIndex| self.is_up(*index) && !tried.contains(index);
+        let preferred = stripe.and_then(|stripe| {
+            let carriers: Vec<_> = self
+                .iterate_current()
+                .filter(|index| self.entries[*index].carries_stripes && self.is_up(*index))
+                .collect();
+            let may_carry = |index: &EndpointIndex| carriers.len() < self.max_direct_nodes || carriers.contains(index);
+            let replicas = self.stripe_replicas.get(stripe.to_usize()).into_iter().flatten();
+            let replicas = replicas.filter_map(|node| self.node_endpoints.get(node).copied()).filter(may_carry);
+            let forwarders = (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
+            replicas.chain(forwarders).find(is_eligible)
+        });
+        let index = preferred.or_else(|| self.iterate_current().find(is_eligible)).unwrap_or_else(|| {
+            let get_rank = |index: &EndpointIndex| {
+                (tried.iter().rposition(|other| other == index), self.entries[*index].failed_at)
+            };
+            self.iterate_current().min_by_key(get_rank).expect("at least one address is configured")
+        });
+        self.entries[index].carries_stripes |= stripe.is_some();
+        index
+    }
+
+    pub fn record_response(&mut self, index: EndpointIndex, lane: Lane, latency: Duration) {
+        let entry = &mut self.entries[index];
+        (entry.failed_at, entry.answered_at) = (None, Some(Instant::now()));
+        if lane == Lane::Bulk {
+            entry.bulk_used_at = entry.answered_at;
+        }
+        // A longer latency is that of a long poll or a payload.
+        if latency < Duration::from_secs(1) {
+            self.min_latency = Some(self.min_latency.map_or(latency, |minimum| minimum.min(latency)));
+        }
+    }
+
+    /// Records that part of a response has arrived.
+    pub fn record_received_bytes(&mut self, index: EndpointIndex) {
+        self.entries[index].answered_at = Some(Instant::now());
+    }
+
+    pub fn has_answered_since(&self, index: EndpointIndex, time: Instant) -> bool {
+        self.entries[index].answered_at >= Some(time)
+    }
+
+    pub fn mark_unreachable(&mut self, index: EndpointIndex) {
+        self.entries[index].failed_at = Some(Instant::now());
+    }
+
+    /// A report that most nodes are down is ignored: its author is the one that is cut off.
+    pub fn set_reported_down(&mut self, nodes: &BTreeSet<NodeId>) {
+        if 2 * nodes.len() < self.node_endpoints.len() {
+            self.reported_down = Some((Instant::now(), nodes.clone()));
+        }
+    }
+
+    /// Returns whether the caller should probe the endpoint, and must then call [`Self::end_probe`].
+    pub fn begin_probe(&mut self, index: EndpointIndex) -> bool {
+        let entry = &mut self.entries[index];
+        let is_due = !entry.is_probing && is_older_than(entry.probed_at, PROBE_INTERVAL);
+        entry.is_probing |= is_due;
+        is_due
+    }
+
+    pub fn end_probe(&mut self, index: EndpointIndex) {
+        (self.entries[index].is_probing, self.entries[index].probed_at) = (false, Some(Instant::now()));
+    }
+
+    /// Returns the endpoints that have been unreachable for at least `duration` since their last failure.
+    pub fn list_unreachable(&self, duration: Duration) -> Vec<EndpointIndex> {
+        let has_failed = |index: &usize| self.entries[*index].failed_at.is_some_and(|time| time.elapsed() >= duration);
+        self.iterate_current().filter(has_failed).collect()
+    }
+
+    /// Returns whether the caller should open the endpoint's bulk connection.
+    pub fn claim_bulk_connection(&mut self, index: EndpointIndex) -> bool {
+        let is_due = is_older_than(self.entries[index].bulk_used_at, CONNECTION_LIFETIME);
+        if is_due {
+            self.entries[index].bulk_used_at = Some(Instant::now());
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moefed_protocol::api::NodeEndpoint;
+
+    use super::*;
+
+    /// Stripe `s` is on nodes `s`, `s + 1` and `s + 2`. Only node 0 is configured.
+    fn create_endpoints(node_count: u32, connect_to_nodes: bool) -> Endpoints {
+        let config = ConnectionConfig { addresses: vec!["node0:1".into()], ca_file: None, connect_to_nodes };
+        let mut endpoints = Endpoints::new(&config, 0, 16).unwrap();
+        endpoints.set_cluster_info(&ClusterInfo {
+            cluster_id: "test".into(),
+            nodes: (0..node_count)
+                .map(|id| NodeEndpoint {
+                    id: NodeId(id),
+                    name: format!("node{id}"),
+                    api_address: format!("node{id}:1"),
+                })
+                .collect(),
+            placement_epoch: 0,
+            stripe_replicas: (0..node_count)
+                .map(|stripe| (0..3).map(|offset| NodeId((stripe + offset) % node_count)).collect())
+                .collect(),
+        });
+        endpoints
+    }
+
+    fn select_for_all_stripes(endpoints: &mut Endpoints) -> BTreeSet<EndpointIndex> {
+        (0..100).map(|stripe| endpoints.select_endpoint(Some(StripeIndex(stripe)), &[])).collect()
+    }
+
+    #[test]
+    fn stripe_goes_to_its_first_replica_that_is_up_and_untried() {
+        let mut endpoints = create_endpoints(5, true);
+        let stripe = Some(StripeIndex(2));
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+        assert_eq!(endpoints.select_endpoint(stripe, &[2]), 3);
+        endpoints.mark_unreachable(2);
+        endpoints.set_reported_down(&[NodeId(3)].into());
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 4);
+        endpoints.record_response(2, Lane::Control, Duration::ZERO);
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+    }
+
+    #[test]
+    fn report_of_an_isolated_node_is_ignored() {
+        let mut endpoints = create_endpoints(5, true);
+        endpoints.set_reported_down(&(1..5).map(NodeId).collect());
+        assert_eq!(endpoints.select_endpoint(Some(StripeIndex(2)), &[]), 2);
+    }
+
+    #[test]
+    fn number_of_connected_nodes_is_bounded() {
+        assert_eq!(select_for_all_stripes(&mut create_endpoints(100, true)).len(), 16);
+        assert_eq!(select_for_all_stripes(&mut create_endpoints(100, false)), [0].into());
+    }
+
+    #[test]
+    fn address_with_a_scheme_is_named() {
+        let config =
+            ConnectionConfig { addresses: vec!["https://host/".into()], ca_file: None, connect_to_nodes: false };
+        assert!(Endpoints::new(&config, 0, 1).err().unwrap().to_string().contains("\"https://host/\""));
+    }
+}

@@ -1,0 +1,172 @@
+//! Requests to a cluster, with failover between its nodes.
+//!
+//! [`retry`] drives one request, [`endpoints`] chooses the node for each attempt, [`probe`] finds out whether a silent
+//! node is down, and [`window`] keeps the link busy with a set of transfers.
+
+mod endpoints;
+mod probe;
+mod request;
+mod retry;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::HeaderValue;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
+use moefed_protocol::api::{ClusterInfo, LOG_INDEX_HEADER, RoundInfo};
+use moefed_protocol::config::{ConnectionConfig, Token};
+use moefed_protocol::{Hash, Version};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use self::endpoints::{EndpointIndex, Endpoints};
+pub(crate) use self::request::{Direction, Request, build_path, parse_json, parse_response};
+use self::window::RateEstimate;
+use crate::{ClientError, ClientOptions, Event, Result};
+
+/// A long poll returns at least this often, which is when a waiting site looks after its spool.
+const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
+
+pub(crate) struct Connection {
+    pub options: ClientOptions,
+    pub cluster_id: String,
+    transport: Arc<dyn Transport>,
+    authorization: HeaderValue,
+    /// The highest ledger index that any response has reported.
+    log_index: AtomicU64,
+    endpoints: Mutex<Endpoints>,
+    uplink: Mutex<RateEstimate>,
+    downlink: Mutex<RateEstimate>,
+}
+
+/// Returns the HTTPS transport for `config`. It honours `HTTPS_PROXY` and `NO_PROXY`.
+pub(crate) fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>>) -> Result<Arc<dyn Transport>> {
+    let options =
+        HttpsOptions { ca_file: config.ca_file.clone(), use_proxy_environment: true, link, ..Default::default() };
+    Ok(Arc::new(HttpsTransport::new(options).map_err(|error| ClientError::InvalidInput(error.to_string()))?))
+}
+
+impl Connection {
+    pub fn new(
+        cluster_id: &str,
+        config: &ConnectionConfig,
+        token: &Token,
+        options: ClientOptions,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Arc<Self>> {
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.0.trim()))
+            .map_err(|_| ClientError::InvalidInput("the token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        // Each client starts at another address, and at the same one in every run.
+        let [low, high, ..] = Hash::compute(token.0.as_bytes()).0;
+        let endpoints = Endpoints::new(config, u16::from_le_bytes([low, high]).into(), options.max_direct_nodes)?;
+        Ok(Arc::new(Self {
+            options,
+            cluster_id: cluster_id.into(),
+            transport,
+            authorization,
+            log_index: AtomicU64::new(0),
+            endpoints: Mutex::new(endpoints),
+            uplink: Mutex::new(RateEstimate::new(Direction::Upload)),
+            downlink: Mutex::new(RateEstimate::new(Direction::Download)),
+        }))
+    }
+
+    pub fn emit_event(&self, event: Event<'_>) {
+        if let Some(observer) = &self.options.observer {
+            observer.observe(&event);
+        }
+    }
+
+    pub async fn request_json<T: DeserializeOwned>(self: &Arc<Self>, request: Request) -> Result<T> {
+        parse_json(&request, &self.send_request(&request).await?)
+    }
+
+    /// Fetches the nodes and the placement, and routes later requests by them.
+    pub async fn fetch_cluster_info(self: &Arc<Self>) -> Result<ClusterInfo> {
+        let info: ClusterInfo = self.request_json(Request::get("/v1/cluster".into())).await?;
+        if info.cluster_id != self.cluster_id {
+            return Err(ClientError::InvalidInput(format!(
+                "the configured addresses belong to cluster {:?}, but cluster_id is {:?}",
+                info.cluster_id, self.cluster_id
+            )));
+        }
+        self.set_cluster_info(&info);
+        Ok(info)
+    }
+
+    pub fn set_cluster_info(&self, info: &ClusterInfo) {
+        self.endpoints.lock().set_cluster_info(info);
+    }
+
+    /// Builds a GET request for `path` with `query`, which the node holds for a while unless `minimum` is published.
+    pub fn build_long_poll(&self, path: &str, query: Option<String>, minimum: Option<Version>) -> Request {
+        let duration = LONG_POLL_DURATION.min(self.options.timeout / 2);
+        let wait_query = minimum.map(|minimum| format!("min_version={minimum}&wait_ms={}", duration.as_millis()));
+        let request = Request::get(build_path(path, [query, wait_query]));
+        if minimum.is_some() { request.with_server_wait(duration) } else { request }
+    }
+
+    /// Returns the state of the rounds, which is older than `minimum` if the long poll ended first.
+    pub async fn poll_round(self: &Arc<Self>, minimum: Option<Version>) -> Result<RoundInfo> {
+        let round = self.request_json(self.build_long_poll("/v1/round", None, minimum)).await?;
+        self.observe_round(&round);
+        Ok(round)
+    }
+
+    pub fn observe_round(&self, round: &RoundInfo) {
+        self.endpoints.lock().set_reported_down(&round.down_nodes);
+        self.emit_event(Event::VersionSeen { version: round.version });
+    }
+
+    /// Sends `request` once to one endpoint, and records whether the endpoint answered.
+    async fn send_attempt(
+        &self,
+        endpoint: EndpointIndex,
+        request: &Request,
+        progress: TransferProgress,
+    ) -> Result<http::Response<Bytes>, TransportError> {
+        let address = self.endpoints.lock().get_address(endpoint);
+        let started_at = Instant::now();
+        let result = self.send_to_address(&address, request, progress).await;
+        let elapsed = started_at.elapsed();
+        let cause = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
+        let outcome = result.as_ref().map(|response| response.status().as_u16()).map_err(|_| cause.as_str());
+        self.emit_event(Event::RequestEnded { request: &request.description, address: &address, elapsed, outcome });
+        match &result {
+            Ok(_) => self.endpoints.lock().record_response(endpoint, request.lane, elapsed),
+            Err(_) => self.endpoints.lock().mark_unreachable(endpoint),
+        }
+        result
+    }
+
+    pub async fn send_to_address(
+        &self,
+        address: &str,
+        request: &Request,
+        progress: TransferProgress,
+    ) -> Result<http::Response<Bytes>, TransportError> {
+        let mut builder = http::Request::builder()
+            .method(request.method.clone())
+            .uri(format!("https://{address}{}", request.path))
+            .header(AUTHORIZATION, self.authorization.clone())
+            .header(LOG_INDEX_HEADER, self.log_index.load(Ordering::Relaxed))
+            .extension(request.lane)
+            .extension(progress);
+        if !request.body.is_empty() {
+            let content_type = if request.lane == Lane::Bulk { "application/octet-stream" } else { "application/json" };
+            builder = builder.header(CONTENT_TYPE, content_type);
+        }
+        let http_request =
+            builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
+        let response = self.transport.send(http_request).await?;
+        let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        self.log_index.fetch_max(log_index.unwrap_or(0), Ordering::Relaxed);
+        Ok(response)
+    }
+}

@@ -1,0 +1,231 @@
+//! Drives one request to its response: failover, hedging, backoff and the timeout.
+//!
+//! An attempt ends when it fails or its node is found to be down. One that is merely silent keeps running while a
+//! hedged attempt starts on another node, which is what gets a request past a paused node behind a load balancer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use moefed_platform::process::generate_random_u64;
+use moefed_platform::{TransferProgress, TransportError};
+use tokio::time::{Instant, sleep_until};
+
+use super::endpoints::EndpointIndex;
+use super::{Connection, Request, parse_response};
+use crate::{ClientError, Event, Result};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// A request moves among this many endpoints, so that an outage does not connect every site to every node.
+const MAX_TRIED_ENDPOINTS: usize = 3;
+/// The number of failures after which the next node is tried without a delay.
+const IMMEDIATE_RETRY_COUNT: u32 = 2;
+const MIN_BACKOFF: Duration = Duration::from_millis(40);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_RETRY_HINT: Duration = Duration::from_secs(60);
+/// A node that has sent nothing for this long, plus two round trips, is probed.
+const CONTROL_PROBE_DELAY: Duration = Duration::from_millis(350);
+const TRANSFER_PROBE_DELAY: Duration = Duration::from_millis(650);
+/// An attempt without progress for this long, plus the time that the link explains, is hedged.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+type AttemptResult = Result<http::Response<Bytes>, TransportError>;
+
+struct Attempt<'a> {
+    endpoint: EndpointIndex,
+    was_up: bool,
+    started_at: Instant,
+    progress: TransferProgress,
+    /// The sent and the received bytes at the last check.
+    byte_counts: (u64, u64),
+    progressed_at: Instant,
+    response: BoxFuture<'a, AttemptResult>,
+}
+
+struct RequestDriver<'a> {
+    connection: &'a Arc<Connection>,
+    request: &'a Request,
+    attempts: Vec<Attempt<'a>>,
+    tried: Vec<EndpointIndex>,
+    failure_count: u32,
+    hedge_count: u32,
+    retry_at: Instant,
+    /// The most bytes that any attempt has transferred. Only exceeding it counts as progress of the request.
+    max_byte_count: u64,
+    progressed_at: Instant,
+    last_cause: String,
+}
+
+impl Connection {
+    /// Returns the body of the first successful response. `request` must be idempotent.
+    pub async fn send_request(self: &Arc<Self>, request: &Request) -> Result<Bytes> {
+        let now = Instant::now();
+        let mut driver = RequestDriver {
+            connection: self,
+            request,
+            attempts: Vec::new(),
+            tried: Vec::new(),
+            failure_count: 0,
+            hedge_count: 0,
+            retry_at: now,
+            max_byte_count: 0,
+            progressed_at: now,
+            last_cause: "no node answered".into(),
+        };
+        self.start_rechecks();
+        loop {
+            if driver.is_attempt_due() {
+                driver.start_attempt();
+            }
+            let check_at = Instant::now() + CHECK_INTERVAL;
+            let wake_at = if driver.attempts.is_empty() { driver.retry_at.min(check_at) } else { check_at };
+            let result = tokio::select! {
+                biased;
+                result = driver.wait_for_attempt() => Some(result),
+                () = sleep_until(wake_at) => None,
+            };
+            match result.map(|result| result.map(|response| parse_response(request, response))) {
+                Some(Ok(Err(ClientError::Api(error)))) if error.code.is_retryable() => {
+                    driver.record_failure(error.message, error.retry_after_ms.map(Duration::from_millis));
+                }
+                Some(Ok(final_result)) => return final_result,
+                Some(Err(error)) => driver.record_failure(error.to_string(), None),
+                None => driver.check_attempts(),
+            }
+            driver.check_timeout()?;
+        }
+    }
+}
+
+/// Returns a duration between `minimum` and one and a half times `minimum`.
+fn add_jitter(minimum: Duration) -> Duration {
+    minimum + minimum * (generate_random_u64() % 500) as u32 / 1000
+}
+
+impl RequestDriver<'_> {
+    fn is_attempt_due(&self) -> bool {
+        let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay();
+        Instant::now() >= self.retry_at && self.attempts.iter().all(is_silent)
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        let round_trip = self.connection.endpoints.lock().get_round_trip();
+        let link_duration = self.connection.estimate_link_duration(self.request);
+        self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
+    }
+
+    fn start_attempt(&mut self) {
+        self.hedge_count += u32::from(!self.attempts.is_empty());
+        if self.attempts.len() == MAX_CONCURRENT_ATTEMPTS {
+            self.attempts.remove(0);
+        }
+        let mut endpoints = self.connection.endpoints.lock();
+        let endpoint = endpoints.select_endpoint(self.request.stripe, &self.tried);
+        let was_up = endpoints.is_up(endpoint);
+        drop(endpoints);
+        self.tried.push(endpoint);
+        if self.tried.len() > MAX_TRIED_ENDPOINTS {
+            self.tried.remove(0);
+        }
+        let (now, progress) = (Instant::now(), TransferProgress::default());
+        let response = self.connection.send_attempt(endpoint, self.request, progress.clone()).boxed();
+        self.attempts.push(Attempt {
+            endpoint,
+            was_up,
+            started_at: now,
+            progress,
+            byte_counts: (0, 0),
+            progressed_at: now,
+            response,
+        });
+    }
+
+    async fn wait_for_attempt(&mut self) -> AttemptResult {
+        std::future::poll_fn(|context| {
+            for index in 0..self.attempts.len() {
+                if let Poll::Ready(result) = self.attempts[index].response.poll_unpin(context) {
+                    self.attempts.remove(index);
+                    return Poll::Ready(result);
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn record_failure(&mut self, cause: String, retry_hint: Option<Duration>) {
+        self.connection.emit_event(Event::RequestRetried { request: &self.request.description, cause: &cause });
+        tracing::debug!(request = self.request.description, cause, "retrying");
+        self.failure_count += 1;
+        let backoff = match self.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1) {
+            Some(exponent) => (MIN_BACKOFF * (1 << exponent.min(10))).min(MAX_BACKOFF),
+            None => Duration::ZERO,
+        };
+        let delay = retry_hint.map_or(backoff, |hint| hint.min(MAX_RETRY_HINT).max(backoff / 4));
+        self.retry_at = Instant::now() + add_jitter(delay);
+        self.last_cause = cause;
+    }
+
+    /// Records progress, probes silent nodes and abandons the attempts whose node is down.
+    fn check_attempts(&mut self) {
+        let now = Instant::now();
+        let is_control = self.request.stripe.is_none() && self.request.server_wait.is_zero();
+        let base_probe_delay = if is_control { CONTROL_PROBE_DELAY } else { TRANSFER_PROBE_DELAY };
+        for mut attempt in std::mem::take(&mut self.attempts) {
+            let sent_bytes = attempt.progress.sent_bytes.load(Ordering::Relaxed);
+            let received_bytes = attempt.progress.received_bytes.load(Ordering::Relaxed);
+            let mut endpoints = self.connection.endpoints.lock();
+            // Sent bytes say nothing about the node, because the kernel of a paused one still accepts them.
+            if received_bytes > attempt.byte_counts.1 {
+                endpoints.record_received_bytes(attempt.endpoint);
+            }
+            if (sent_bytes, received_bytes) != attempt.byte_counts {
+                (attempt.byte_counts, attempt.progressed_at) = ((sent_bytes, received_bytes), now);
+            }
+            if sent_bytes + received_bytes > self.max_byte_count {
+                (self.max_byte_count, self.progressed_at) = (sent_bytes + received_bytes, now);
+            }
+            let is_down = attempt.was_up
+                && !endpoints.is_up(attempt.endpoint)
+                && endpoints.find_other_up(attempt.endpoint).is_some();
+            let probe_delay = base_probe_delay + 2 * endpoints.get_round_trip();
+            let is_silent = attempt.started_at.elapsed() >= probe_delay
+                && !endpoints.has_answered_since(attempt.endpoint, now - probe_delay);
+            let address = endpoints.get_address(attempt.endpoint);
+            drop(endpoints);
+            if is_down {
+                let (request, elapsed) = (&self.request.description, attempt.started_at.elapsed());
+                let cause = format!("node {address} is down");
+                self.connection.emit_event(Event::RequestEnded {
+                    request,
+                    address: &address,
+                    elapsed,
+                    outcome: Err(&cause),
+                });
+                self.record_failure(cause, None);
+                continue;
+            }
+            if is_silent {
+                self.connection.start_probe(attempt.endpoint);
+            }
+            self.attempts.push(attempt);
+        }
+    }
+
+    fn check_timeout(&self) -> Result<()> {
+        // A transfer that waits behind others on the link has not stalled.
+        let transferred_at =
+            self.request.get_direction().and_then(|direction| self.connection.get_last_transfer_time(direction));
+        let timeout = self.connection.options.timeout;
+        if self.progressed_at.max(transferred_at.unwrap_or(self.progressed_at)).elapsed() < timeout {
+            return Ok(());
+        }
+        let (request, cause) = (self.request.description.clone(), self.last_cause.clone());
+        Err(ClientError::Unavailable { request, timeout, cause })
+    }
+}

@@ -1,0 +1,175 @@
+//! The stripes that a site holds, and the one version that it has synced.
+//!
+//! A stripe is a file of raw f32 values, named by its hash and verified on every read, so nothing here needs an fsync.
+//! The synced version is a list of hashes from a single manifest: replacing the list switches versions atomically.
+//! Each stripe keeps the file that the synced version names and its latest download, which later ones are diffed against.
+
+use std::collections::BTreeMap;
+
+use moefed_platform::OpenMode;
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::state_directory::{Durability, StateDirectory};
+use crate::Result;
+use crate::weights::{StripeHashes, StripeKey, compute_weights_hash};
+
+/// The name includes the version of the file format.
+const CACHE_DIRECTORY: &str = "cache-1";
+const SYNCED_VERSION_FILE: &str = "synced-version";
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SyncedVersion {
+    version: Version,
+    hashes: StripeHashes,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    key: StripeKey,
+    /// The hash of the file's contents. It differs from the key's hash if they are rounded to bf16.
+    checksum: Hash,
+    /// This process has written or read the file.
+    is_verified: bool,
+}
+
+impl Entry {
+    fn get_file_name(&self) -> String {
+        let StripeKey { stripe, hash, format } = self.key;
+        match format {
+            WeightsFormat::F32 => format!("{CACHE_DIRECTORY}/{stripe}-{hash}"),
+            WeightsFormat::Bf16 => format!("{CACHE_DIRECTORY}/{stripe}-{hash}-{}", self.checksum),
+        }
+    }
+
+    fn parse_file_name(name: &str) -> Option<Self> {
+        let mut fields = name.splitn(3, '-');
+        let (stripe, hash) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let (format, checksum) = match fields.next() {
+            Some(checksum) => (WeightsFormat::Bf16, checksum.parse().ok()?),
+            None => (WeightsFormat::F32, hash),
+        };
+        Some(Self { key: StripeKey { stripe, hash, format }, checksum, is_verified: false })
+    }
+}
+
+#[derive(Default)]
+struct Index {
+    /// The most recent entry of a stripe is its last.
+    entries: BTreeMap<StripeIndex, Vec<Entry>>,
+    synced: Option<SyncedVersion>,
+}
+
+impl Index {
+    fn find_entry(&mut self, key: StripeKey) -> Option<&mut Entry> {
+        self.entries.get_mut(&key.stripe)?.iter_mut().find(|entry| entry.key == key)
+    }
+
+    fn get_synced_hash(&self, stripe: StripeIndex) -> Option<Hash> {
+        self.synced.as_ref()?.hashes.get(&stripe).copied()
+    }
+
+    /// Removes and returns the entries of `stripe` that the synced version does not name.
+    fn take_unsynced_entries(&mut self, stripe: StripeIndex) -> Vec<Entry> {
+        let synced_hash = self.get_synced_hash(stripe);
+        self.entries.entry(stripe).or_default().extract_if(.., |entry| Some(entry.key.hash) != synced_hash).collect()
+    }
+}
+
+/// Methods that read or write stripes, or change the synced version, block.
+pub(super) struct Cache {
+    directory: StateDirectory,
+    index: Mutex<Index>,
+}
+
+impl Cache {
+    pub fn open(directory: StateDirectory) -> Result<Self> {
+        directory.create_directory(CACHE_DIRECTORY)?;
+        let mut index = Index { synced: directory.read_record(SYNCED_VERSION_FILE)?, ..Default::default() };
+        let names = directory.list_directory(CACHE_DIRECTORY)?;
+        let mut entries: Vec<_> = names.iter().filter_map(|name| Entry::parse_file_name(name)).collect();
+        entries.sort_by_key(|entry| index.get_synced_hash(entry.key.stripe) == Some(entry.key.hash));
+        for entry in entries {
+            index.entries.entry(entry.key.stripe).or_default().push(entry);
+        }
+        Ok(Self { directory, index: Mutex::new(index) })
+    }
+
+    pub fn get_synced_version(&self) -> Option<Version> {
+        self.index.lock().synced.as_ref().map(|synced| synced.version)
+    }
+
+    /// Returns the hash of `stripe`, if `version` is the synced version and includes the stripe.
+    pub fn get_synced_hash(&self, version: Version, stripe: StripeIndex) -> Option<Hash> {
+        let index = self.index.lock();
+        index.get_synced_hash(stripe).filter(|_| index.synced.as_ref().is_some_and(|synced| synced.version == version))
+    }
+
+    /// Returns `None` if the cache lacks `key`, and otherwise whether this process has verified its file.
+    pub fn get_verification(&self, key: StripeKey) -> Option<bool> {
+        self.index.lock().find_entry(key).map(|entry| entry.is_verified)
+    }
+
+    /// Returns the most recent other weights of the same stripe and format.
+    pub fn find_held(&self, key: StripeKey) -> Option<StripeKey> {
+        let index = self.index.lock();
+        let mut keys = index.entries.get(&key.stripe)?.iter().map(|entry| entry.key);
+        keys.rfind(|held| held.format == key.format && held.hash != key.hash)
+    }
+
+    /// Returns `None` if the file is missing or damaged, and then forgets it.
+    pub fn read_stripe(&self, layout: &ModelLayout, key: StripeKey) -> Option<Vec<f32>> {
+        let entry = *self.index.lock().find_entry(key)?;
+        let mut weights = vec![0.0; layout.get_stripe(key.stripe).parameter_count];
+        let read = self.directory.access_path(&entry.get_file_name(), |file_system, path| {
+            file_system.open(path, OpenMode::Existing)?.read_exact_at(bytemuck::cast_slice_mut(&mut weights), 0)
+        });
+        if read.is_ok() && compute_weights_hash(&weights) == entry.checksum {
+            self.index.lock().find_entry(key).into_iter().for_each(|entry| entry.is_verified = true);
+            return Some(weights);
+        }
+        tracing::info!(file = entry.get_file_name(), "discarding a missing or damaged cached stripe");
+        self.index.lock().entries.entry(key.stripe).or_default().retain(|other| other.key != key);
+        self.directory.remove_file(&entry.get_file_name());
+        None
+    }
+
+    pub fn write_stripe(&self, key: StripeKey, checksum: Hash, weights: &[f32]) -> Result<()> {
+        let entry = Entry { key, checksum, is_verified: true };
+        self.directory.access_path(&entry.get_file_name(), |file_system, path| {
+            file_system.open(path, OpenMode::Create)?.write_all_at(bytemuck::cast_slice(weights), 0)
+        })?;
+        let mut index = self.index.lock();
+        let replaced = index.take_unsynced_entries(key.stripe);
+        let entries = index.entries.entry(key.stripe).or_default();
+        entries.retain(|other| other.key != key);
+        entries.push(entry);
+        drop(index);
+        for other in replaced.iter().filter(|other| other.key != key) {
+            self.directory.remove_file(&other.get_file_name());
+        }
+        Ok(())
+    }
+
+    /// Makes `hashes` the synced version, or adds them to it if it is `version` already. Returns the names of the
+    /// files that this makes obsolete, for the caller to remove off its critical path.
+    pub fn switch_version(&self, version: Version, mut hashes: StripeHashes) -> Result<Vec<String>> {
+        let mut index = self.index.lock();
+        let stripes: Vec<_> = hashes.keys().copied().collect();
+        let is_same_version = index.synced.as_ref().is_some_and(|synced| synced.version == version);
+        match &index.synced {
+            Some(synced) if synced.version > version => return Ok(Vec::new()),
+            Some(synced) if is_same_version => hashes.extend(&synced.hashes),
+            _ => {}
+        }
+        let synced = SyncedVersion { version, hashes };
+        self.directory.write_record(SYNCED_VERSION_FILE, &synced, Durability::Recomputable)?;
+        index.synced = Some(synced);
+        // When stripes are added to a version, the other entry may be a prefetch of a later one.
+        let switched_stripes = stripes.into_iter().filter(|_| !is_same_version);
+        let obsolete = switched_stripes.flat_map(|stripe| index.take_unsynced_entries(stripe));
+        Ok(obsolete.map(|entry| entry.get_file_name()).collect())
+    }
+}

@@ -1,0 +1,90 @@
+//! Looks after the spool whenever the site syncs, waits or submits.
+//!
+//! A round that has closed without publishing may be blocked on a chunk that every replica lost, so its submissions
+//! ask which chunks to send again. At all other times maintenance sends no request.
+
+use std::sync::Arc;
+
+use moefed_platform::process::run_blocking;
+use moefed_protocol::ErrorCode;
+use moefed_protocol::api::{RoundInfo, SubmissionState};
+
+use super::Site;
+use super::spool::SpooledSubmission;
+use crate::Result;
+use crate::connection::Request;
+
+impl Site {
+    /// Sends the chunks that the cluster has lost, and removes the spools of published and expired submissions.
+    pub async fn maintain_spool(&self) -> Result<()> {
+        let round = self.connection.poll_round(None).await?;
+        self.observe_round(&round);
+        let _maintenance_guard = self.state.maintenance_lock.lock().await;
+        for submission in self.spool.list_submissions() {
+            self.maintain_submission(&submission, &round).await?;
+        }
+        Ok(())
+    }
+
+    /// Maintenance as a side effect of another call, which its failure must not fail.
+    pub(super) async fn maintain_spool_quietly(&self, round: &RoundInfo) {
+        self.maintain_quietly(self.spool.list_submissions(), round).await;
+    }
+
+    pub(super) async fn maintain_other_submissions(&self, excluded: &Arc<SpooledSubmission>) {
+        let Ok(round) = self.connection.poll_round(None).await else { return };
+        self.observe_round(&round);
+        let mut submissions = self.spool.list_submissions();
+        submissions.retain(|submission| !Arc::ptr_eq(submission, excluded));
+        self.maintain_quietly(submissions, &round).await;
+    }
+
+    async fn maintain_quietly(&self, submissions: Vec<Arc<SpooledSubmission>>, round: &RoundInfo) {
+        let Ok(_maintenance_guard) = self.state.maintenance_lock.try_lock() else { return };
+        for submission in submissions {
+            if let Err(error) = self.maintain_submission(&submission, round).await {
+                tracing::warn!(%error, submission_id = %submission.get_id(), "cannot maintain a spooled submission");
+            }
+        }
+    }
+
+    async fn maintain_submission(&self, submission: &Arc<SpooledSubmission>, round: &RoundInfo) -> Result<()> {
+        let (id, base_version) = (submission.get_id(), submission.entry.key.base_version);
+        let is_round_closing = round.open_round > round.version.get_next();
+        let is_base_stale = round.version.0.saturating_sub(base_version.0) > round.settings.max_staleness;
+        let receipt = submission.receipt.lock().clone();
+        let must_query = match receipt {
+            Some(receipt) if self.is_settled(&receipt) => {
+                self.remove_spooled(submission).await;
+                false
+            }
+            Some(receipt) => is_round_closing && receipt.round < Some(round.open_round),
+            // The commit may have succeeded and its reply been lost.
+            None => is_round_closing || is_base_stale,
+        };
+        if !must_query {
+            return Ok(());
+        }
+        let request = Request::get(format!("/v1/submissions/{id}?base_version={base_version}"));
+        let state = match self.connection.request_json(request).await {
+            Err(error) if error.get_api_code() != Some(ErrorCode::NotFound) => return Err(error),
+            // The submission never began. Beginning it now gets the receipt that says why it does not count.
+            Err(_) if is_base_stale => self.begin_submission(submission).await?,
+            Err(_) => return Ok(()),
+            Ok(state) => state,
+        };
+        if matches!(state, SubmissionState::Pending { .. }) {
+            return Ok(());
+        }
+        let receipt = self.upload_missing(submission, state).await?;
+        if let Some(receipt) = receipt.filter(|_| submission.receipt.lock().is_none()) {
+            self.record_receipt(submission, receipt).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn remove_spooled(&self, submission: &Arc<SpooledSubmission>) {
+        let (spool, submission) = (self.spool.clone(), submission.clone());
+        run_blocking(move || spool.remove_submission(&submission)).await;
+    }
+}

@@ -1,0 +1,265 @@
+//! The client of one training site.
+//!
+//! A download goes through [`sync`] into the [`cache`]. Deltas go through [`prepare`] into the [`spool`], and from
+//! there through [`upload`] to the cluster; [`submissions`] remembers each input's id and receipt for good.
+
+mod cache;
+mod maintenance;
+mod prepare;
+mod spool;
+mod state_directory;
+mod submissions;
+mod sync;
+mod upload;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use moefed_platform::process::{run_blocking, spawn};
+use moefed_platform::{FileSystem, Link, LinkShape, OsFileSystem, Transport, load_config};
+use moefed_protocol::api::{ClusterInfo, RoundInfo};
+use moefed_protocol::config::SiteConfig;
+use moefed_protocol::{ModelLayout, Receipt, Version};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use self::cache::Cache;
+pub use self::prepare::{PreparedSubmission, SubmissionInput};
+use self::spool::Spool;
+use self::state_directory::{Durability, StateDirectory};
+pub use self::submissions::read_receipts;
+pub use self::sync::SyncOutcome;
+use crate::connection::{Connection, Direction, Request, create_transport};
+use crate::{ClientError, ClientOptions, Result};
+
+const IDENTITY_FILE: &str = "identity";
+const HIGH_WATER_MARK_FILE: &str = "high-water-mark";
+const LAYOUT_FILE: &str = "layout";
+const CLUSTER_FILE: &str = "cluster";
+const LINK_RATES_FILE: &str = "link-rates";
+
+/// The payload rates of the last large transfers, of this run or an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkRates {
+    pub uplink_bytes_per_second: Option<f64>,
+    pub downlink_bytes_per_second: Option<f64>,
+}
+
+/// Clones share one state directory. Calls may run concurrently, and dropping a call's future cancels it safely.
+#[derive(Clone)]
+pub struct Site {
+    config: Arc<SiteConfig>,
+    connection: Arc<Connection>,
+    directory: StateDirectory,
+    cache: Arc<Cache>,
+    spool: Arc<Spool>,
+    state: Arc<SiteState>,
+}
+
+struct SiteState {
+    _directory_lock: Box<dyn Send + Sync>,
+    layout: OnceCell<Arc<ModelLayout>>,
+    placement_epoch: AtomicU64,
+    last_round: Mutex<Option<RoundInfo>>,
+    /// The highest version seen.
+    high_water_mark: AtomicU64,
+    /// Locked while it is written, so that the file never moves backwards.
+    durable_high_water_mark: Mutex<Version>,
+    download_lock: tokio::sync::Mutex<()>,
+    prepare_lock: tokio::sync::Mutex<()>,
+    maintenance_lock: tokio::sync::Mutex<()>,
+}
+
+/// Reads the site's configuration file and resolves its relative paths.
+pub fn load_site_config(path: &Path) -> Result<SiteConfig> {
+    let mut config: SiteConfig = load_config(path)?;
+    config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+    Ok(config)
+}
+
+impl Site {
+    /// Opens the site of the configuration file at `config_path`, on the real disk and network.
+    pub async fn connect(config_path: &Path, options: ClientOptions, link_shape: LinkShape) -> Result<Self> {
+        let config = load_site_config(config_path)?;
+        let transport = create_transport(&config.connection, Some(Link::new(link_shape)))?;
+        Self::open(config, options, Arc::new(OsFileSystem), transport).await
+    }
+
+    /// Locks and reads the state directory. It sends no request.
+    pub async fn open(
+        config: SiteConfig,
+        options: ClientOptions,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self> {
+        let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
+        let directory = StateDirectory::new(file_system, config.state_directory.clone());
+        run_blocking(move || Self::load_state(config, connection, directory)).await
+    }
+
+    fn load_state(config: SiteConfig, connection: Arc<Connection>, directory: StateDirectory) -> Result<Self> {
+        let directory_lock = directory.lock()?;
+        check_identity(&directory, &config)?;
+        let cluster_info: Option<ClusterInfo> = directory.read_record(CLUSTER_FILE)?;
+        let layout: Option<Arc<ModelLayout>> = directory.read_record(LAYOUT_FILE)?;
+        let high_water_mark: Version = directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
+        let link_rates: LinkRates = directory.read_record(LINK_RATES_FILE)?.unwrap_or_default();
+        connection.restore_mean_rate(Direction::Upload, link_rates.uplink_bytes_per_second);
+        connection.restore_mean_rate(Direction::Download, link_rates.downlink_bytes_per_second);
+        cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
+        let state = SiteState {
+            _directory_lock: directory_lock,
+            layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
+            placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
+            last_round: Mutex::default(),
+            high_water_mark: AtomicU64::new(high_water_mark.0),
+            durable_high_water_mark: Mutex::new(high_water_mark),
+            download_lock: Default::default(),
+            prepare_lock: Default::default(),
+            maintenance_lock: Default::default(),
+        };
+        Ok(Self {
+            config: Arc::new(config),
+            connection,
+            cache: Arc::new(Cache::open(directory.clone())?),
+            spool: Arc::new(Spool::open(directory.clone())?),
+            directory,
+            state: Arc::new(state),
+        })
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.config.site
+    }
+
+    /// Returns the model's layout, which is fetched once in the life of the state directory.
+    pub async fn get_layout(&self) -> Result<Arc<ModelLayout>> {
+        let fetch_layout = async || {
+            let layout = self.connection.request_json::<Arc<ModelLayout>>(Request::get("/v1/model".into()));
+            let (info, layout) = tokio::try_join!(biased; self.connection.fetch_cluster_info(), layout)?;
+            self.state.placement_epoch.store(info.placement_epoch, Ordering::Relaxed);
+            self.directory.write_record_async(LAYOUT_FILE, layout.clone(), Durability::Recomputable).await?;
+            self.directory.write_record_async(CLUSTER_FILE, info, Durability::Recomputable).await?;
+            Ok(layout)
+        };
+        self.state.layout.get_or_try_init(fetch_layout).await.cloned()
+    }
+
+    /// Returns the latest version, which is never older than one that this site has seen, and the open round.
+    pub async fn get_round(&self) -> Result<RoundInfo> {
+        self.wait_for_version(Version(0)).await
+    }
+
+    /// Waits until `minimum` is published, for as long as the cluster answers.
+    pub async fn wait_for_version(&self, minimum: Version) -> Result<RoundInfo> {
+        let round = self.poll_until(minimum, |minimum| self.connection.poll_round(minimum), |round| round).await?;
+        let (persisted, ()) = tokio::join!(biased; self.persist_high_water_mark(), self.maintain_spool_quietly(&round));
+        persisted.map(|()| round)
+    }
+
+    /// Repeats a long poll until its version has reached `minimum` and the high-water mark, and raises the mark.
+    async fn poll_until<T, F: Future<Output = Result<T>>>(
+        &self,
+        minimum: Version,
+        poll: impl Fn(Option<Version>) -> F,
+        get_round: impl Fn(&T) -> &RoundInfo,
+    ) -> Result<T> {
+        let mut current_at = Instant::now();
+        loop {
+            let high_water_mark = self.get_high_water_mark();
+            let target = minimum.max(high_water_mark);
+            let response = poll(Some(target).filter(|target| target.0 > 0)).await?;
+            let round = get_round(&response);
+            let timeout = self.connection.options.timeout;
+            if round.version >= high_water_mark {
+                current_at = Instant::now();
+                self.observe_round(round);
+                if round.version >= minimum {
+                    return Ok(response);
+                }
+                self.maintain_spool_quietly(round).await;
+            } else if current_at.elapsed() >= timeout {
+                let cause =
+                    format!("the cluster is at version {}, but this site has seen {high_water_mark}", round.version);
+                return Err(ClientError::Unavailable {
+                    request: "waiting for the latest version".into(),
+                    timeout,
+                    cause,
+                });
+            }
+        }
+    }
+
+    fn get_high_water_mark(&self) -> Version {
+        Version(self.state.high_water_mark.load(Ordering::Relaxed))
+    }
+
+    fn observe_round(&self, round: &RoundInfo) {
+        self.state.high_water_mark.fetch_max(round.version.0, Ordering::Relaxed);
+        *self.state.last_round.lock() = Some(round.clone());
+        let has_placement = self.state.layout.initialized();
+        if has_placement
+            && self.state.placement_epoch.swap(round.placement_epoch, Ordering::Relaxed) != round.placement_epoch
+        {
+            let (connection, directory) = (self.connection.clone(), self.directory.clone());
+            // An outdated placement costs time only, so nothing waits for the new one.
+            spawn(async move {
+                let info = connection.fetch_cluster_info().await?;
+                directory.write_record_async(CLUSTER_FILE, info, Durability::Recomputable).await
+            });
+        }
+    }
+
+    /// Must complete before a version is returned to the caller.
+    async fn persist_high_water_mark(&self) -> Result<()> {
+        let (site, version) = (self.clone(), self.get_high_water_mark());
+        run_blocking(move || {
+            let mut durable = site.state.durable_high_water_mark.lock();
+            if *durable < version {
+                site.directory.write_record(HIGH_WATER_MARK_FILE, &version, Durability::Durable)?;
+                *durable = version;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub fn get_link_rates(&self) -> LinkRates {
+        LinkRates {
+            uplink_bytes_per_second: self.connection.get_mean_rate(Direction::Upload),
+            downlink_bytes_per_second: self.connection.get_mean_rate(Direction::Download),
+        }
+    }
+
+    async fn persist_link_rates(&self) {
+        let written =
+            self.directory.write_record_async(LINK_RATES_FILE, self.get_link_rates(), Durability::Recomputable);
+        if let Err(error) = written.await {
+            tracing::warn!(%error, "cannot save the link rates");
+        }
+    }
+
+    /// Returns the receipts that this site has received, by base version.
+    pub async fn list_receipts(&self) -> Result<Vec<Receipt>> {
+        let directory = self.directory.clone();
+        run_blocking(move || directory.list_receipts()).await
+    }
+}
+
+/// Refuses the state directory of another site or cluster, whose versions and receipts would be taken for this one's.
+fn check_identity(directory: &StateDirectory, config: &SiteConfig) -> Result<()> {
+    let identity = (config.cluster_id.clone(), config.site.clone());
+    match directory.read_record::<(String, String)>(IDENTITY_FILE)? {
+        None => directory.write_record(IDENTITY_FILE, &identity, Durability::Durable),
+        Some(stored) if stored == identity => Ok(()),
+        Some((cluster_id, site)) => Err(ClientError::InvalidInput(format!(
+            "state_directory {} belongs to site {site:?} of cluster {cluster_id:?}, not to site {:?} of cluster {:?}",
+            config.state_directory.display(),
+            config.site,
+            config.cluster_id
+        ))),
+    }
+}

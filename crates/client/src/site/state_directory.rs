@@ -1,0 +1,119 @@
+//! The files of a site's state directory. Methods block, except those whose names end in `_async`.
+//!
+//! A record that is missing or fails its checksum reads as absent: the cluster, or the caller's deltas, can replace
+//! everything that is stored here.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use moefed_platform::process::run_blocking;
+use moefed_platform::record::{RecordError, decode_record, encode_record};
+use moefed_platform::{File, FileSystem, OpenMode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{ClientError, Result};
+
+const RECORD_FORMAT: u32 = 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Durability {
+    /// Survives a power loss once the write has returned.
+    Durable,
+    /// Written without fsync. A crash may lose it, which costs time only.
+    Recomputable,
+}
+
+#[derive(Clone)]
+pub(super) struct StateDirectory {
+    file_system: Arc<dyn FileSystem>,
+    root: PathBuf,
+}
+
+impl StateDirectory {
+    pub fn new(file_system: Arc<dyn FileSystem>, root: PathBuf) -> Self {
+        Self { file_system, root }
+    }
+
+    /// Runs `operation` on the path of `name`, and attaches the path to its error.
+    pub fn access_path<T>(
+        &self,
+        name: &str,
+        operation: impl FnOnce(&dyn FileSystem, &std::path::Path) -> io::Result<T>,
+    ) -> Result<T> {
+        let path = self.root.join(name);
+        operation(&*self.file_system, &path).map_err(ClientError::wrap_io(&path))
+    }
+
+    /// Creates the directory and excludes other processes from it until the result is dropped.
+    pub fn lock(&self) -> Result<Box<dyn Send + Sync>> {
+        self.file_system.create_directory(&self.root).map_err(ClientError::wrap_io(&self.root))?;
+        match self.access_path("lock", |file_system, path| file_system.lock_file(path)) {
+            Err(ClientError::Storage { cause, .. }) if cause.kind() == ErrorKind::WouldBlock => {
+                Err(ClientError::StateLocked(self.root.clone()))
+            }
+            result => result,
+        }
+    }
+
+    pub fn create_directory(&self, name: &str) -> Result<()> {
+        self.access_path(name, |file_system, path| file_system.create_directory(path))
+    }
+
+    /// Returns no names if the directory is missing.
+    pub fn list_directory(&self, name: &str) -> Result<Vec<String>> {
+        self.access_path(name, |file_system, path| ignore_missing(file_system.list_directory(path)))
+            .map(Option::unwrap_or_default)
+    }
+
+    pub fn open_file(&self, name: &str, mode: OpenMode) -> Result<Arc<dyn File>> {
+        self.access_path(name, |file_system, path| file_system.open(path, mode))
+    }
+
+    /// A file that cannot be removed only wastes space, so the failure is logged.
+    pub fn remove_file(&self, name: &str) {
+        if let Err(error) = self.access_path(name, |file_system, path| ignore_missing(file_system.remove_file(path))) {
+            tracing::warn!(%error, "cannot remove a file");
+        }
+    }
+
+    pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        self.access_path(name, |file_system, path| {
+            let Some(encoded) = ignore_missing(file_system.read_file(path))? else { return Ok(None) };
+            match decode_record(RECORD_FORMAT, &encoded) {
+                Ok(value) => Ok(Some(value)),
+                Err(RecordError::Corrupt) => {
+                    tracing::warn!(path = %path.display(), "ignoring a damaged file");
+                    Ok(None)
+                }
+                Err(error) => Err(io::Error::other(error)),
+            }
+        })
+    }
+
+    pub fn write_record(&self, name: &str, value: &impl Serialize, durability: Durability) -> Result<()> {
+        let encoded = encode_record(RECORD_FORMAT, value);
+        self.access_path(name, |file_system, path| match durability {
+            Durability::Durable => file_system.write_file_atomically(path, &encoded),
+            Durability::Recomputable => file_system.open(path, OpenMode::Create)?.write_all_at(&encoded, 0),
+        })
+    }
+
+    pub async fn write_record_async(
+        &self,
+        name: &'static str,
+        value: impl Serialize + Send + 'static,
+        durability: Durability,
+    ) -> Result<()> {
+        let directory = self.clone();
+        run_blocking(move || directory.write_record(name, &value, durability)).await
+    }
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

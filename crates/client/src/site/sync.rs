@@ -1,0 +1,283 @@
+//! Downloads: brings the cache to one version, and reads that version back.
+//!
+//! Only stripes whose hash the cache lacks are fetched. The synced version changes after all of them have arrived, and
+//! never to a version below the high-water mark. `download_lock` is held from the comparison to the switch.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use moefed_platform::process::{run_blocking, run_compute, spawn};
+use moefed_protocol::api::VersionManifest;
+use moefed_protocol::{ErrorCode, ExpertIndex, Group, ModelLayout, StripeIndex, Version};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::Site;
+use crate::connection::Direction;
+use crate::stripe_io::map_stripes;
+use crate::weights::{StripeHashes, StripeKey, collect_hashes, fetch_manifest, list_model_stripes};
+use crate::{ClientError, Event, Result, StripeSink};
+
+/// A prefetch releases `download_lock` after this many stripes, so that it delays a sync only briefly.
+const PREFETCH_BATCH_SIZE: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct SyncOutcome {
+    pub version: Version,
+    /// The experts of which any stripe was downloaded, in order.
+    pub downloaded_experts: Vec<ExpertIndex>,
+    /// The encoded bytes of all downloaded stripes, including the gate's.
+    pub downloaded_bytes: u64,
+}
+
+/// What one call has downloaded, across restarts.
+#[derive(Default)]
+struct Tally(Mutex<(BTreeSet<ExpertIndex>, u64)>);
+
+impl Tally {
+    fn add_stripe(&self, group: Group, byte_count: u64) {
+        let mut tally = self.0.lock();
+        tally.1 += byte_count;
+        if let Group::Expert(expert) = group {
+            tally.0.insert(expert);
+        }
+    }
+
+    fn into_outcome(self, version: Version) -> SyncOutcome {
+        let (experts, downloaded_bytes) = self.0.into_inner();
+        SyncOutcome { version, downloaded_experts: experts.into_iter().collect(), downloaded_bytes }
+    }
+}
+
+impl Site {
+    /// Downloads the gate, the frozen tensors and `experts` (`None` selects all) of the latest version, and makes it
+    /// the synced version.
+    pub async fn sync(&self, experts: Option<&BTreeSet<ExpertIndex>>) -> Result<SyncOutcome> {
+        self.wait_and_sync(Version(0), experts).await
+    }
+
+    /// Like [`Self::sync`], once `minimum` is published. It takes one round trip less than waiting and then syncing.
+    pub async fn wait_and_sync(
+        &self,
+        minimum: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+    ) -> Result<SyncOutcome> {
+        let tally = Tally::default();
+        loop {
+            let (layout, manifest) =
+                tokio::try_join!(biased; self.prepare_download(experts), self.poll_manifest(minimum, experts))?;
+            let (version, hashes) = (manifest.version, collect_hashes(&layout, &manifest, experts)?);
+            let download = async {
+                let _download_guard = self.state.download_lock.lock().await;
+                if version < self.get_high_water_mark() {
+                    return Ok(false);
+                }
+                let fetch = self.fetch_stripes(&layout, version, &hashes, &tally);
+                tokio::try_join!(biased; fetch, self.persist_high_water_mark())?;
+                self.switch_version(version, hashes).await.map(|()| true)
+            };
+            match tokio::join!(biased; download, self.maintain_spool_quietly(&manifest.round)).0 {
+                Ok(true) => return Ok(tally.into_outcome(version)),
+                Ok(false) => {}
+                Err(error) if error.get_api_code() == Some(ErrorCode::Released) => {
+                    tracing::info!(%version, "the version was released during its download; continuing at the latest");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Adds `experts` to the synced version, which must be `version`, even if later versions are published. Fails
+    /// with [`ErrorCode::Released`] once the cluster no longer retains it.
+    pub async fn fetch_experts(&self, version: Version, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
+        let (layout, tally) = (self.prepare_download(Some(experts)).await?, Tally::default());
+        let _download_guard = self.state.download_lock.lock().await;
+        if self.get_synced_version() != Some(version) {
+            return Err(self.build_unsynced_error(version, "further experts"));
+        }
+        let stripes = list_model_stripes(&layout, Some(experts)).into_iter();
+        let hashes = match stripes.map(|stripe| Some((stripe, self.cache.get_synced_hash(version, stripe)?))).collect()
+        {
+            Some(hashes) => hashes,
+            None => {
+                let manifest = fetch_manifest(&self.connection, Some(version), None, Some(experts)).await?;
+                collect_hashes(&layout, &manifest, Some(experts))?
+            }
+        };
+        self.fetch_stripes(&layout, version, &hashes, &tally).await?;
+        self.switch_version(version, hashes).await?;
+        Ok(tally.into_outcome(version))
+    }
+
+    /// Fills the cache with `experts` of the latest version without changing the synced version, so that a later sync
+    /// needs only differences. It stops early if this site sees a later version meanwhile.
+    pub async fn prefetch(&self, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
+        let (layout, tally) = (self.prepare_download(Some(experts)).await?, Tally::default());
+        let manifest = self.poll_manifest(Version(0), Some(experts)).await?;
+        let hashes: Vec<_> = collect_hashes(&layout, &manifest, Some(experts))?.into_iter().collect();
+        for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
+            let _download_guard = self.state.download_lock.lock().await;
+            if manifest.version < self.get_high_water_mark() {
+                break;
+            }
+            self.fetch_stripes(&layout, manifest.version, &batch.iter().copied().collect(), &tally).await?;
+        }
+        self.persist_high_water_mark().await?;
+        Ok(tally.into_outcome(manifest.version))
+    }
+
+    pub fn get_synced_version(&self) -> Option<Version> {
+        self.cache.get_synced_version()
+    }
+
+    /// Returns one stripe of the synced version, which must be `version`. A damaged stripe is downloaded again.
+    pub async fn read_stripe(&self, version: Version, stripe: StripeIndex) -> Result<Vec<f32>> {
+        let layout = self.get_layout().await?;
+        if let Some(weights) = self.read_cached(&layout, self.get_synced_key(&layout, version, stripe)?).await {
+            return Ok(weights);
+        }
+        let _download_guard = self.state.download_lock.lock().await;
+        let key = self.get_synced_key(&layout, version, stripe)?;
+        Ok(self.download_stripe(&layout, version, key).await?.0)
+    }
+
+    /// Writes `stripes` of the synced version, which must be `version`, to `sink`. See [`list_model_stripes`].
+    pub async fn export(&self, version: Version, stripes: Vec<StripeIndex>, sink: Arc<dyn StripeSink>) -> Result<()> {
+        let export_stripe = |stripe| {
+            let sink = sink.clone();
+            async move {
+                let weights = self.read_stripe(version, stripe).await?;
+                run_compute(move || sink.write_stripe(stripe, &weights)).await.map_err(ClientError::Output)
+            }
+        };
+        map_stripes(&*self.get_layout().await?, stripes, export_stripe).await.map(drop)
+    }
+
+    fn get_synced_key(&self, layout: &ModelLayout, version: Version, stripe: StripeIndex) -> Result<StripeKey> {
+        let hash = self.cache.get_synced_hash(version, stripe);
+        let hash = hash.ok_or_else(|| self.build_unsynced_error(version, &format!("stripe {stripe}")))?;
+        Ok(StripeKey::new(layout, stripe, hash, self.connection.options.weights_format))
+    }
+
+    fn build_unsynced_error(&self, version: Version, subject: &str) -> ClientError {
+        let cause = match self.get_synced_version() {
+            Some(synced) if synced == version => "the sync did not select it".into(),
+            Some(synced) => format!("the synced version is {synced}"),
+            None => "this site has not synced".into(),
+        };
+        ClientError::InvalidInput(format!("cannot read {subject} of version {version}: {cause}"))
+    }
+
+    /// Checks `experts` and starts to open the connections that their stripes need.
+    async fn prepare_download(&self, experts: Option<&BTreeSet<ExpertIndex>>) -> Result<Arc<ModelLayout>> {
+        let layout = self.get_layout().await?;
+        if let Some(expert) = experts.and_then(BTreeSet::last).filter(|expert| expert.0 >= layout.get_expert_count()) {
+            let last_expert = layout.get_expert_count() - 1;
+            return Err(ClientError::InvalidInput(format!("unknown expert {expert}: expected 0 to {last_expert}")));
+        }
+        self.connection.start_connecting(&list_model_stripes(&layout, experts));
+        Ok(layout)
+    }
+
+    async fn poll_manifest(
+        &self,
+        minimum: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+    ) -> Result<VersionManifest> {
+        let poll = |minimum| fetch_manifest(&self.connection, None, minimum, experts);
+        self.poll_until(minimum, poll, |manifest| &manifest.round).await
+    }
+
+    async fn switch_version(&self, version: Version, hashes: StripeHashes) -> Result<()> {
+        let (cache, directory) = (self.cache.clone(), self.directory.clone());
+        let obsolete_files = run_blocking(move || cache.switch_version(version, hashes)).await?;
+        spawn(run_blocking(move || obsolete_files.iter().for_each(|name| directory.remove_file(name))));
+        Ok(())
+    }
+
+    async fn read_cached(&self, layout: &Arc<ModelLayout>, key: StripeKey) -> Option<Vec<f32>> {
+        let (cache, layout) = (self.cache.clone(), layout.clone());
+        run_compute(move || cache.read_stripe(&layout, key)).await
+    }
+
+    /// Ensures that the cache holds `hashes`. Files of an earlier run are verified while the missing stripes arrive.
+    async fn fetch_stripes(
+        &self,
+        layout: &Arc<ModelLayout>,
+        version: Version,
+        hashes: &StripeHashes,
+        tally: &Tally,
+    ) -> Result<()> {
+        let get_key = |stripe| StripeKey::new(layout, stripe, hashes[&stripe], self.connection.options.weights_format);
+        let list_stripes = |verification: Option<bool>| -> Vec<_> {
+            hashes
+                .keys()
+                .copied()
+                .filter(|stripe| self.cache.get_verification(get_key(*stripe)) == verification)
+                .collect()
+        };
+        let download_missing =
+            || self.download_stripes(layout, version, list_stripes(None).into_iter().map(get_key).collect(), tally);
+        let verify = map_stripes(layout, list_stripes(Some(false)), |stripe| {
+            let read = self.read_cached(layout, get_key(stripe));
+            async move { Ok(read.await.is_some()) }
+        });
+        let ((), validities) = tokio::try_join!(biased; download_missing(), verify)?;
+        if validities.contains(&false) {
+            download_missing().await?;
+        }
+        Ok(())
+    }
+
+    async fn download_stripes(
+        &self,
+        layout: &Arc<ModelLayout>,
+        version: Version,
+        mut keys: Vec<StripeKey>,
+        tally: &Tally,
+    ) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        // Stripes that change in every round come last, so that a download that outlasts its version keeps the most.
+        keys.sort_by_cached_key(|key| {
+            (layout.get_stripe(key.stripe).group == Group::Gate, self.cache.find_held(*key).is_some())
+        });
+        self.connection.emit_event(Event::DownloadStarted { version, stripe_count: keys.len() });
+        let items = keys.into_iter().map(|key| (key, key.estimate_encoded_bytes(layout))).collect();
+        let transfer = |key: StripeKey| async move {
+            let (_, byte_count) = self.download_stripe(layout, version, key).await?;
+            tally.add_stripe(layout.get_stripe(key.stripe).group, byte_count);
+            Ok(byte_count)
+        };
+        self.connection.run_transfers(Direction::Download, items, transfer).await?;
+        self.persist_link_rates().await;
+        Ok(())
+    }
+
+    /// Stores one stripe in the cache, and returns its weights and the bytes that it took.
+    async fn download_stripe(
+        &self,
+        layout: &Arc<ModelLayout>,
+        version: Version,
+        key: StripeKey,
+    ) -> Result<(Vec<f32>, u64)> {
+        let mut held = self.cache.find_held(key);
+        let mut byte_count = 0;
+        loop {
+            let encoded = key.fetch_encoded(&self.connection, version, held.map(|held| held.hash)).await?;
+            byte_count += encoded.len() as u64;
+            let (cache, layout) = (self.cache.clone(), layout.clone());
+            let store = move || {
+                let held_weights = held.and_then(|held| cache.read_stripe(&layout, held));
+                let (weights, checksum) = key.decode_weights(&layout, &encoded, held_weights.as_deref())?;
+                cache.write_stripe(key, checksum, &weights).map(|()| weights)
+            };
+            match run_compute(store).await {
+                // The held stripe may have been damaged, so the next request asks for the whole stripe.
+                Err(ClientError::InvalidResponse(_)) if held.is_some() => held = None,
+                result => return Ok((result?, byte_count)),
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Takes a spooled submission to its receipt: begin, upload what the cluster lacks, commit.
+//!
+//! Each step is idempotent, and the cluster says which chunks are missing, so starting over after any failure resends
+//! only those. The spool becomes durable during the upload, and before the commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
+use moefed_protocol::api::SubmissionState;
+use moefed_protocol::{ApiError, ErrorCode, Receipt, StripeIndex, Verdict};
+use tokio::time::{Instant, sleep};
+
+use super::prepare::Prepared;
+use super::spool::SpooledSubmission;
+use super::{PreparedSubmission, Site, SubmissionInput};
+use crate::connection::{Direction, Request};
+use crate::{ClientError, Event, Result};
+
+/// The delay before an upload is repeated that left as many chunks missing as the one before.
+const REPEAT_DELAY: Duration = Duration::from_millis(200);
+
+impl Site {
+    /// Prepares, uploads and commits `input`. The same input resumes its submission or returns the same receipt.
+    /// A refusal is a receipt, not an error.
+    pub async fn submit(&self, input: SubmissionInput) -> Result<Receipt> {
+        match self.upload_and_commit(self.prepare(input.clone()).await?).await {
+            Err(error @ ClientError::SpoolDamaged(_)) => {
+                tracing::info!(%error, "encoding the deltas again");
+                self.upload_and_commit(PreparedSubmission(self.prepare_input(&input, true).await?)).await
+            }
+            result => result,
+        }
+    }
+
+    pub async fn upload_and_commit(&self, submission: PreparedSubmission) -> Result<Receipt> {
+        let submission = match submission.0 {
+            Prepared::Spooled(submission) => submission,
+            Prepared::Decided(receipt) => {
+                self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
+                return Ok(receipt);
+            }
+        };
+        let maintain_others = async {
+            if self.spool.list_submissions().iter().any(|other| !Arc::ptr_eq(other, &submission)) {
+                self.maintain_other_submissions(&submission).await;
+            }
+        };
+        let (result, ()) = tokio::join!(biased; self.decide_submission(&submission), maintain_others);
+        if matches!(
+            result,
+            Err(ClientError::InvalidInput(_) | ClientError::Api(ApiError { code: ErrorCode::InvalidInput, .. }))
+        ) {
+            // An invalid submission can never be committed, so it must not be resumed.
+            self.remove_spooled(&submission).await;
+        }
+        result
+    }
+
+    /// Finishes every spooled submission that has no receipt, as after a crash. One whose spool is damaged is skipped.
+    pub async fn resume_submissions(&self) -> Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        for submission in self.spool.list_submissions() {
+            if submission.receipt.lock().is_some() {
+                continue;
+            }
+            let (submission_id, manifest) = (submission.get_id(), &submission.entry.manifest);
+            self.connection.emit_event(Event::SubmissionPrepared { submission_id, manifest });
+            match self.upload_and_commit(PreparedSubmission(Prepared::Spooled(submission.clone()))).await {
+                Err(error @ ClientError::SpoolDamaged(_)) => {
+                    tracing::warn!(%error, "cannot resume a submission");
+                    self.remove_spooled(&submission).await;
+                }
+                result => receipts.push(result?),
+            }
+        }
+        Ok(receipts)
+    }
+
+    async fn decide_submission(&self, submission: &Arc<SpooledSubmission>) -> Result<Receipt> {
+        let known_receipt = submission.receipt.lock().clone();
+        if let Some(receipt) = known_receipt.filter(|receipt| self.is_settled(receipt)) {
+            return Ok(self.record_receipt(submission, receipt).await);
+        }
+        let persist = {
+            let (spool, submission) = (self.spool.clone(), submission.clone());
+            run_blocking(move || spool.persist_submission(&submission))
+        };
+        let first_upload = async {
+            let (state, ()) =
+                tokio::try_join!(biased; self.begin_submission(submission), self.check_delta_limit(submission))?;
+            self.upload_missing(submission, state).await
+        };
+        let (mut decision, ()) = tokio::try_join!(biased; first_upload, persist)?;
+        let (mut fewest_missing, mut progressed_at) = (usize::MAX, Instant::now());
+        let timeout = self.connection.options.timeout;
+        loop {
+            if let Some(receipt) = decision {
+                return Ok(self.record_receipt(submission, receipt).await);
+            }
+            let state = self.commit_submission(submission).await?;
+            match &state {
+                SubmissionState::Decided { .. } => {}
+                SubmissionState::Pending { missing_stripes } if missing_stripes.len() < fewest_missing => {
+                    (fewest_missing, progressed_at) = (missing_stripes.len(), Instant::now());
+                }
+                SubmissionState::Pending { .. } if progressed_at.elapsed() < timeout => sleep(REPEAT_DELAY).await,
+                SubmissionState::Pending { missing_stripes } => {
+                    let request = format!("the commit of submission {}", submission.get_id());
+                    let cause = format!("{} chunks are not durable on a majority", missing_stripes.len());
+                    return Err(ClientError::Unavailable { request, timeout, cause });
+                }
+            }
+            decision = self.upload_missing(submission, state).await?;
+        }
+    }
+
+    pub(super) async fn begin_submission(&self, submission: &SpooledSubmission) -> Result<SubmissionState> {
+        self.connection.request_json(Request::post_json("/v1/submissions".into(), &submission.entry.manifest)).await
+    }
+
+    async fn commit_submission(&self, submission: &SpooledSubmission) -> Result<SubmissionState> {
+        let (id, base_version) = (submission.get_id(), submission.entry.key.base_version);
+        let request = Request::post(format!("/v1/submissions/{id}/commit?base_version={base_version}"));
+        match self.connection.request_json(request).await {
+            // A cluster that was restored from a backup has forgotten the manifest.
+            Err(error) if error.get_api_code() == Some(ErrorCode::NotFound) => self.begin_submission(submission).await,
+            result => result,
+        }
+    }
+
+    /// Refuses deltas beyond the cluster's limit before they cost an upload. The nodes check them again.
+    async fn check_delta_limit(&self, submission: &SpooledSubmission) -> Result<()> {
+        let layout = self.get_layout().await?;
+        let check_limit = |max_abs_delta| submission.entry.largest_delta.check_limit(&layout, max_abs_delta);
+        let known_limit = self.state.last_round.lock().as_ref().map(|round| round.settings.max_abs_delta);
+        if submission.receipt.lock().is_some() || known_limit.is_some_and(|limit| check_limit(limit).is_ok()) {
+            return Ok(());
+        }
+        let round = self.connection.poll_round(None).await?;
+        self.observe_round(&round);
+        check_limit(round.settings.max_abs_delta)
+    }
+
+    /// Uploads the chunks that `state` asks for, and returns its receipt if it has one.
+    pub(super) async fn upload_missing(
+        &self,
+        submission: &Arc<SpooledSubmission>,
+        state: SubmissionState,
+    ) -> Result<Option<Receipt>> {
+        let (stripes, receipt) = match state {
+            SubmissionState::Pending { missing_stripes } => (missing_stripes, None),
+            SubmissionState::Decided { receipt, lost_stripes } => (lost_stripes, Some(receipt)),
+        };
+        match self.upload_chunks(submission, &stripes).await {
+            // The submission was decided meanwhile, and the commit returns the verdict.
+            Err(error)
+                if matches!(
+                    error.get_api_code(),
+                    Some(ErrorCode::NotFound | ErrorCode::Conflict | ErrorCode::Released)
+                ) =>
+            {
+                Ok(receipt)
+            }
+            result => result.map(|()| receipt),
+        }
+    }
+
+    async fn upload_chunks(&self, submission: &Arc<SpooledSubmission>, stripes: &[StripeIndex]) -> Result<()> {
+        if stripes.is_empty() {
+            return Ok(());
+        }
+        let (id, manifest) = (submission.get_id(), &submission.entry.manifest);
+        let find_chunk = |stripe: &StripeIndex| match manifest.chunks.binary_search_by_key(stripe, |chunk| chunk.stripe)
+        {
+            Ok(index) => Ok((index, u64::from(manifest.chunks[index].length))),
+            Err(_) => Err(ClientError::InvalidResponse(format!("submission {id} has no stripe {stripe}"))),
+        };
+        let mut items = stripes.iter().map(find_chunk).collect::<Result<Vec<_>>>()?;
+        // Sites that share an expert then load its replicas at different times.
+        items.sort_by_cached_key(|_| generate_random_u64());
+        let missing_bytes = items.iter().map(|(_, length)| length).sum();
+        self.connection.emit_event(Event::UploadStarted { total_bytes: manifest.get_encoded_bytes(), missing_bytes });
+        let transfer = |index: usize| async move {
+            let (stripe, reader) = (manifest.chunks[index].stripe, submission.clone());
+            let encoded = run_compute(move || reader.read_chunk(index)).await?;
+            let encoded_bytes = encoded.len() as u64;
+            let request = Request::put(format!("/v1/submissions/{id}/chunks/{stripe}"), encoded).with_stripe(stripe);
+            self.connection.send_request(&request).await?;
+            self.connection.emit_event(Event::ChunkUploaded { stripe, encoded_bytes });
+            Ok(encoded_bytes)
+        };
+        self.connection.run_transfers(Direction::Upload, items, transfer).await.map(drop)
+    }
+
+    /// Stores the receipt, and removes the spool if the cluster cannot need it any more.
+    pub(super) async fn record_receipt(&self, submission: &Arc<SpooledSubmission>, receipt: Receipt) -> Receipt {
+        let receipt = match &receipt.original {
+            Some(original) if submission.entry.record.replaced_ids.contains(&original.submission_id) => {
+                (**original).clone()
+            }
+            _ => receipt,
+        };
+        self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
+        let (directory, key, stored) = (self.directory.clone(), submission.entry.key, receipt.clone());
+        // The cluster has decided, so a failed write must not hide the verdict from the caller.
+        if let Err(error) = run_blocking(move || directory.write_receipt(key, &stored)).await {
+            tracing::warn!(%error, "cannot save the receipt");
+        }
+        *submission.receipt.lock() = Some(receipt.clone());
+        if self.is_settled(&receipt) || receipt.submission_id != submission.get_id() {
+            self.remove_spooled(submission).await;
+        }
+        self.persist_link_rates().await;
+        receipt
+    }
+
+    /// Returns whether the submission was refused or this site has seen its round published.
+    pub(super) fn is_settled(&self, receipt: &Receipt) -> bool {
+        receipt.status == Verdict::Refused || receipt.round <= Some(self.get_high_water_mark())
+    }
+}

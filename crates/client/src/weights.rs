@@ -1,0 +1,147 @@
+//! Version manifests and the download of single stripes, for sites and operators alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use moefed_platform::process::run_compute;
+use moefed_protocol::api::{VersionManifest, WeightsFormat};
+use moefed_protocol::{ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
+
+use crate::connection::{Connection, Request, build_path};
+use crate::{ClientError, Event, Result};
+
+/// A longer selection is not put in the query, where it could exceed a proxy's limit on the request line.
+const MAX_QUERY_EXPERT_COUNT: usize = 512;
+
+pub(crate) type StripeHashes = BTreeMap<StripeIndex, Hash>;
+
+pub(crate) fn compute_weights_hash(weights: &[f32]) -> Hash {
+    Hash::compute(bytemuck::cast_slice(weights))
+}
+
+fn list_groups(layout: &ModelLayout, experts: Option<&BTreeSet<ExpertIndex>>) -> Vec<Group> {
+    let selected = layout.iterate_experts().filter(|expert| experts.is_none_or(|experts| experts.contains(expert)));
+    [Group::Gate].into_iter().chain(selected.map(Group::Expert)).chain([Group::Frozen]).collect()
+}
+
+/// Returns the stripes of the gate, of `experts` (`None` selects all) and of the frozen tensors.
+pub fn list_model_stripes(layout: &ModelLayout, experts: Option<&BTreeSet<ExpertIndex>>) -> Vec<StripeIndex> {
+    list_groups(layout, experts).into_iter().flat_map(|group| layout.iterate_group_stripes(group)).collect()
+}
+
+/// Fetches the manifest of `version`, or of the latest version with a long poll for `minimum`.
+pub(crate) async fn fetch_manifest(
+    connection: &Arc<Connection>,
+    version: Option<Version>,
+    minimum: Option<Version>,
+    experts: Option<&BTreeSet<ExpertIndex>>,
+) -> Result<VersionManifest> {
+    let query = experts
+        .filter(|experts| experts.len() <= MAX_QUERY_EXPERT_COUNT)
+        .map(|experts| format!("experts={}", experts.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")));
+    let path = format!("/v1/versions/{}", version.map_or("latest".into(), |version| version.to_string()));
+    let manifest: VersionManifest = connection.request_json(connection.build_long_poll(&path, query, minimum)).await?;
+    connection.observe_round(&manifest.round);
+    Ok(manifest)
+}
+
+/// Returns the hashes of [`list_model_stripes`].
+pub(crate) fn collect_hashes(
+    layout: &ModelLayout,
+    manifest: &VersionManifest,
+    experts: Option<&BTreeSet<ExpertIndex>>,
+) -> Result<StripeHashes> {
+    let mut hashes = StripeHashes::new();
+    for group in list_groups(layout, experts) {
+        let group_hashes = match group {
+            Group::Gate => &manifest.gate[..],
+            Group::Expert(expert) => manifest.experts.get(&expert).map_or(&[][..], Vec::as_slice),
+            Group::Frozen => &manifest.frozen[..],
+        };
+        let stripes = layout.iterate_group_stripes(group);
+        if stripes.len() != group_hashes.len() {
+            return Err(ClientError::InvalidResponse(format!(
+                "version {} lists {} stripes for {group}, expected {}",
+                manifest.version,
+                group_hashes.len(),
+                stripes.len()
+            )));
+        }
+        hashes.extend(stripes.zip(group_hashes.iter().copied()));
+    }
+    Ok(hashes)
+}
+
+/// The published weights of one stripe, in one format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StripeKey {
+    pub stripe: StripeIndex,
+    /// The hash of the f32 master weights, whatever the format.
+    pub hash: Hash,
+    pub format: WeightsFormat,
+}
+
+impl StripeKey {
+    /// Frozen stripes hold raw bytes, so they ignore `format`.
+    pub fn new(layout: &ModelLayout, stripe: StripeIndex, hash: Hash, format: WeightsFormat) -> Self {
+        let is_frozen = layout.get_stripe(stripe).group == Group::Frozen;
+        Self { stripe, hash, format: if is_frozen { WeightsFormat::F32 } else { format } }
+    }
+
+    pub fn estimate_encoded_bytes(&self, layout: &ModelLayout) -> u64 {
+        3 * layout.get_stripe(self.stripe).parameter_count as u64
+    }
+
+    /// Fetches the encoded weights, which may be a difference from the weights `held`.
+    pub async fn fetch_encoded(
+        self,
+        connection: &Arc<Connection>,
+        version: Version,
+        held: Option<Hash>,
+    ) -> Result<Bytes> {
+        let Self { stripe, hash, format } = self;
+        let parameters =
+            [held.map(|held| format!("held={held}")), (format == WeightsFormat::Bf16).then(|| "format=bf16".into())];
+        let request = Request::get(build_path(&format!("/v1/weights/{stripe}/{hash}"), parameters)).with_stripe(stripe);
+        let encoded = connection.send_request(&request).await?;
+        connection.emit_event(Event::StripeDownloaded { version, stripe, hash, encoded_bytes: encoded.len() as u64 });
+        Ok(encoded)
+    }
+
+    /// Decodes a response and returns the weights with their verified checksum.
+    pub fn decode_weights(
+        &self,
+        layout: &ModelLayout,
+        response: &[u8],
+        held: Option<&[f32]>,
+    ) -> Result<(Vec<f32>, Hash)> {
+        let build_error = |cause: &dyn std::fmt::Display| {
+            let group = layout.get_stripe(self.stripe).group;
+            ClientError::InvalidResponse(format!("stripe {} of {group}: {cause}", self.stripe))
+        };
+        let (checksum, encoded) = match (self.format, response.split_first_chunk()) {
+            (WeightsFormat::F32, _) => (self.hash, response),
+            (WeightsFormat::Bf16, Some((checksum, encoded))) => (Hash(*checksum), encoded),
+            (WeightsFormat::Bf16, None) => return Err(build_error(&"the response is truncated")),
+        };
+        let mut weights = vec![0.0; layout.get_stripe(self.stripe).parameter_count];
+        let held = held.filter(|_| moefed_codec::requires_base(encoded));
+        moefed_codec::decode_weights(encoded, held, &mut weights).map_err(|error| build_error(&error))?;
+        if compute_weights_hash(&weights) != checksum {
+            return Err(build_error(&format_args!("the weights do not have hash {checksum}")));
+        }
+        Ok((weights, checksum))
+    }
+
+    /// Returns the verified weights and their encoded size.
+    pub async fn download_weights(
+        self,
+        connection: &Arc<Connection>,
+        layout: &Arc<ModelLayout>,
+        version: Version,
+    ) -> Result<(Vec<f32>, u64)> {
+        let (encoded, layout) = (self.fetch_encoded(connection, version, None).await?, layout.clone());
+        run_compute(move || Ok((self.decode_weights(&layout, &encoded, None)?.0, encoded.len() as u64))).await
+    }
+}
