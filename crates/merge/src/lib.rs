@@ -28,9 +28,15 @@ const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 /// Returns the index of the first delta that is not finite or whose magnitude is not below `max_abs_delta`. The rule's
 /// own limit, [`MAX_ABS_DELTA`], applies even if `max_abs_delta` is larger.
 pub fn find_invalid_delta(deltas: &[f32], max_abs_delta: f32) -> Option<usize> {
+    check_deltas(deltas, max_abs_delta).err()
+}
+
+/// Returns the largest magnitude in `deltas`, or the index that [`find_invalid_delta`] returns.
+pub fn check_deltas(deltas: &[f32], max_abs_delta: f32) -> Result<f32, usize> {
     let is_valid = |delta: f32| delta.abs() < max_abs_delta.min(MAX_ABS_DELTA);
-    if is_valid(kernels::get_max_magnitude(deltas)) {
-        return None;
+    let magnitude = kernels::get_max_magnitude(deltas);
+    if is_valid(magnitude) {
+        return Ok(magnitude);
     }
-    deltas.iter().position(|delta| !is_valid(*delta))
+    deltas.iter().position(|delta| !is_valid(*delta)).map_or(Ok(magnitude), Err)
 }

@@ -13,6 +13,7 @@ mod chunk;
 mod download;
 mod durability;
 mod ledger_view;
+mod magnitudes;
 mod peer_api;
 mod peers;
 mod publisher;
@@ -38,6 +39,7 @@ use crate::download::Downloads;
 pub use crate::durability::Durability;
 use crate::ledger_view::LedgerReader;
 pub use crate::ledger_view::LedgerView;
+use crate::magnitudes::Magnitudes;
 use crate::peers::Peers;
 use crate::publisher::Publisher;
 use crate::report::Reporter;
@@ -59,6 +61,7 @@ pub struct Shard {
     publisher: Arc<Publisher>,
     downloads: Arc<Downloads>,
     reporter: Arc<Reporter>,
+    magnitudes: Arc<Magnitudes>,
 }
 
 impl Shard {
@@ -74,6 +77,7 @@ impl Shard {
             publisher: Arc::default(),
             downloads: Arc::default(),
             reporter: Arc::default(),
+            magnitudes: Arc::default(),
             store,
             ledger,
             peers,

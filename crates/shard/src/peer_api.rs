@@ -16,6 +16,7 @@ use crate::blobs::BlobId;
 
 pub(crate) const CONFIRM_CHUNKS: &str = "confirm-chunks";
 pub(crate) const REPORT_HASHES: &str = "report-hashes";
+pub(crate) const REPORT_MAGNITUDES: &str = "report-magnitudes";
 pub(crate) const ENCODE_WEIGHTS: &str = "encode-weights";
 
 pub(crate) fn format_store_operation(blob: BlobId) -> String {
@@ -59,6 +60,10 @@ impl Shard {
             }
             [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode(&body)?).await?).into()),
             [REPORT_HASHES] => Ok(encode_message(&self.report_hashes(decode(&body)?).await?).into()),
+            [REPORT_MAGNITUDES] => {
+                let round = decode(&body)?;
+                Ok(encode_message(&self.ledger.read(|ledger| self.magnitudes.select_round(ledger, round))).into())
+            }
             [ENCODE_WEIGHTS] => self.serve_forwarded_download(decode(&body)?).await,
             _ => Err(ApiError::new(ErrorCode::NotFound, format!("unknown shard operation {operation:.80?}"))),
         }

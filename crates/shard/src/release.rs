@@ -29,6 +29,7 @@ impl Shard {
                 });
                 tokio::task::yield_now().await;
             }
+            self.ledger.read(|ledger| self.magnitudes.remove_released(ledger));
             self.store.reclaim().await;
             let wait_for_change = self.ledger.wait_for(|ledger| (get_progress(ledger) != progress).then_some(()));
             let _ = tokio::time::timeout(RELEASE_INTERVAL, wait_for_change).await;

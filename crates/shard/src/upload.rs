@@ -36,10 +36,11 @@ fn find_arrival(ledger: &Ledger, submission: SubmissionId, stripe: StripeIndex) 
     Some(chunk.map(|chunk| Arrival { chunk, round, max_abs_delta: record.max_abs_delta }))
 }
 
-fn validate_deltas(layout: &ModelLayout, stripe: StripeIndex, deltas: &[f32], limit: f32) -> Result<(), ApiError> {
-    match moefed_merge::find_invalid_delta(deltas, limit) {
-        None => Ok(()),
-        Some(position) => {
+/// Returns the largest magnitude in `deltas`.
+fn validate_deltas(layout: &ModelLayout, stripe: StripeIndex, deltas: &[f32], limit: f32) -> Result<f32, ApiError> {
+    match moefed_merge::check_deltas(deltas, limit) {
+        Ok(magnitude) => Ok(magnitude),
+        Err(position) => {
             let (tensor, offset) = layout.locate_parameter(stripe, position);
             Err(ApiError::invalid_input(format!(
                 "element {offset} of tensor {} is {}, expected a finite delta with a magnitude below {limit}",
@@ -170,11 +171,12 @@ impl Shard {
         let validate_and_add = {
             let (layout, chunk, sums) = (layout.clone(), chunk.clone(), self.sums.clone());
             move |deltas: &[f32]| {
-                validate_deltas(&layout, blob.stripe, deltas, max_abs_delta)?;
-                Ok::<_, ApiError>(sums.add_on_arrival(&layout, round, chunk, deltas))
+                let magnitude = validate_deltas(&layout, blob.stripe, deltas, max_abs_delta)?;
+                Ok::<_, ApiError>((magnitude, sums.add_on_arrival(&layout, round, chunk, deltas)))
             }
         };
-        let is_added = chunk.decode(data.clone(), &layout, &self.blobs, validate_and_add).await??;
+        let (magnitude, is_added) = chunk.decode(data.clone(), &layout, &self.blobs, validate_and_add).await??;
+        self.magnitudes.record_chunk(submission, magnitude);
         self.reporter.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.blobs.put(blob, data).await?;
         if !is_added {
