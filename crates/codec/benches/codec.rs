@@ -1,15 +1,44 @@
-//! Throughput in bytes of f32 on one core, for one stripe in cache. Each case also prints its bits per parameter.
+//! Throughput in bytes of f32 on one core.
 
+#[path = "../../merge/tests/layouts/mod.rs"]
+mod layouts;
 #[path = "../tests/synthetic/mod.rs"]
 mod synthetic;
 
 use std::time::Duration;
 
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
-use moefed_codec::InstructionSet;
-use moefed_protocol::Encoding;
+use moefed_codec::{InstructionSet, encode_delta};
+use moefed_merge::{StripeSum, find_invalid_delta};
+use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_protocol::{Encoding, MergePolicy, StripeIndex};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
 
+/// A replica's work for one chunk: decode, validate and add. The chunk, the base and the sum are out of cache.
+fn measure_ingest(criterion: &mut Criterion) {
+    const STRIPE_COUNT: usize = 512;
+    let Training { base, deltas, .. } = generate_training(0, STRIPE_LENGTH);
+    let tokens = layouts::create_tokens([(0, 10_000)]);
+    let layout = layouts::create_layout(1, STRIPE_LENGTH as u64, 1 << 20);
+    let sum = StripeSum::new(&layout, StripeIndex(1), MergePolicy::default());
+    let mut stripes = vec![(encode_delta(&deltas, Some(&base), Encoding::Lossless), base, sum); STRIPE_COUNT];
+    let mut output = vec![0.0; STRIPE_LENGTH];
+    let mut indexes = (0..STRIPE_COUNT).cycle();
+    let mut group = criterion.benchmark_group("ingest");
+    group.throughput(Throughput::BytesDecimal(4 * STRIPE_LENGTH as u64));
+    for set in InstructionSet::iterate_supported() {
+        group.bench_function(set.get_name(), |bencher| {
+            bencher.iter(|| {
+                let (encoded, base, sum) = &mut stripes[indexes.next().unwrap()];
+                set.decode(encoded, Some(base), &mut output).unwrap();
+                assert_eq!(find_invalid_delta(&output, MAX_ABS_DELTA), None);
+                sum.add(&tokens, &output);
+            })
+        });
+    }
+}
+
+/// Each encoding on 2 MB of stripes, which stay in the last-level cache. It also prints the bits per parameter.
 fn measure_codec(criterion: &mut Criterion) {
     for length in [STRIPE_LENGTH, 8 * STRIPE_LENGTH] {
         // Several stripes take turns, so that the branch predictor cannot memorize one.
@@ -60,6 +89,6 @@ fn measure_codec(criterion: &mut Criterion) {
 criterion_group! {
     name = benches;
     config = Criterion::default().warm_up_time(Duration::from_millis(100)).measurement_time(Duration::from_millis(400)).sample_size(20).nresamples(2000);
-    targets = measure_codec
+    targets = measure_ingest, measure_codec
 }
 criterion_main!(benches);

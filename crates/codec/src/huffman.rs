@@ -9,7 +9,7 @@ use crate::CodecError;
 use crate::model::{ESCAPE_KEY, KEY_COUNT};
 
 const MAX_CODE_LENGTH: u32 = 11;
-pub const DECODING_TABLE_LENGTH: usize = 1 << MAX_CODE_LENGTH;
+const DECODING_TABLE_LENGTH: usize = 1 << MAX_CODE_LENGTH;
 /// A table entry is a code length in its low bits, below a code (encoding) or a key (decoding).
 pub const ENTRY_LENGTH_BITS: u32 = 4;
 /// A key gets a code only if it is more frequent than one in this many values. Escaping a rarer key costs less than the
@@ -89,6 +89,22 @@ fn compute_code_lengths(counts: &[u64]) -> Vec<u32> {
     }
     lengths
 }
+
+/// Maps the next [`MAX_CODE_LENGTH`] bits of a stream to the key and the length of the code that they begin with.
+pub struct DecodingTable {
+    pub entries: [u32; DECODING_TABLE_LENGTH],
+    /// The same mapping in a form that fits in vector registers, if the code has one. Codes over few keys usually do.
+    pub subtables: Option<Subtables>,
+}
+
+/// Subtable `i` is indexed by the six bits that follow a prefix of `SUBTABLE_PREFIX_LENGTHS[i]` ones. The longest
+/// matching prefix applies. This suffices for most codes, because long canonical codes begin with many ones.
+#[repr(align(64))]
+pub struct Subtables(pub [[u16; 1 << SUBTABLE_INDEX_BITS]; SUBTABLE_PREFIX_LENGTHS.len()]);
+pub const SUBTABLE_PREFIX_LENGTHS: [u32; 4] = [0, 2, 4, 5];
+const SUBTABLE_INDEX_BITS: u32 = 6;
+/// A subtable's entry holds the low 12 bits of a key. The highest of them is set only in [`ESCAPE_KEY`].
+const SUBTABLE_KEY_LIMIT: u32 = 1 << 11;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Code {
@@ -173,21 +189,28 @@ impl Code {
         table
     }
 
-    /// Returns a table indexed by the next [`MAX_CODE_LENGTH`] bits of a stream.
-    pub fn build_decoding_table(&self) -> [u32; DECODING_TABLE_LENGTH] {
+    pub fn build_decoding_table(&self) -> DecodingTable {
         let mut table = [0; DECODING_TABLE_LENGTH];
+        let mut fits_subtables = true;
         for (key, length, code) in self.iterate_codes() {
             for entry in table[code as usize..].iter_mut().step_by(1 << length) {
                 *entry = key << ENTRY_LENGTH_BITS | length;
             }
+            let prefix_length = SUBTABLE_PREFIX_LENGTHS.into_iter().rfind(|length| *length <= code.trailing_ones());
+            fits_subtables &= length <= prefix_length.unwrap_or(0) + SUBTABLE_INDEX_BITS;
+            fits_subtables &= key < SUBTABLE_KEY_LIMIT || key == ESCAPE_KEY;
         }
-        table
+        let build_subtable = |length| std::array::from_fn(|index| table[((index + 1) << length) - 1] as u16);
+        let subtables = fits_subtables.then(|| Subtables(SUBTABLE_PREFIX_LENGTHS.map(build_subtable)));
+        DecodingTable { entries: table, subtables }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::InstructionSet;
+    use crate::simd::{LANE_COUNT, Simd, dispatch};
 
     #[test]
     fn code_lengths_are_optimal_and_limited() {
@@ -209,9 +232,29 @@ mod tests {
             let (encoding_table, decoding_table) = (code.build_encoding_table(), code.build_decoding_table());
             for &(key, length) in &code.lengths {
                 let index = encoding_table[key as usize] >> ENTRY_LENGTH_BITS;
-                assert_eq!(decoding_table[index as usize], key << ENTRY_LENGTH_BITS | length);
+                assert_eq!(decoding_table.entries[index as usize], key << ENTRY_LENGTH_BITS | length);
             }
             assert_eq!(Code::parse(&bytes), Ok((code, &[99][..])));
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_looks_up_the_same_entries_with_and_without_subtables() {
+        // Counts that fall quickly leave room for subtables. Equal counts of many keys, and large keys, do not.
+        for (first_key, key_count, ratio, has_subtables) in
+            [(2008, 40, 0.7f64, true), (0, 1, 1.0, true), (2009, 40, 1.0, false), (0, 200, 1.0, false)]
+        {
+            let mut counts = [0; KEY_COUNT];
+            (0..key_count).for_each(|index| counts[first_key + index] = (1e6 * ratio.powi(index as i32)) as u32);
+            let table = Code::build(&Histogram::new(&counts, 0)).build_decoding_table();
+            assert_eq!(table.subtables.is_some(), has_subtables, "{key_count} keys from {first_key}");
+            for instruction_set in InstructionSet::iterate_supported() {
+                for first_index in (0..2 * DECODING_TABLE_LENGTH).step_by(LANE_COUNT) {
+                    let bits = std::array::from_fn(|lane| (first_index + lane) as u32 | 0xabcd_0000);
+                    let entries = dispatch!(instruction_set, |simd| { simd.look_up_codes(&table, &bits) });
+                    assert_eq!(entries, table.entries[first_index % DECODING_TABLE_LENGTH..][..LANE_COUNT]);
+                }
+            }
         }
     }
 

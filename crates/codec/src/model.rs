@@ -70,7 +70,7 @@ pub struct BaseUlp;
 
 impl BaseUlp {
     /// The number of mantissa bits that are not in the key.
-    const SUFFIX_BITS: u32 = 21;
+    const SUFFIX_BITS: u32 = 22;
 
     #[inline(always)]
     fn count_implied_zeros(key: u32, base: u32) -> u32 {
@@ -80,10 +80,10 @@ impl BaseUlp {
         // operand's exponent is 0, in which case the result below does not depend on it.
         let trained = (f32::from_bits(base) + f32::from_bits(largest_delta)).to_bits();
         let weight_exponent = get_exponent(base).min(get_exponent(trained));
-        match get_exponent(largest_delta) {
-            0 => Self::SUFFIX_BITS,
-            delta_exponent => weight_exponent.saturating_sub(delta_exponent).min(Self::SUFFIX_BITS),
-        }
+        let delta_exponent = get_exponent(largest_delta);
+        // A zero has no raw bits. With an `if`, the compiler would delay loading `base` until `key` is known.
+        let zero_offset = delta_exponent.wrapping_sub(1) & 0x100;
+        (weight_exponent | zero_offset).saturating_sub(delta_exponent).min(Self::SUFFIX_BITS)
     }
 }
 

@@ -11,6 +11,7 @@
 //! - The loops over lanes have no branches and no checked arithmetic: the compiler vectorizes them.
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+use prefetch_index::prefetch_index;
 
 use crate::huffman::{Code, ENTRY_LENGTH_BITS, Histogram};
 use crate::model::{ESCAPE_KEY, KEY_COUNT, Model, get_low_bits};
@@ -20,6 +21,8 @@ use crate::{CodecError, InstructionSet};
 /// A long stripe's code is built from every seventh group. Seven shares no factor with the usual row lengths.
 const SAMPLING_STRIDE: usize = 7;
 const MIN_SAMPLED_GROUP_COUNT: usize = 64;
+/// In words. The decoder's dependency chain is too long for out-of-order execution to hide a cache miss.
+const PREFETCH_DISTANCE: usize = 12 * LANE_COUNT;
 /// The words of one group: an escaped value and a state's low word for each lane.
 const MAX_GROUP_WORD_COUNT: usize = 2 * LANE_COUNT;
 
@@ -34,9 +37,41 @@ impl States {
     const EMPTY: Self = Self { low: [0; LANE_COUNT], high: [1; LANE_COUNT] };
 }
 
+/// A shift by 1 to 32 bits, made of shifts by at most 31, for which the compiler emits no range checks.
+#[derive(Clone, Copy)]
+struct Shift {
+    /// 32 minus the bit count.
+    complement: u32,
+}
+
+impl Shift {
+    /// A `bit_count` above 32, which only a corrupt stream has, is reduced modulo 32.
+    #[inline(always)]
+    fn new(bit_count: u32) -> Self {
+        Self { complement: bit_count.wrapping_neg() & 31 }
+    }
+
+    #[inline(always)]
+    fn shift_left(self, value: u32) -> u32 {
+        value << 1 << (self.complement ^ 31)
+    }
+
+    #[inline(always)]
+    fn shift_right(self, value: u32) -> u32 {
+        value >> 1 >> (self.complement ^ 31)
+    }
+}
+
 #[inline(always)]
 fn get_base_group<M: Model>(base: &[u32], group_index: usize) -> &Lanes {
     if M::USES_BASE { &base.as_chunks().0[group_index] } else { &[0; LANE_COUNT] }
+}
+
+/// Starts to load a group of 32-bit elements into the cache. `index` may be out of bounds.
+#[inline(always)]
+fn prefetch_group<T>(elements: &[T], index: usize) {
+    const CACHE_LINE_LENGTH: usize = 16;
+    (0..LANE_COUNT).step_by(CACHE_LINE_LENGTH).for_each(|offset| prefetch_index(elements, index.wrapping_add(offset)));
 }
 
 /// Returns all ones or all zeros, the form in which [`Simd`] takes a selection of lanes.
@@ -137,12 +172,12 @@ fn encode_group<M: Model>(
             true => (escape_entry >> ENTRY_LENGTH_BITS, get_low_bits(escape_entry, ENTRY_LENGTH_BITS)),
             false => (raw_bits[lane] << code_length | entries[lane] >> ENTRY_LENGTH_BITS, bit_count),
         };
-        let complement = 32u32.wrapping_sub(bit_count);
+        let shift = Shift::new(bit_count);
         let (high, low) = (states.high[lane], states.low[lane]);
-        let is_full = high.unbounded_shr(complement) != 0;
+        let is_full = high >> shift.complement != 0;
         let (high, low) = if is_full { (0, high) } else { (high, low) };
-        states.high[lane] = high.unbounded_shl(bit_count) | low.unbounded_shr(complement);
-        states.low[lane] = low.unbounded_shl(bit_count) | bits;
+        states.high[lane] = shift.shift_left(high) | low >> shift.complement;
+        states.low[lane] = shift.shift_left(low) | bits;
         spill_mask[lane] = create_mask(is_full);
         escape_mask[lane] = create_mask(is_escape);
         any_escape |= escape_mask[lane];
@@ -170,7 +205,11 @@ pub fn decode_stream<M: Model>(
     let states = dispatch!(instruction_set, |simd| {
         let mut states = States { low, high };
         for (group_index, group) in groups.iter_mut().enumerate() {
-            let entries = simd.gather_entries(&table, &states.low);
+            prefetch_group(words, position.wrapping_sub(PREFETCH_DISTANCE));
+            if M::USES_BASE {
+                prefetch_group(base, group_index * LANE_COUNT + PREFETCH_DISTANCE);
+            }
+            let entries = simd.look_up_codes(&table, &states.low);
             let base = get_base_group::<M>(base, group_index);
             position = decode_group::<M>(simd, &entries, base, &mut states, words, position, group)?;
         }
@@ -199,9 +238,8 @@ fn decode_group<M: Model>(
         any_escape |= escape_mask[lane];
         let raw_bit_count = M::count_raw_bits(key, base[lane]) & !escape_mask[lane];
         values[lane] = M::join_value(key, get_low_bits(low >> code_length, raw_bit_count), base[lane]);
-        let bit_count = code_length.wrapping_add(raw_bit_count);
-        let low = low.unbounded_shr(bit_count) | high.unbounded_shl(32u32.wrapping_sub(bit_count));
-        let high = high.unbounded_shr(bit_count);
+        let shift = Shift::new(code_length.wrapping_add(raw_bit_count));
+        let (high, low) = (shift.shift_right(high), shift.shift_right(low) | high << shift.complement);
         states.high[lane] = if high == 0 { low } else { high };
         states.low[lane] = low;
         refill_mask[lane] = create_mask(high == 0);

@@ -4,7 +4,7 @@
 mod synthetic;
 
 use moefed_codec::{InstructionSet, get_max_encoded_bytes, requires_base, round_to_bf16};
-use moefed_protocol::Encoding;
+use moefed_protocol::{Encoding, Hash};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_normal, generate_training};
 
@@ -89,6 +89,26 @@ fn synthetic_stripe_meets_the_size_targets() {
     ] {
         assert!(result.get_bits_per_parameter() <= max_bits, "{name}: {} bits", result.get_bits_per_parameter());
     }
+}
+
+/// Stored chunks and spools outlive a release, and a submission's id covers its chunks' hashes. A change to what the
+/// bytes mean needs a new format version.
+#[test]
+fn encodings_of_format_version_1_do_not_change() {
+    let Training { base, trained, deltas } = generate_training(0, STRIPE_LENGTH);
+    let results = [
+        run_delta_round_trip(&deltas, None, Encoding::Raw),
+        check_lossless_delta(&deltas, None),
+        check_lossless_delta(&deltas, Some(&base)),
+        check_weights(&trained, Some(&base)),
+        check_weights(&copy_as_bf16(&trained), Some(&copy_as_bf16(&base))),
+        run_delta_round_trip(&deltas, None, Encoding::Int8),
+    ];
+    let hashes = results.map(|result| format!("{:.12}", Hash::compute(&result.encoded)));
+    assert_eq!(
+        hashes,
+        ["c1b9620dc70d", "75029e57cb36", "1068f083bfb2", "4e54c505093a", "6a35b7d4f784", "8c801fe6e18a"]
+    );
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! The loops over a stripe's parameters.
 //!
-//! Each is written once and compiled for AVX-512, AVX2 and the baseline, of which one is selected at run time. They use
+//! Those that vectorize are compiled for AVX-512, AVX2 and the baseline, of which one is selected at run time. They use
 //! only integer arithmetic and correctly rounded IEEE 754 operations, so every version gives the same bits.
 
 use multiversion::multiversion;
+use prefetch_index::prefetch_index;
 
 use crate::FIXED_POINT_SCALE;
 
@@ -22,18 +23,36 @@ pub fn get_max_magnitude(values: &[f32]) -> f32 {
     f32::from_bits(values.iter().fold(0, |max, value| max.max(value.abs().to_bits() as i32)) as u32)
 }
 
-/// The caller guarantees that no sum overflows.
-#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
-pub fn accumulate_narrow(sums: &mut [i64], deltas: &[f32], weight: i64) {
-    for (sum, delta) in sums.iter_mut().zip(deltas) {
-        *sum = sum.wrapping_add(convert_to_fixed_point(*delta).wrapping_mul(weight));
+/// Calls `update` for each sum with its fixed-point delta. The sums are rarely in the cache, and the hardware's
+/// prefetcher alone leaves the loop waiting for memory; see journal/running-sum.md.
+#[inline(always)]
+fn update_sums<T>(sums: &mut [T], deltas: &[f32], update: impl Fn(&mut T, i64)) {
+    const BLOCK_LENGTH: usize = 64;
+    const CACHE_LINE_BYTES: usize = 64;
+    const PREFETCH_DISTANCE_BYTES: usize = 4096;
+    let (sum_blocks, last_sums) = sums.as_chunks_mut::<BLOCK_LENGTH>();
+    let (delta_blocks, last_deltas) = deltas.as_chunks::<BLOCK_LENGTH>();
+    for (sums, deltas) in sum_blocks.iter_mut().zip(delta_blocks) {
+        for offset in (0..size_of_val(sums)).step_by(CACHE_LINE_BYTES) {
+            prefetch_index(&*sums, (PREFETCH_DISTANCE_BYTES + offset) / size_of::<T>());
+        }
+        for index in 0..BLOCK_LENGTH {
+            update(&mut sums[index], convert_to_fixed_point(deltas[index]));
+        }
+    }
+    for (sum, delta) in last_sums.iter_mut().zip(last_deltas) {
+        update(sum, convert_to_fixed_point(*delta));
     }
 }
 
+/// The caller guarantees that no sum overflows.
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+pub fn accumulate_narrow(sums: &mut [i64], deltas: &[f32], weight: i64) {
+    update_sums(sums, deltas, |sum, delta| *sum = sum.wrapping_add(delta.wrapping_mul(weight)));
+}
+
 pub fn accumulate_wide(sums: &mut [i128], deltas: &[f32], weight: i64) {
-    for (sum, delta) in sums.iter_mut().zip(deltas) {
-        *sum += i128::from(convert_to_fixed_point(*delta)) * i128::from(weight);
-    }
+    update_sums(sums, deltas, |sum, delta| *sum += i128::from(delta) * i128::from(weight));
 }
 
 #[inline(always)]

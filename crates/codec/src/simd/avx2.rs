@@ -58,7 +58,8 @@ impl Simd for Avx2 {
     fn gather_entries<const N: usize>(self, table: &[u32; N], indexes: &Lanes) -> Lanes {
         const { assert!(N.is_power_of_two() && N <= 1 << 30) };
         let mut vectors: Vectors = cast(*indexes);
-        for vector in &mut vectors {
+        // In the order of `pop_words`, which completes the decoder's last vector first.
+        for vector in vectors.iter_mut().rev() {
             // SAFETY: `self` proves that the CPU has AVX2, and the mask keeps every index below `N`.
             *vector = unsafe {
                 let indexes = _mm256_and_si256(*vector, _mm256_set1_epi32(N as i32 - 1));

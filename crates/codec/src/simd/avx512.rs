@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
 use super::{LANE_COUNT, Lanes, Simd, Word};
+use crate::huffman::{DecodingTable, SUBTABLE_PREFIX_LENGTHS};
 
 const WIDTH: usize = 16;
 type Vectors = [__m512i; LANE_COUNT / WIDTH];
@@ -15,6 +16,7 @@ pub struct Avx512(());
 impl Avx512 {
     pub fn detect() -> Option<Self> {
         let is_supported = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512cd")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("popcnt");
@@ -25,7 +27,7 @@ impl Avx512 {
 impl Simd for Avx512 {
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx512f,avx512cd,avx512dq,popcnt")]
+        #[target_feature(enable = "avx512f,avx512bw,avx512cd,avx512dq,popcnt")]
         fn call_function<R>(function: impl FnOnce() -> R) -> R {
             function()
         }
@@ -37,11 +39,37 @@ impl Simd for Avx512 {
     fn gather_entries<const N: usize>(self, table: &[u32; N], indexes: &Lanes) -> Lanes {
         const { assert!(N.is_power_of_two() && N <= 1 << 30) };
         let mut vectors: Vectors = cast(*indexes);
-        for vector in &mut vectors {
+        // In the order of `pop_words`, which completes the decoder's last vector first.
+        for vector in vectors.iter_mut().rev() {
             // SAFETY: `self` proves that the CPU has AVX-512F, and the mask keeps every index below `N`.
             *vector = unsafe {
                 let indexes = _mm512_and_si512(*vector, _mm512_set1_epi32(N as i32 - 1));
                 _mm512_i32gather_epi32::<4>(indexes, table.as_ptr().cast())
+            };
+        }
+        cast(vectors)
+    }
+
+    /// Uses permutations of registers if the code allows it. They are faster than a gather.
+    #[inline(always)]
+    fn look_up_codes(self, table: &DecodingTable, bits: &Lanes) -> Lanes {
+        const LOW_HALVES: __mmask32 = 0x5555_5555;
+        let Some(subtables) = &table.subtables else { return self.gather_entries(&table.entries, bits) };
+        let mut vectors: Vectors = cast(*bits);
+        for vector in vectors.iter_mut().rev() {
+            // SAFETY: `self` proves that the CPU has AVX-512F and AVX-512BW. No memory is accessed.
+            *vector = unsafe {
+                let mut entries = _mm512_setzero_si512();
+                for (subtable, prefix_length) in subtables.0.iter().zip(SUBTABLE_PREFIX_LENGTHS) {
+                    let [first_half, second_half]: [__m512i; 2] = cast(*subtable);
+                    let prefix = _mm512_set1_epi32((1 << prefix_length) - 1);
+                    let has_prefix = _mm512_cmpeq_epi32_mask(_mm512_and_si512(*vector, prefix), prefix);
+                    let indexes = _mm512_srlv_epi32(*vector, _mm512_set1_epi32(prefix_length as i32));
+                    let candidates = _mm512_maskz_permutex2var_epi16(LOW_HALVES, first_half, indexes, second_half);
+                    entries = _mm512_mask_mov_epi32(entries, has_prefix, candidates);
+                }
+                // Copies bit 15 to bit 16, which restores the escape key.
+                _mm512_or_si512(entries, _mm512_slli_epi32::<16>(_mm512_srli_epi32::<15>(entries)))
             };
         }
         cast(vectors)

@@ -1,4 +1,4 @@
-//! Run-time selection of vector instructions, and the three operations that the compiler cannot vectorize by itself.
+//! Run-time selection of vector instructions, and the operations that the compiler cannot vectorize by itself.
 //!
 //! All unsafe code of this crate is in `avx2` and `avx512`. A value of either type proves that the CPU has its
 //! features. Every implementation gives the same results as `portable`.
@@ -9,7 +9,9 @@ mod avx2;
 mod avx512;
 mod portable;
 
-/// Part of the format. Four independent AVX-512 vectors hide the latency of a gather; see journal/codec.md.
+use crate::huffman::DecodingTable;
+
+/// Part of the format. Four AVX-512 vectors overlap their dependency chains; see journal/codec.md.
 pub const LANE_COUNT: usize = 64;
 
 pub type Lanes = [u32; LANE_COUNT];
@@ -23,6 +25,12 @@ pub trait Simd: Copy {
 
     /// Returns `table[index % N]` for each index. `N` is a power of two.
     fn gather_entries<const N: usize>(self, table: &[u32; N], indexes: &Lanes) -> Lanes;
+
+    /// Returns the entry for the code in the low bits of each lane of `bits`.
+    #[inline(always)]
+    fn look_up_codes(self, table: &DecodingTable, bits: &Lanes) -> Lanes {
+        self.gather_entries(&table.entries, bits)
+    }
 
     /// Writes the selected `values` to the start of `words` and returns their count. It may overwrite up to
     /// [`LANE_COUNT`] words, and `words` must be at least that long.

@@ -1,14 +1,17 @@
 //! Synthetic weights and deltas that compress like those of fine-tuning. The values are the same on every platform.
 
-use rand::{Rng, SeedableRng, rngs::StdRng};
-
 /// The parameters of one stripe of a 1 MB expert.
 pub const STRIPE_LENGTH: usize = 62_500;
 
 /// Returns approximately normal values: each is the centered sum of 12 uniform ones.
 pub fn generate_normal(seed: u64, length: usize, deviation: f64) -> Vec<f32> {
-    let mut random = StdRng::seed_from_u64(seed);
-    (0..length).map(|_| (deviation * ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0)) as f32).collect()
+    // A linear congruential generator. The library's generators may change between releases.
+    let mut state = (seed + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut generate_uniform = || {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 11) as f64 / (1u64 << 53) as f64
+    };
+    (0..length).map(|_| (deviation * ((0..12).map(|_| generate_uniform()).sum::<f64>() - 6.0)) as f32).collect()
 }
 
 pub struct Training {
