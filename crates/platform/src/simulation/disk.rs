@@ -184,6 +184,12 @@ impl SimulatedDisk {
         Some(path.to_path_buf())
     }
 
+    /// Returns whether `predicate` holds for the contents of some file, as they are certain to survive a power loss.
+    pub fn has_durable_file(&self, predicate: impl Fn(&[u8]) -> bool) -> bool {
+        let is_match = |entry: &Entry| matches!(entry, Entry::File(contents) if predicate(&contents.lock().durable));
+        self.state.lock().durable.values().any(is_match)
+    }
+
     pub fn take_snapshot(&self) -> DiskSnapshot {
         DiskSnapshot(copy_entries(&self.state.lock().visible))
     }
@@ -253,12 +259,22 @@ impl FileSystem for SimulatedDisk {
         Ok(())
     }
 
-    /// Renames files only.
+    /// Renaming a directory makes all directory changes durable.
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
         begin_change()?;
         let mut state = self.state.lock();
-        let contents = state.get_file(source)?;
-        state.change_directory(Some(source), Some((destination, Entry::File(contents))))
+        if !is_directory(&state.visible, source) {
+            let contents = state.get_file(source)?;
+            return state.change_directory(Some(source), Some((destination, Entry::File(contents))));
+        }
+        let move_entry = |(path, entry): (PathBuf, Entry)| match path.strip_prefix(source) {
+            Ok(relative_path) => (destination.components().chain(relative_path.components()).collect(), entry),
+            Err(_) => (path, entry),
+        };
+        state.visible = std::mem::take(&mut state.visible).into_iter().map(move_entry).collect();
+        state.durable = state.visible.clone();
+        state.unsynced_changes.clear();
+        Ok(())
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {

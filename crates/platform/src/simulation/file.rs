@@ -30,7 +30,7 @@ fn write_bytes(contents: &mut Vec<u8>, offset: usize, data: &[u8]) {
 #[derive(Clone, Default)]
 pub(super) struct FileContents {
     pub visible: Vec<u8>,
-    durable: Vec<u8>,
+    pub durable: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
 }
 
