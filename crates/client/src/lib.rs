@@ -15,6 +15,9 @@ mod weights;
 pub use admin::{Admin, AuditReport, ClusterSpec, ExpertShares, SiteShare};
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
-pub use site::{LinkRates, PreparedSubmission, Site, SubmissionInput, SyncOutcome, load_site_config, read_receipts};
+pub use site::{
+    AddressCheck, CheckReport, CheckStage, LinkCheck, LinkRates, PreparedSubmission, Site, SubmissionInput,
+    SyncOutcome, check_site, load_site_config, read_receipts,
+};
 pub use stripe_io::{StripeSink, StripeSource};
 pub use weights::list_model_stripes;

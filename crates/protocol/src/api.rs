@@ -12,6 +12,7 @@
 //! | `PUT /v1/submissions/{id}/chunks/{stripe}` with the chunk | 204, once it is durable on a majority |
 //! | `POST /v1/submissions/{id}/commit?base_version=V` | [`SubmissionState`] |
 //! | `GET /v1/submissions/{id}?base_version=V` | [`SubmissionState`] |
+//! | `POST /v1/link-test?response_bytes=N` with any bytes | `N` random bytes; both bodies have at most 1 MiB |
 
 use std::collections::{BTreeMap, BTreeSet};
 

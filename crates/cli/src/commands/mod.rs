@@ -9,6 +9,7 @@ mod model;
 mod records;
 mod round;
 mod settings;
+mod site;
 mod status;
 
 use anyhow::Result;
@@ -21,6 +22,9 @@ pub enum Command {
     /// Provision, create and resize a cluster, or run a local one
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Download the model and submit deltas, as a training site
+    #[command(subcommand)]
+    Site(site::SiteCommand),
     Status(status::StatusCommand),
     /// Close, pause, resume and look up rounds
     #[command(subcommand)]
@@ -44,6 +48,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
             Self::Cluster(command) => block_on(command.run(context)),
+            Self::Site(command) => block_on(command.run(context)),
             Self::Status(command) => block_on(command.run(context)),
             Self::Round(command) => block_on(command.run(context)),
             Self::Model(command) => block_on(command.run(context)),

@@ -63,7 +63,7 @@ impl Request {
 
     /// Returns the direction of a bulk request's payload.
     pub fn get_direction(&self) -> Option<Direction> {
-        let direction = if self.method == Method::GET { Direction::Download } else { Direction::Upload };
+        let direction = if self.body.is_empty() { Direction::Download } else { Direction::Upload };
         (self.lane == Lane::Bulk).then_some(direction)
     }
 }

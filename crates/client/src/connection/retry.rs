@@ -174,7 +174,7 @@ impl RequestDriver<'_> {
     /// Records progress, probes silent nodes and abandons the attempts whose node is down.
     fn check_attempts(&mut self) {
         let now = Instant::now();
-        let is_control = self.request.stripe.is_none() && self.request.server_wait.is_zero();
+        let is_control = self.request.get_direction().is_none() && self.request.server_wait.is_zero();
         let base_probe_delay = if is_control { CONTROL_PROBE_DELAY } else { TRANSFER_PROBE_DELAY };
         for mut attempt in std::mem::take(&mut self.attempts) {
             let sent_bytes = attempt.progress.sent_bytes.load(Ordering::Relaxed);

@@ -4,6 +4,7 @@
 //! there through [`upload`] to the cluster; [`submissions`] remembers each input's id and receipt for good.
 
 mod cache;
+mod check;
 mod maintenance;
 mod prepare;
 mod spool;
@@ -27,6 +28,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use self::cache::Cache;
+pub use self::check::{AddressCheck, CheckReport, CheckStage, LinkCheck, check_site};
 pub use self::prepare::{PreparedSubmission, SubmissionInput};
 use self::spool::Spool;
 use self::state_directory::{Durability, StateDirectory};
@@ -167,14 +169,15 @@ impl Site {
         poll: impl Fn(Option<Version>) -> F,
         get_round: impl Fn(&T) -> &RoundInfo,
     ) -> Result<T> {
-        let mut current_at = Instant::now();
+        let (mut current_at, mut is_behind) = (Instant::now(), false);
         loop {
             let high_water_mark = self.get_high_water_mark();
-            let target = minimum.max(high_water_mark);
-            let response = poll(Some(target).filter(|target| target.0 > 0)).await?;
+            let must_wait = is_behind || minimum > high_water_mark;
+            let response = poll(must_wait.then_some(minimum.max(high_water_mark))).await?;
             let round = get_round(&response);
             let timeout = self.connection.options.timeout;
-            if round.version >= high_water_mark {
+            is_behind = round.version < high_water_mark;
+            if !is_behind {
                 current_at = Instant::now();
                 self.observe_round(round);
                 if round.version >= minimum {

@@ -1,0 +1,99 @@
+//! `moefed site`: the commands of a training site.
+
+mod check;
+mod progress;
+mod submit;
+mod sync;
+mod token_file;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use moefed_client::{ClientOptions, Site, load_site_config, read_receipts};
+use moefed_platform::{LinkShape, OsFileSystem};
+use serde_json::json;
+
+use self::progress::ProgressObserver;
+use crate::context::Context;
+use crate::describe::{format_optional, format_table, format_variant};
+use crate::exit::ExitStatus;
+
+#[derive(clap::Subcommand)]
+pub enum SiteCommand {
+    Sync(sync::SyncCommand),
+    Submit(submit::SubmitCommand),
+    /// List the receipts that this site has received; needs no network
+    #[command(after_help = "Example:\n  moefed site receipts --config site.toml")]
+    Receipts(SiteConfigOption),
+    Check(check::CheckCommand),
+}
+
+impl SiteCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        match self {
+            Self::Sync(command) => command.run(context).await,
+            Self::Submit(command) => command.run(context).await,
+            Self::Receipts(option) => print_receipts(context, &option),
+            Self::Check(command) => command.run(context).await,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SiteConfigOption {
+    /// The site's configuration
+    #[arg(long, value_name = "FILE", env = "MOEFED_SITE_CONFIG", default_value = "site.toml")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct SiteOptions {
+    #[command(flatten)]
+    site: SiteConfigOption,
+    /// Limit the upload rate, in Mbit/s
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    uplink_mbps: Option<f64>,
+    /// Limit the download rate, in Mbit/s
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    downlink_mbps: Option<f64>,
+}
+
+fn parse_rate(text: &str) -> Result<f64, String> {
+    let rate = text.trim().parse().ok().filter(|rate: &f64| rate.is_finite() && *rate >= 0.01);
+    rate.ok_or_else(|| "expected a number of at least 0.01".into())
+}
+
+impl SiteOptions {
+    fn get_link_shape(&self) -> LinkShape {
+        LinkShape { uplink_mbps: self.uplink_mbps, downlink_mbps: self.downlink_mbps, round_trip: Duration::ZERO }
+    }
+
+    async fn connect(&self, options: ClientOptions) -> Result<Site> {
+        Ok(Site::connect(&self.site.config, options, self.get_link_shape()).await?)
+    }
+}
+
+fn create_client_options(context: &Context) -> ClientOptions {
+    let defaults = ClientOptions::default();
+    let observer = Arc::new(ProgressObserver::default());
+    ClientOptions { timeout: context.timeout.unwrap_or(defaults.timeout), observer: Some(observer), ..defaults }
+}
+
+fn print_receipts(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
+    let receipts = read_receipts(&load_site_config(&option.config)?, Arc::new(OsFileSystem))?;
+    context.print_result(&json!({"receipts": receipts}), || {
+        let rows = receipts.iter().map(|receipt| {
+            [
+                receipt.base_version.to_string(),
+                format_variant(receipt.status),
+                format_optional(receipt.round),
+                format_variant(receipt.reason),
+                receipt.submission_id.to_string(),
+            ]
+        });
+        format_table(["BASE", "STATUS", "ROUND", "REASON", "SUBMISSION"], rows)
+    })?;
+    Ok(ExitStatus::Success)
+}

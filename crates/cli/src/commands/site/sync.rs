@@ -1,0 +1,67 @@
+//! `moefed site sync`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use moefed_checkpoint::{ExportDtype, ExportOptions};
+use moefed_client::{ClientOptions, list_model_stripes};
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{ExpertIndex, Version};
+
+use super::{SiteOptions, create_client_options};
+use crate::context::Context;
+use crate::describe::format_bytes;
+use crate::exit::ExitStatus;
+use crate::model_file::write_model;
+
+/// Download what changed, and write the gate and the selected experts of the latest version to a safetensors file
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  moefed site sync --config site.toml --output model.safetensors --experts 3,17
+  moefed site sync --config site.toml --output gate.safetensors --experts '' --min-version 5")]
+pub struct SyncCommand {
+    #[command(flatten)]
+    options: SiteOptions,
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Comma-separated expert indexes; an empty list selects the gate alone [default: all]
+    #[arg(long, value_name = "LIST", value_parser = parse_experts)]
+    experts: Option<BTreeSet<ExpertIndex>>,
+    /// Wait until this version is published
+    #[arg(long, value_name = "VERSION")]
+    min_version: Option<Version>,
+    /// Download the weights rounded to bf16, which takes about half the bytes
+    #[arg(long)]
+    bf16: bool,
+    #[arg(long, value_enum, default_value_t)]
+    dtype: ExportDtype,
+}
+
+fn parse_experts(list: &str) -> Result<BTreeSet<ExpertIndex>, String> {
+    let items = list.split(',').map(str::trim).filter(|item| !item.is_empty());
+    items.map(|item| item.parse().map_err(|_| format!("{item:?} is not an expert index"))).collect()
+}
+
+impl SyncCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let weights_format = if self.bf16 { WeightsFormat::Bf16 } else { WeightsFormat::F32 };
+        let site = self.options.connect(ClientOptions { weights_format, ..create_client_options(context) }).await?;
+        let outcome = site.wait_and_sync(self.min_version.unwrap_or_default(), self.experts.as_ref()).await?;
+        let layout = site.get_layout().await?;
+        let stripes = list_model_stripes(&layout, self.experts.as_ref());
+        let options = ExportOptions { experts: self.experts, dtype: self.dtype };
+        write_model(&self.output, &layout, options, async |sink| site.export(outcome.version, stripes, sink).await)
+            .await?;
+        context.print_result(&outcome, || {
+            format!(
+                "Wrote version {} to {}; downloaded {}, with changes to {} experts.",
+                outcome.version,
+                self.output.display(),
+                format_bytes(outcome.downloaded_bytes),
+                outcome.downloaded_experts.len()
+            )
+        })?;
+        Ok(ExitStatus::Success)
+    }
+}

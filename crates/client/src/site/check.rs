@@ -1,0 +1,175 @@
+//! Diagnoses a site's connection stage by stage, and measures its link against the round's length.
+//!
+//! It does not use the state directory, so it can run beside a training process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use http::Method;
+use moefed_platform::process::get_unix_millis;
+use moefed_platform::{Lane, Link, LinkShape, TransferProgress, TransportError};
+use moefed_protocol::api::RoundInfo;
+use moefed_protocol::config::SiteConfig;
+use moefed_protocol::{ErrorCode, Group, ModelLayout};
+use serde::Serialize;
+use tokio::time::{Instant, timeout};
+
+use crate::connection::{Connection, Direction, Request, create_transport, parse_json, parse_response};
+use crate::{ClientError, ClientOptions, Result};
+
+/// Longer than the transport's timeout of one stage, whose error names the stage.
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(35);
+/// The protocol needs no synchronized clocks, but certificate validation does.
+const MAX_CLOCK_OFFSET_SECONDS: f64 = 300.0;
+const TEST_BODY_BYTES: usize = 128 << 10;
+const MIN_TEST_DURATION: Duration = Duration::from_secs(1);
+const MAX_TEST_BYTES: u64 = 32 << 20;
+/// What the lossless coding takes for typical deltas and weight differences.
+const TYPICAL_BYTES_PER_PARAMETER: f64 = 21.5 / 8.0;
+
+/// The stages of a connection, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CheckStage {
+    Dns,
+    Proxy,
+    Tcp,
+    Tls,
+    Authentication,
+    /// The address is reachable, but no working cluster answers at it.
+    Cluster,
+    Clock,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct AddressCheck {
+    pub address: String,
+    /// The first stage that failed.
+    pub failed_stage: Option<CheckStage>,
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LinkCheck {
+    pub uplink_mbps: f64,
+    pub downlink_mbps: f64,
+    pub round_seconds: f64,
+    /// The estimated time to download and upload the gate.
+    pub gate_seconds: f64,
+    /// The same for one expert of average size.
+    pub expert_seconds: f64,
+    /// How many experts fit in a round besides the gate, with no time for training.
+    pub max_expert_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CheckReport {
+    /// Every address passed, and at least one expert fits in a round.
+    pub passed: bool,
+    pub addresses: Vec<AddressCheck>,
+    /// Absent if no address reaches the cluster.
+    pub link: Option<LinkCheck>,
+}
+
+/// Checks every address that the site may use, on the real network.
+pub async fn check_site(config: &SiteConfig, options: ClientOptions, link_shape: LinkShape) -> Result<CheckReport> {
+    let transport = create_transport(&config.connection, Some(Link::new(link_shape)))?;
+    let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
+    let check = |address: &String| check_address(&connection, address.trim().to_owned());
+    let mut addresses = join_all(config.connection.addresses.iter().map(check)).await;
+    if !addresses.iter().any(|check| matches!(check.failed_stage, None | Some(CheckStage::Clock))) {
+        return Ok(CheckReport { passed: false, addresses, link: None });
+    }
+    let nodes = connection.fetch_cluster_info().await?.nodes;
+    if config.connection.connect_to_nodes {
+        let node_addresses = nodes.iter().map(|node| &node.api_address);
+        let unchecked = node_addresses.filter(|address| !config.connection.addresses.contains(address));
+        addresses.extend(join_all(unchecked.map(check)).await);
+    }
+    let link = check_link(&connection).await?;
+    let passed = link.max_expert_count > 0 && addresses.iter().all(|check| check.failed_stage.is_none());
+    Ok(CheckReport { passed, addresses, link: Some(link) })
+}
+
+async fn check_address(connection: &Connection, address: String) -> AddressCheck {
+    let (failed_stage, detail) = match request_round(connection, &address).await {
+        Ok(round) => {
+            let offset_seconds = (get_unix_millis() as f64 - round.server_time_ms as f64) / 1e3;
+            let detail = format!("version {}; this machine's clock is off by {offset_seconds:+.1} s", round.version);
+            ((offset_seconds.abs() > MAX_CLOCK_OFFSET_SECONDS).then_some(CheckStage::Clock), detail)
+        }
+        Err((stage, detail)) => (Some(stage), detail),
+    };
+    AddressCheck { address, failed_stage, detail }
+}
+
+async fn request_round(connection: &Connection, address: &str) -> Result<RoundInfo, (CheckStage, String)> {
+    let request = Request::get("/v1/round".into());
+    let response = timeout(ADDRESS_TIMEOUT, connection.send_to_address(address, &request, TransferProgress::default()));
+    let response =
+        response.await.map_err(|_| (CheckStage::Cluster, format!("no response within {ADDRESS_TIMEOUT:?}")))?;
+    let response = response.map_err(|error| {
+        let stage = match error {
+            TransportError::Dns(_) => CheckStage::Dns,
+            TransportError::Proxy(_) => CheckStage::Proxy,
+            TransportError::Connect(_) => CheckStage::Tcp,
+            TransportError::Tls(_) => CheckStage::Tls,
+            TransportError::Interrupted(_) => CheckStage::Cluster,
+        };
+        (stage, error.to_string())
+    })?;
+    parse_response(&request, response).and_then(|body| parse_json(&request, &body)).map_err(|error: ClientError| {
+        let is_refused = matches!(error.get_api_code(), Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden));
+        (if is_refused { CheckStage::Authentication } else { CheckStage::Cluster }, error.to_string())
+    })
+}
+
+async fn check_link(connection: &Arc<Connection>) -> Result<LinkCheck> {
+    let layout: ModelLayout = connection.request_json(Request::get("/v1/model".into())).await?;
+    let round_seconds = connection.poll_round(None).await?.settings.round_duration.as_secs_f64();
+    let uplink_rate = measure_rate(connection, Direction::Upload).await?;
+    let downlink_rate = measure_rate(connection, Direction::Download).await?;
+    let estimate_seconds = |group| {
+        let stripes = layout.iterate_group_stripes(group);
+        let parameter_count: usize = stripes.map(|stripe| layout.get_stripe(stripe).parameter_count).sum();
+        parameter_count as f64 * TYPICAL_BYTES_PER_PARAMETER * (1.0 / uplink_rate + 1.0 / downlink_rate)
+    };
+    let gate_seconds = estimate_seconds(Group::Gate);
+    let all_experts_seconds: f64 = layout.iterate_experts().map(Group::Expert).map(estimate_seconds).sum();
+    let expert_seconds = all_experts_seconds / f64::from(layout.get_expert_count());
+    Ok(LinkCheck {
+        uplink_mbps: uplink_rate * 8e-6,
+        downlink_mbps: downlink_rate * 8e-6,
+        round_seconds,
+        gate_seconds,
+        expert_seconds,
+        max_expert_count: (((round_seconds - gate_seconds) / expert_seconds) as u64)
+            .min(layout.get_expert_count().into()),
+    })
+}
+
+/// Returns bytes per second, from ever larger transfers until one is long enough to hide the round trips.
+async fn measure_rate(connection: &Arc<Connection>, direction: Direction) -> Result<f64> {
+    // Random bytes, because a VPN may compress its traffic.
+    let mut body = vec![0; TEST_BODY_BYTES];
+    blake3::Hasher::new().finalize_xof().fill(&mut body);
+    let (body, response_bytes) = match direction {
+        Direction::Upload => (Bytes::from(body), 0),
+        Direction::Download => (Bytes::new(), TEST_BODY_BYTES),
+    };
+    let request = Request::new(Method::POST, format!("/v1/link-test?response_bytes={response_bytes}"), body);
+    let request = &Request { lane: Lane::Bulk, ..request };
+    let transfer = |()| async move { Ok((connection.send_request(request).await?.len() + request.body.len()) as u64) };
+    let mut request_count = 1;
+    loop {
+        let started_at = Instant::now();
+        let items = vec![((), TEST_BODY_BYTES as u64); request_count];
+        let byte_count = connection.run_transfers(direction, items, transfer).await?;
+        if (request_count > 1 && started_at.elapsed() >= MIN_TEST_DURATION) || byte_count >= MAX_TEST_BYTES {
+            return Ok(byte_count as f64 / started_at.elapsed().as_secs_f64());
+        }
+        request_count *= 4;
+    }
+}
