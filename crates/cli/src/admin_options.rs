@@ -23,7 +23,7 @@ pub struct AdminOptions {
 impl AdminOptions {
     pub fn connect(&self, context: &Context) -> Result<Admin> {
         let options = ClientOptions { timeout: context.timeout.unwrap_or(DEFAULT_TIMEOUT), ..ClientOptions::default() };
-        moefed_provision::local_cluster::connect_admin(&self.config, options)
+        Ok(Admin::connect(&self.config, options)?)
     }
 
     /// Executes `action` and prints its record.

@@ -28,7 +28,7 @@ const SECRET_COMMENT: &str = "Holds a secret token. Keep it readable by its owne
 /// A new token that is on disk and that the cluster may not know yet.
 pub struct PendingRotation {
     pub account: AccountSpec,
-    token_path: PathBuf,
+    pub token_path: PathBuf,
     token: Token,
 }
 

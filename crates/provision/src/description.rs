@@ -1,6 +1,6 @@
 //! The description of a cluster: the one TOML file that an operator writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -168,6 +168,7 @@ impl Description {
         ensure_input!(self.public_ca.is_none() || self.public_address.is_some(), "public_ca requires public_address");
         let has_zones = self.nodes.iter().any(|node| node.zone.is_some());
         let mut names = BTreeSet::new();
+        let mut zones = BTreeMap::new();
         let mut addresses = BTreeSet::new();
         for NodeDescription { name, zone, api_address, peer_address, .. } in &self.nodes {
             validate_name("node", name).map_err(|error| InputError(error.message))?;
@@ -175,6 +176,9 @@ impl Description {
             ensure_input!(zone.is_some() == has_zones, "node {name} has no zone, but other nodes have one");
             if let Some(zone) = zone {
                 validate_name("zone", zone).map_err(|error| InputError(error.message))?;
+                // A misspelled zone would put two replicas into one real zone.
+                let spelling = *zones.entry(zone.trim_end_matches('.').to_lowercase()).or_insert(zone);
+                ensure_input!(spelling == zone, "zone {zone:?} of node {name} is also spelled {spelling:?}");
             }
             for address in [api_address, peer_address] {
                 ensure_input!(addresses.insert(address), "address {address} of node {name} is used twice");

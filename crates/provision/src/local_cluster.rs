@@ -146,7 +146,7 @@ impl LocalCluster {
 
     pub fn connect_admin(&self) -> Result<Admin> {
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
-        connect_admin(&self.get_admin_config_path(), options)
+        Ok(Admin::connect(&self.get_admin_config_path(), options)?)
     }
 
     pub fn get_admin_config_path(&self) -> PathBuf {
@@ -239,11 +239,4 @@ fn provision(directory: &Path, options: &LocalClusterOptions) -> Result<(Deploym
     };
     let site_names: Vec<_> = (0..options.site_count).map(format_site_name).collect();
     Ok((Deployment::provision(directory, description, &site_names)?.0, ports))
-}
-
-pub fn connect_admin(path: &Path, options: ClientOptions) -> Result<Admin> {
-    let mut config: moefed_protocol::config::AdminConfig = moefed_platform::load_config(path)?;
-    config.resolve_paths(crate::files::get_parent_directory(path));
-    let https = moefed_platform::HttpsOptions { ca_file: config.connection.ca_file.clone(), ..Default::default() };
-    Ok(Admin::open(config, options, Arc::new(moefed_platform::HttpsTransport::new(https)?))?)
 }

@@ -15,6 +15,7 @@ use crate::{InputError, ensure_input};
 
 /// In order of preference, without case, spaces or punctuation.
 const NAME_HEADERS: [&str; 3] = ["site", "sitename", "name"];
+const SUMMARY_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 
 pub fn read_site_names(path: &Path) -> Result<Vec<String>> {
     let bytes = read_input(path)?;
@@ -53,6 +54,8 @@ fn collect_names(rows: &[StringRecord], column: usize) -> Result<Vec<String>> {
         let name = row.get(column).unwrap_or_default();
         validate_name("site", name).map_err(|error| InputError(format!("line {line}: {error}")))?;
         ensure_input!(find_name_column(&StringRecord::from(vec![name])).is_none(), "line {line} repeats the header");
+        let is_summary = SUMMARY_LABELS.contains(&name.to_lowercase().as_str());
+        ensure_input!(!is_summary, "line {line}: {name:?} labels a summary row; delete the row or rename the site");
         let first_line = *lines_by_lowercase_name.entry(name.to_lowercase()).or_insert(line);
         ensure_input!(
             lines_by_lowercase_name.len() > names.len(),

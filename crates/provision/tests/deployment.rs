@@ -127,6 +127,7 @@ fn invalid_descriptions_name_the_cause_and_change_nothing() {
         (nodes.replace("b.test:2", "https://b.test:2"), "north", "expected host:port"),
         (nodes.replace("b.test:2", "b.test:3"), "north", "an address of node b has changed"),
         (nodes.replace("name = 'c'", "name = 'c'\nzone = 'x'"), "north", "node a has no zone"),
+        (nodes.replace("name", "zone = 'x'\nname").replacen("'x'", "'X.'", 1), "north", "also spelled \"X.\""),
         (format!("public_adress = 'x:1'\n{nodes}"), "north", "unknown field `public_adress`"),
         (format!("[settings]\nretained_rounds = 0\n{nodes}"), "north", "retained_rounds is 0"),
         (nodes.clone(), "operator", "conflicts with account \"operator\""),

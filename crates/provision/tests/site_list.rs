@@ -38,6 +38,7 @@ fn invalid_lists_name_the_line_and_the_cause() {
         ("site\nnorth\nSt. Mary\n", "line 3: site name \"St. Mary\""),
         ("site\n../north\n", "line 2: site name \"../north\""),
         ("site\nnorth\nsouth\nNorth\n", "line 4: site \"North\" is also on line 2"),
+        ("site,beds\nnorth,5\nTotal,5\n", "line 3: \"Total\" labels a summary row"),
         ("site\nnorth\nsite\nsouth\n", "line 3 repeats the header"),
     ] {
         let message = read_list(content).unwrap_err();
