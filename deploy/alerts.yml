@@ -1,0 +1,83 @@
+# Example alert rules. docs/runbooks.md has a section for each.
+groups:
+  - name: moefed
+    rules:
+      - alert: MoefedNoQuorum
+        expr: max by (job) (moefed_ledger_has_quorum) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node reaches a ledger quorum, so nothing is acknowledged or published.
+
+      - alert: MoefedStripesWithoutMajority
+        expr: max by (job) (moefed_stripes_without_majority) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some stripes have most of their replicas down, so submissions that need them wait.
+
+      - alert: MoefedRoundLate
+        expr: max by (job) (moefed_round_unpublished_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: A closed round has been unpublished for over a minute.
+
+      - alert: MoefedChunksLost
+        expr: max by (job) (moefed_lost_chunks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A round needs chunks that no reachable replica holds.
+
+      - alert: MoefedHashMismatch
+        expr: increase(moefed_hash_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A node computed weights that differed from another replica's.
+
+      - alert: MoefedNodeDown
+        expr: up{job="moefed"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not answer.
+
+      - alert: MoefedNodeNotReady
+        expr: moefed_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has been catching up or repairing for 15 minutes.
+
+      - alert: MoefedDiskLow
+        expr: moefed_disk_unreserved_bytes < 0.25 * moefed_store_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has little disk space for new submissions.
+
+      - alert: MoefedCorruptData
+        expr: increase(moefed_corrupt_blobs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Stored data on a node failed its checksum.
+
+      - alert: MoefedCertificateExpiring
+        expr: min by (job, instance) (moefed_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate of a node expires within 30 days.
+
+      - alert: MoefedNoSubmissions
+        expr: max by (job) (moefed_acknowledged_submissions) == 0 and max by (job) (changes(moefed_version[1h])) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: No site has submitted and no version has been published for a long time.
+
+      - alert: MoefedOverloaded
+        expr: sum by (job, instance) (rate(moefed_http_responses_total{status="429"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has been telling clients to retry later for 10 minutes.
