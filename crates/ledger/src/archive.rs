@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use moefed_platform::record::{RecordError, decode_record, encode_record};
-use moefed_protocol::{Hash, Version};
+use moefed_protocol::Version;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,22 +11,15 @@ use crate::BaseHistory;
 
 const ARCHIVE_FORMAT: u32 = 1;
 
-/// The histories of one base are split by site name, so that a lookup decodes only a fraction of them.
-pub const PARTITION_COUNT: u8 = 16;
-
 /// Keys with their encoded values.
 pub type ArchiveRecords = Vec<(String, Vec<u8>)>;
 
 /// The final histories of one base version, by site.
-pub type HistoryPartition = BTreeMap<String, BaseHistory>;
+pub type SiteHistories = BTreeMap<String, BaseHistory>;
 
-pub fn compute_partition(site: &str) -> u8 {
-    Hash::compute(site.as_bytes()).0[0] % PARTITION_COUNT
-}
-
-/// The key of a [`HistoryPartition`]. An empty partition has no record.
-pub fn format_history_key(base_version: Version, partition: u8) -> String {
-    format!("receipts-{base_version}-{partition}")
+/// The key of a base's [`SiteHistories`]. A base that no site used has no record.
+pub fn format_history_key(base_version: Version) -> String {
+    format!("receipts-{base_version}")
 }
 
 /// The key of a published round's [`moefed_protocol::round::RoundRecord`].

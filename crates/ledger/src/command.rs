@@ -64,6 +64,8 @@ pub enum Outcome {
     Applied,
     /// The placement changed after the proposer's check. It must check again.
     PlacementChanged,
+    /// This entry began the submission, so no replica holds any of its chunks.
+    Registered,
     Submission(SubmissionLookup),
     Action(ActionRecord),
 }

@@ -95,6 +95,7 @@ impl Ledger {
             Some(record) if record.spec == *spec => record.state = NodeState::Active,
             _ => self.insert_node(spec.clone())?,
         }
+        self.placement.epoch += 1;
         self.choose_voters();
         Ok(())
     }
@@ -110,6 +111,7 @@ impl Ledger {
             )));
         }
         record.state = record.state.max(state);
+        self.placement.epoch += 1;
         self.choose_voters();
         self.remove_empty_nodes();
         Ok(())

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use moefed_protocol::{Receipt, RefusalReason, SubmissionId, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{ArchiveRecords, HistoryPartition, compute_partition, encode_value, format_history_key};
+use crate::archive::{ArchiveRecords, SiteHistories, encode_value, format_history_key};
 use crate::{Ledger, Outcome, Response};
 
 /// The limit on one site's recorded refusals for one base, apart from those of its last pending submissions.
@@ -126,19 +126,19 @@ impl Ledger {
             return;
         }
         self.min_base = min_base;
-        let mut partitions = BTreeMap::<(Version, u8), HistoryPartition>::new();
+        let mut stale_histories = BTreeMap::<Version, SiteHistories>::new();
         for (site, histories) in &mut self.histories {
             for (base_version, mut history) in histories.extract_if(..min_base, |_, _| true) {
                 for id in std::mem::take(&mut history.pending) {
                     self.submissions.remove(&id);
                     history.refusals.push(create_refusal(site, id, base_version, reason));
                 }
-                partitions.entry((base_version, compute_partition(site))).or_default().insert(site.clone(), history);
+                stale_histories.entry(base_version).or_default().insert(site.clone(), history);
             }
         }
         self.histories.retain(|_, histories| !histories.is_empty());
-        for ((base_version, partition), histories) in partitions {
-            archive.push((format_history_key(base_version, partition), encode_value(&histories)));
+        for (base_version, histories) in stale_histories {
+            archive.push((format_history_key(base_version), encode_value(&histories)));
         }
     }
 }

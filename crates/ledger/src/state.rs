@@ -53,10 +53,12 @@ impl Ledger {
     /// Applies one log entry, and appends the records that it makes permanent to `archive`.
     pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
         let Command { time_ms, operation } = command;
+        if !matches!(operation, Operation::CreateCluster(_) | Operation::OpenCluster) {
+            self.check_open()?;
+        }
         match operation {
             Operation::CreateCluster(genesis) => self.create_cluster(&genesis),
             Operation::OpenCluster => self.open_cluster(time_ms),
-            _ if !self.is_open() => Err(ApiError::unavailable("the cluster is not open: its model is not imported")),
             Operation::BeginSubmission(manifest) => self.begin_submission(manifest),
             Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, time_ms)
@@ -131,6 +133,10 @@ impl Ledger {
     /// Returns whether the model is imported and a round is open.
     pub fn is_open(&self) -> bool {
         !self.rounds.is_empty()
+    }
+
+    pub fn check_open(&self) -> Result<(), ApiError> {
+        self.is_open().then_some(()).ok_or_else(|| ApiError::unavailable("the cluster's model is not imported yet"))
     }
 
     pub fn get_cluster_id(&self) -> &str {

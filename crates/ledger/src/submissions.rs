@@ -73,7 +73,7 @@ impl Ledger {
             SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
         } else {
             self.register_submission(id, &manifest)?;
-            SubmissionLookup::Pending
+            return Ok(Outcome::Registered);
         };
         Ok(Outcome::Submission(lookup))
     }

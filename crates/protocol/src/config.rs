@@ -50,6 +50,10 @@ impl fmt::Debug for Token {
 pub struct NodeResources {
     /// Memory for running sums, at 16 bytes a parameter. Stripes beyond it are summed when their round closes.
     pub sum_memory_bytes: u64,
+    /// Memory for request bodies. Uploads beyond it are refused with a retry hint.
+    pub upload_memory_bytes: u64,
+    /// Memory for responses that clients have yet to read. Downloads beyond it wait.
+    pub download_memory_bytes: u64,
     /// Disk space that chunks never use, in addition to the space that publication needs.
     pub reserved_disk_bytes: u64,
     /// The rate of background repair. What blocks a round is fetched at once.
@@ -62,6 +66,8 @@ impl Default for NodeResources {
     fn default() -> Self {
         Self {
             sum_memory_bytes: 12 << 30,
+            upload_memory_bytes: 192 << 20,
+            download_memory_bytes: 512 << 20,
             reserved_disk_bytes: 256 << 20,
             repair_bytes_per_second: 200 << 20,
             scrub_bytes_per_second: 4 << 20,

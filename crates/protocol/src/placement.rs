@@ -58,7 +58,7 @@ impl StripePlacement {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Placement {
-    /// Increases with every change to any stripe.
+    /// Increases with every change to any stripe or to the list of nodes.
     pub epoch: u64,
     pub stripes: Vec<StripePlacement>,
 }

@@ -1,0 +1,180 @@
+//! Limits that keep a node's memory flat in the number of sites, and keep one site from starving the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_platform::process::generate_random_u64;
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::limits::MAX_STRIPE_BYTES;
+use moefed_protocol::{ApiError, ErrorCode};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// An account may hold this fraction of a budget's free bytes, so its share shrinks as the budget fills.
+const SHARE_DIVISOR: u64 = 8;
+/// Covers a request's own memory, which bounds the number of requests with small bodies.
+const MIN_RESERVATION_BYTES: u64 = 16 << 10;
+const MIN_BUDGET_BYTES: u64 = 2 * MAX_STRIPE_BYTES as u64;
+const MIN_RETRY_AFTER_MS: u64 = 50;
+const RESERVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RESERVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Admission {
+    pub uploads: Arc<ByteBudget>,
+    pub downloads: Arc<ByteBudget>,
+    /// Begins, commits and lookups, which reach the ledger or the replicas.
+    pub submission_requests: RateLimiter,
+    /// Reads of the round, versions, placement and layout.
+    pub metadata_requests: RateLimiter,
+}
+
+impl Admission {
+    pub fn new(resources: &NodeResources) -> Result<Self, String> {
+        Ok(Self {
+            uploads: ByteBudget::new("upload_memory_bytes", resources.upload_memory_bytes)?,
+            downloads: ByteBudget::new("download_memory_bytes", resources.download_memory_bytes)?,
+            submission_requests: RateLimiter::new("submission", 20, 60),
+            metadata_requests: RateLimiter::new("metadata", 100, 300),
+        })
+    }
+}
+
+pub(crate) struct ByteBudget {
+    setting_name: &'static str,
+    capacity_bytes: u64,
+    usage: Mutex<BudgetUsage>,
+}
+
+#[derive(Default)]
+struct BudgetUsage {
+    total_bytes: u64,
+    /// Accounts without a reservation have no entry.
+    account_bytes: BTreeMap<Arc<str>, u64>,
+}
+
+/// Returns its bytes to the budget when dropped.
+pub(crate) struct Reservation {
+    budget: Arc<ByteBudget>,
+    account: Arc<str>,
+    size_bytes: u64,
+}
+
+impl ByteBudget {
+    fn new(setting_name: &'static str, capacity_bytes: u64) -> Result<Arc<Self>, String> {
+        if capacity_bytes < MIN_BUDGET_BYTES {
+            return Err(format!("resources.{setting_name} is {capacity_bytes}, expected at least {MIN_BUDGET_BYTES}"));
+        }
+        Ok(Arc::new(Self { setting_name, capacity_bytes, usage: Mutex::default() }))
+    }
+
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.usage.lock().total_bytes
+    }
+
+    /// An account's first reservation may exceed its share, so that every site progresses while any memory is free.
+    pub fn try_reserve(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
+        let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
+        let mut usage = self.usage.lock();
+        let free_bytes = self.capacity_bytes - usage.total_bytes;
+        let limit_bytes = match usage.account_bytes.get(account) {
+            Some(held_bytes) => (free_bytes / SHARE_DIVISOR).saturating_sub(*held_bytes),
+            None => free_bytes,
+        };
+        if size_bytes > limit_bytes {
+            let message = format!("account {account} has exhausted its share of this node's {}", self.setting_name);
+            let retry_after_ms = MIN_RETRY_AFTER_MS + generate_random_u64() % (2 * MIN_RETRY_AFTER_MS);
+            return Err(ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms));
+        }
+        usage.total_bytes += size_bytes;
+        *usage.account_bytes.entry(account.clone()).or_default() += size_bytes;
+        Ok(Reservation { budget: self.clone(), account: account.clone(), size_bytes })
+    }
+
+    /// Waits briefly for room. Only for requests without a body: the connection would buffer a body meanwhile.
+    pub async fn reserve(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
+        let deadline = Instant::now() + RESERVE_TIMEOUT;
+        loop {
+            match self.try_reserve(account, size_bytes) {
+                Err(_) if Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut usage = self.budget.usage.lock();
+        usage.total_bytes -= self.size_bytes;
+        let held_bytes = usage.account_bytes.get_mut(&self.account).expect("a reservation has an entry");
+        *held_bytes -= self.size_bytes;
+        if *held_bytes == 0 {
+            usage.account_bytes.remove(&self.account);
+        }
+    }
+}
+
+/// A token bucket for each account, stored as the time at which the bucket is full again.
+pub(crate) struct RateLimiter {
+    kind: &'static str,
+    requests_per_second: u32,
+    burst_count: u32,
+    full_at: Mutex<BTreeMap<Arc<str>, Instant>>,
+}
+
+impl RateLimiter {
+    fn new(kind: &'static str, requests_per_second: u32, burst_count: u32) -> Self {
+        Self { kind, requests_per_second, burst_count, full_at: Mutex::default() }
+    }
+
+    pub fn admit_request(&self, account: &Arc<str>) -> Result<(), ApiError> {
+        let (now, interval) = (Instant::now(), Duration::from_secs(1) / self.requests_per_second);
+        let mut full_at = self.full_at.lock();
+        let full_at = full_at.entry(account.clone()).or_insert(now);
+        let next_full_at = now.max(*full_at) + interval;
+        let excess = (next_full_at - now).saturating_sub(interval * self.burst_count);
+        if excess.is_zero() {
+            *full_at = next_full_at;
+            return Ok(());
+        }
+        let message = format!("account {account} exceeds {} {} requests a second", self.requests_per_second, self.kind);
+        Err(ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(excess.as_millis() as u64 + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHUNK_BYTES: usize = 1 << 20;
+
+    #[test]
+    fn one_account_cannot_exhaust_a_budget_and_all_accounts_cannot_exceed_it() {
+        let budget = ByteBudget::new("upload_memory_bytes", 64 << 20).unwrap();
+        let reserve_all = |account: &str| {
+            let account = account.into();
+            std::iter::from_fn(|| budget.try_reserve(&account, CHUNK_BYTES).ok()).collect::<Vec<_>>()
+        };
+        let flood = reserve_all("flooding");
+        assert_eq!(flood.len(), 7);
+        let others: Vec<_> = (0..1000).map(|index| reserve_all(&format!("site-{index}"))).collect();
+        assert!(others[..30].iter().all(|reservations| !reservations.is_empty()));
+        assert_eq!(budget.get_reserved_bytes(), 64 << 20);
+        drop((flood, others));
+        assert_eq!(budget.get_reserved_bytes(), 0);
+        assert!(budget.usage.lock().account_bytes.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rate_limit_is_per_account_and_its_retry_hint_suffices() {
+        let (limiter, account) = (RateLimiter::new("submission", 10, 3), "flooding".into());
+        assert_eq!((0..10).filter(|_| limiter.admit_request(&account).is_ok()).count(), 3);
+        assert!(limiter.admit_request(&"other".into()).is_ok());
+        let error = limiter.admit_request(&account).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        sleep(Duration::from_millis(error.retry_after_ms.unwrap())).await;
+        assert!(limiter.admit_request(&account).is_ok());
+        assert!(limiter.admit_request(&account).is_err());
+    }
+}

@@ -1,0 +1,124 @@
+//! The endpoints through which operators create and change a cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use http::StatusCode;
+use moefed_ledger::{Ledger, Operation, Outcome};
+use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
+use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
+use moefed_protocol::{ApiError, Hash, StripeIndex};
+use tokio::time::{Instant, sleep};
+
+use super::authentication::{Caller, Operator, WithoutQuorum};
+use super::error::HttpResult;
+use super::extractors::{Binary, Path, get_stripe_bytes, read_body, read_json};
+use crate::node::NodeContext;
+use crate::problems::describe_missing_majority;
+use crate::replicated_ledger::convert_consensus_error;
+use crate::status::Survey;
+
+const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Create the cluster
+///
+/// A node without a ledger accepts the bootstrap token. Repeating the same request has no effect.
+#[utoipa::path(post, path = "/v1/cluster", tag = "operator", request_body = Genesis, responses((status = 204)))]
+pub(super) async fn create_cluster(
+    caller: Caller<WithoutQuorum<Operator>>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    let (genesis, _reservation) = read_json::<Genesis>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
+    let config = &context.config;
+    if genesis.cluster_id != config.cluster_id || !genesis.nodes.iter().any(|node| node.id == config.node_id) {
+        return Err(ApiError::invalid_input(format!(
+            "this is node {} of cluster {}, which the request for cluster {:.80?} does not list",
+            config.node_id, config.cluster_id, genesis.cluster_id
+        ))
+        .into());
+    }
+    context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
+    tracing::info!(cluster = config.cluster_id, "cluster created");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Import one stripe of a version as raw little-endian f32
+#[utoipa::path(
+    put, path = "/v1/weights/{stripe}/{hash}", tag = "operator",
+    request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
+)]
+pub(super) async fn import_weights(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+    Path((stripe, hash)): Path<(StripeIndex, Hash)>,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    let (data, _reservation) = read_body(&context, &caller.name, body, get_stripe_bytes(&context, stripe)?).await?;
+    context.shard.import_weights(stripe, hash, data).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Open the first round, once every stripe is imported
+#[utoipa::path(post, path = "/v1/cluster/open", tag = "operator", responses((status = 204)))]
+pub(super) async fn open_cluster(_: Caller<Operator>, State(context): State<NodeContext>) -> HttpResult<StatusCode> {
+    let deadline = Instant::now() + IMPORT_CHECK_TIMEOUT;
+    while !context.ledger.read(Ledger::is_open) {
+        let survey = Survey::collect(&context).await;
+        let has_weights = |node| survey.find_probe(node).is_some_and(|probe| probe.report.shard.is_reconciled);
+        match context.ledger.read(|ledger| describe_missing_majority(ledger, &survey, has_weights)) {
+            None => {
+                context.ledger.propose(Operation::OpenCluster).await?;
+                break;
+            }
+            Some(_) if Instant::now() < deadline => sleep(IMPORT_CHECK_INTERVAL).await,
+            Some(description) => {
+                return Err(ApiError::unavailable(format!("the model is not fully imported: {description}")).into());
+            }
+        }
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Execute and record an action
+#[utoipa::path(
+    post, path = "/v1/actions", tag = "operator", request_body = ActionRequest,
+    responses((status = 200, body = ActionRecord))
+)]
+pub(super) async fn execute_action(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<Json<ActionRecord>> {
+    let (request, _reservation) = read_json::<ActionRequest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    let operation = Operation::ExecuteAction { operator: caller.name.to_string(), request };
+    let Outcome::Action(record) = context.ledger.propose(operation).await? else {
+        unreachable!("the ledger answers an action with its record");
+    };
+    // The parameters include token hashes, so only the action's name is logged.
+    let action = serde_json::to_value(&record.action).expect("wire types have a JSON form");
+    tracing::info!(
+        operator = record.operator,
+        action = action["action"].as_str(),
+        record.request_id,
+        "action executed"
+    );
+    Ok(Json(record))
+}
+
+/// Resume the ledger without its missing voters
+///
+/// The caller confirms that no node's disk was restored from an older image.
+#[utoipa::path(post, path = "/v1/consensus/resume", tag = "operator", responses((status = 204)))]
+pub(super) async fn resume_consensus(
+    caller: Caller<WithoutQuorum<Operator>>,
+    State(context): State<NodeContext>,
+) -> HttpResult<StatusCode> {
+    tracing::warn!(operator = &*caller.name, "resuming the ledger on a majority of its voters");
+    context.ledger.consensus.resume_on_majority().await.map_err(convert_consensus_error)?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,116 @@
+//! Identifies the caller by its bearer token and checks its role, before any body is read.
+//!
+//! A token is refused only on a current ledger, so a node that lags never rejects a valid one. A revocation takes
+//! effect on a node when it applies the entry; the ledger checks the account again for every write.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use http::header::AUTHORIZATION;
+use http::request::Parts;
+use moefed_ledger::Ledger;
+use moefed_protocol::admin::Role;
+use moefed_protocol::api::LOG_INDEX_HEADER;
+use moefed_protocol::{ApiError, ErrorCode, Hash};
+
+use super::HttpError;
+use crate::admission::RateLimiter;
+use crate::node::NodeContext;
+
+/// Not a valid account name, so the ledger accepts no action under it.
+const BOOTSTRAP_NAME: &str = "(bootstrap)";
+
+/// The roles that an endpoint admits.
+pub(crate) trait Access: Send {
+    const ROLES: &'static [Role];
+    /// If false, the endpoint answers from whatever ledger the node has, and admits the bootstrap token if it has none.
+    const REQUIRES_CURRENT_LEDGER: bool = true;
+}
+
+macro_rules! define_access {
+    ($($name:ident: $($role:ident),+;)+) => {$(
+        pub(crate) struct $name;
+
+        impl Access for $name {
+            const ROLES: &'static [Role] = &[$(Role::$role),+];
+        }
+    )+};
+}
+
+define_access! {
+    AnyRole: Site, Operator, Auditor;
+    Site: Site;
+    Operator: Operator;
+    Auditor: Auditor;
+    OperatorOrAuditor: Operator, Auditor;
+}
+
+/// For the endpoints that diagnose, create or resume a cluster.
+pub(crate) struct WithoutQuorum<A>(PhantomData<A>);
+
+impl<A: Access> Access for WithoutQuorum<A> {
+    const ROLES: &'static [Role] = A::ROLES;
+    const REQUIRES_CURRENT_LEDGER: bool = false;
+}
+
+/// An active account with one of the roles of `A`.
+pub(crate) struct Caller<A> {
+    pub name: Arc<str>,
+    role: Role,
+    access: PhantomData<fn() -> A>,
+}
+
+impl<A: Access> Caller<A> {
+    /// Only sites are limited.
+    pub fn check_rate(&self, limiter: &RateLimiter) -> Result<(), ApiError> {
+        if self.role == Role::Site { limiter.admit_request(&self.name) } else { Ok(()) }
+    }
+
+    fn identify(context: &NodeContext, ledger: &Ledger, token_hash: Hash) -> Result<Self, ApiError> {
+        if !A::REQUIRES_CURRENT_LEDGER
+            && ledger.get_layout().is_none()
+            && token_hash == context.config.bootstrap_token_hash
+        {
+            return Ok(Self { name: BOOTSTRAP_NAME.into(), role: Role::Operator, access: PhantomData });
+        }
+        let account = ledger.find_account_by_token(&token_hash).ok_or_else(|| {
+            let message = format!("the token is unknown to cluster {}, or has been rotated", context.config.cluster_id);
+            ApiError::new(ErrorCode::Unauthenticated, message)
+        })?;
+        account.check_active()?;
+        Ok(Self { name: account.spec.name.as_str().into(), role: account.spec.role, access: PhantomData })
+    }
+}
+
+impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
+        let token_hash = compute_token_hash(parts)?;
+        if A::REQUIRES_CURRENT_LEDGER {
+            context.ledger.wait_for_client_index(parse_log_index(parts)?).await?;
+        }
+        let caller = context.ledger.read_or_catch_up(|ledger| Self::identify(context, ledger, token_hash)).await?;
+        if !A::ROLES.contains(&caller.role) {
+            let message =
+                format!("account {} has the role {:?}, but this needs one of {:?}", caller.name, caller.role, A::ROLES);
+            return Err(ApiError::new(ErrorCode::Forbidden, message).into());
+        }
+        Ok(caller)
+    }
+}
+
+fn compute_token_hash(parts: &Parts) -> Result<Hash, ApiError> {
+    let credentials = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match credentials {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(Hash::compute(token.trim().as_bytes())),
+        _ => Err(ApiError::new(ErrorCode::Unauthenticated, "the request lacks the header Authorization: Bearer TOKEN")),
+    }
+}
+
+fn parse_log_index(parts: &Parts) -> Result<u64, ApiError> {
+    let Some(value) = parts.headers.get(LOG_INDEX_HEADER) else { return Ok(0) };
+    let index = value.to_str().ok().and_then(|text| text.parse().ok());
+    index.ok_or_else(|| ApiError::invalid_input(format!("header {LOG_INDEX_HEADER} is not an unsigned integer")))
+}

@@ -1,0 +1,127 @@
+//! Path, query and body parsing whose errors are [`ApiError`]s, and responses that count against a memory budget.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::FromRequestParts;
+use bytes::Bytes;
+use futures::StreamExt;
+use http::request::Parts;
+use moefed_platform::process::run_compute;
+use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::HttpError;
+use crate::admission::Reservation;
+use crate::node::NodeContext;
+
+/// A body may take any time in total, as long as some of it arrives within each such period.
+const BODY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// A parser's message may quote the input.
+const MAX_MESSAGE_LENGTH: usize = 400;
+
+/// Describes a body of raw bytes in the OpenAPI document.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
+
+fn create_parse_error(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::invalid_input(format!("{:.MAX_MESSAGE_LENGTH$}", cause.to_string()))
+}
+
+macro_rules! define_extractor {
+    ($name:ident) => {
+        pub(super) struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send> FromRequestParts<NodeContext> for $name<T> {
+            type Rejection = HttpError;
+
+            async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
+                let result = axum::extract::$name::from_request_parts(parts, context).await;
+                Ok(Self(result.map_err(|rejection| create_parse_error(rejection.body_text()))?.0))
+            }
+        }
+    };
+}
+
+define_extractor!(Path);
+define_extractor!(Query);
+
+/// Reads a body of at most `max_bytes`. Its memory is reserved before the first byte is read.
+pub(super) async fn read_body(
+    context: &NodeContext,
+    account: &Arc<str>,
+    body: Body,
+    max_bytes: usize,
+) -> Result<(Bytes, Reservation), ApiError> {
+    let create_size_error =
+        || ApiError::new(ErrorCode::TooLarge, format!("the request body exceeds {max_bytes} bytes"));
+    let declared_bytes = body.size_hint().exact();
+    if declared_bytes.is_some_and(|declared_bytes| declared_bytes > max_bytes as u64) {
+        return Err(create_size_error());
+    }
+    let capacity_bytes = declared_bytes.map_or(max_bytes, |declared_bytes| declared_bytes as usize);
+    let reservation = context.admission.uploads.try_reserve(account, capacity_bytes)?;
+    let (mut frames, mut data) = (body.into_data_stream(), Vec::with_capacity(capacity_bytes));
+    loop {
+        let cause = match timeout(BODY_PROGRESS_TIMEOUT, frames.next()).await {
+            Ok(None) => return Ok((data.into(), reservation)),
+            Ok(Some(Ok(frame))) if data.len() + frame.len() > capacity_bytes => return Err(create_size_error()),
+            Ok(Some(Ok(frame))) => {
+                data.extend_from_slice(&frame);
+                continue;
+            }
+            Ok(Some(Err(error))) => error.to_string(),
+            Err(_) => format!("no progress for {BODY_PROGRESS_TIMEOUT:?}"),
+        };
+        return Err(ApiError::unavailable(format!("the request body stopped after {} bytes: {cause}", data.len())));
+    }
+}
+
+pub(super) async fn read_json<T: DeserializeOwned + Send + 'static>(
+    context: &NodeContext,
+    account: &Arc<str>,
+    body: Body,
+    max_bytes: usize,
+) -> Result<(T, Reservation), ApiError> {
+    // Parsing less than this takes under a millisecond, which a wait behind merges would exceed.
+    const MAX_INLINE_BYTES: usize = 256 << 10;
+    let (data, reservation) = read_body(context, account, body, max_bytes).await?;
+    let is_small = data.len() <= MAX_INLINE_BYTES;
+    let parse = move || serde_json::from_slice(data.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&data));
+    let result = if is_small { parse() } else { run_compute(parse).await };
+    Ok((result.map_err(|error| create_parse_error(format_args!("invalid JSON body: {error}")))?, reservation))
+}
+
+/// Returns the size of a stripe as raw f32.
+pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Result<usize, ApiError> {
+    let size_bytes = context.ledger.read(|ledger| {
+        let layout = ledger.get_layout().filter(|layout| stripe.to_usize() < layout.get_stripe_count())?;
+        Some(4 * layout.get_stripe(stripe).parameter_count)
+    });
+    size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
+}
+
+struct ReservedBytes {
+    data: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// Loads one stripe's worth of response. Its memory stays reserved until the connection has sent or dropped it.
+pub(super) async fn load_stripe_response(
+    context: &NodeContext,
+    account: &Arc<str>,
+    stripe: StripeIndex,
+    load: impl Future<Output = Result<Bytes, ApiError>>,
+) -> Result<Bytes, ApiError> {
+    let reservation = context.admission.downloads.reserve(account, get_stripe_bytes(context, stripe)?).await?;
+    Ok(Bytes::from_owner(ReservedBytes { data: load.await?, _reservation: reservation }))
+}

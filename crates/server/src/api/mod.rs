@@ -1,0 +1,105 @@
+//! The router for sites, operators and auditors, and its OpenAPI description.
+//!
+//! Every handler's first parameter is a [`authentication::Caller`], whose type states the roles that it admits.
+
+mod administration;
+mod authentication;
+mod error;
+mod extractors;
+mod model;
+mod monitoring;
+mod records;
+mod submissions;
+
+use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use moefed_protocol::api::LOG_INDEX_HEADER;
+use moefed_protocol::{ApiError, ErrorCode};
+use tokio::time::Instant;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub(crate) use self::error::HttpError;
+pub(crate) use self::model::ResponseCache;
+use crate::node::NodeContext;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "moefed", description = "Federated aggregation for mixture-of-experts models. See docs/api.md."),
+    components(schemas(ApiError, moefed_protocol::api::WeightsFormat)),
+    security(("token" = []))
+)]
+struct ApiDescription;
+
+fn collect_routes() -> OpenApiRouter<NodeContext> {
+    OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(model::get_cluster, administration::create_cluster))
+        .routes(routes!(model::get_liveness))
+        .routes(routes!(model::get_layout))
+        .routes(routes!(model::get_round))
+        .routes(routes!(model::get_version))
+        .routes(routes!(model::download_weights, administration::import_weights))
+        .routes(routes!(submissions::begin_submission))
+        .routes(routes!(submissions::get_submission))
+        .routes(routes!(submissions::upload_chunk, records::download_chunk))
+        .routes(routes!(submissions::commit_submission))
+        .routes(routes!(administration::open_cluster))
+        .routes(routes!(administration::execute_action, records::list_actions))
+        .routes(routes!(administration::resume_consensus))
+        .routes(routes!(records::list_accounts))
+        .routes(routes!(records::list_receipts))
+        .routes(routes!(records::get_round_record))
+        .routes(routes!(records::get_manifest))
+        .routes(routes!(monitoring::get_status))
+        .routes(routes!(monitoring::get_metrics))
+        .routes(routes!(monitoring::check_health))
+        .routes(routes!(monitoring::check_readiness))
+        .routes(routes!(monitoring::get_openapi))
+}
+
+/// Returns the description of every endpoint, as `GET /v1/openapi.json` serves it.
+pub fn build_openapi() -> utoipa::openapi::OpenApi {
+    let mut description = collect_routes().into_openapi();
+    let token_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", token_scheme);
+    let error_content = Content::new(Some(Ref::from_schema_name("ApiError")));
+    let error_response =
+        ResponseBuilder::new().description("An error").content("application/json", error_content).build();
+    for path in description.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+            operation.responses.responses.insert("default".to_owned(), RefOr::T(error_response.clone()));
+        }
+    }
+    description
+}
+
+pub(crate) fn build_router(context: NodeContext) -> Router {
+    Router::from(collect_routes())
+        .fallback(refuse_unknown_endpoint)
+        .method_not_allowed_fallback(refuse_unknown_endpoint)
+        .layer(from_fn_with_state(context.clone(), finish_response))
+        .with_state(context)
+}
+
+async fn refuse_unknown_endpoint(request: Request) -> HttpError {
+    let message = format!("no endpoint {:.16} {:.200}", request.method().as_str(), request.uri().path());
+    ApiError::new(ErrorCode::NotFound, message).into()
+}
+
+/// Adds this node's log index to every response, and counts it.
+async fn finish_response(State(context): State<NodeContext>, request: Request, next: Next) -> Response {
+    let (started_at, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(LOG_INDEX_HEADER, context.ledger.get_applied_index().into());
+    let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
+    context.metrics.record_response(route, response.status().as_u16(), started_at.elapsed());
+    if let Some(error) = response.extensions().get::<ApiError>() {
+        tracing::debug!(route, code = ?error.code, %error, "request refused");
+    }
+    response
+}

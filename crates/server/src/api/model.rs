@@ -1,0 +1,208 @@
+//! What every role may read: the placement, the layout, the round, versions and weights.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use moefed_ledger::Ledger;
+use moefed_platform::process::get_unix_millis;
+use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, RoundInfo, VersionManifest, WeightsFormat};
+use moefed_protocol::layout::LayoutSpec;
+use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::authentication::{AnyRole, Caller, WithoutQuorum};
+use super::error::HttpResult;
+use super::extractors::{Binary, Path, Query, load_stripe_response};
+use crate::node::NodeContext;
+
+const MAX_WAIT_MS: u64 = 60_000;
+
+/// Responses whose size is proportional to the model, encoded once for all sites.
+#[derive(Default)]
+pub(crate) struct ResponseCache {
+    cluster: CachedJson,
+    layout: CachedJson,
+}
+
+#[derive(Default)]
+struct CachedJson(Mutex<Option<(u64, Bytes)>>);
+
+impl CachedJson {
+    fn get_or_encode<T: Serialize>(&self, revision: u64, build: impl FnOnce() -> T) -> Response {
+        let mut cached = self.0.lock();
+        cached.take_if(|(cached_revision, _)| *cached_revision != revision);
+        let encode = || serde_json::to_vec(&build()).expect("wire types have a JSON form").into();
+        let (_, body) = cached.get_or_insert_with(|| (revision, encode()));
+        ([(CONTENT_TYPE, "application/json")], body.clone()).into_response()
+    }
+}
+
+fn get_layout_of(ledger: &Ledger) -> Result<&ModelLayout, ApiError> {
+    Ok(ledger.get_layout().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?)
+}
+
+/// Get the nodes and the replicas of each stripe
+#[utoipa::path(get, path = "/v1/cluster", tag = "any role", responses((status = 200, body = ClusterInfo)))]
+pub(super) async fn get_cluster(caller: Caller<AnyRole>, State(context): State<NodeContext>) -> HttpResult<Response> {
+    caller.check_rate(&context.admission.metadata_requests)?;
+    Ok(context.ledger.read(|ledger| {
+        let placement = ledger.get_placement();
+        context.responses.cluster.get_or_encode(placement.epoch, || ClusterInfo {
+            cluster_id: ledger.get_cluster_id().to_owned(),
+            nodes: (ledger.iterate_nodes().map(|node| &node.spec))
+                .map(|spec| NodeEndpoint {
+                    id: spec.id,
+                    name: spec.name.clone(),
+                    api_address: spec.api_address.clone(),
+                })
+                .collect(),
+            placement_epoch: placement.epoch,
+            stripe_replicas: placement.stripes.iter().map(|stripe| stripe.replicas.clone()).collect(),
+        })
+    }))
+}
+
+/// Get the answering node's view of which nodes are down
+#[utoipa::path(get, path = "/v1/liveness", tag = "any role", responses((status = 200, body = Liveness)))]
+pub(super) async fn get_liveness(
+    _: Caller<WithoutQuorum<AnyRole>>,
+    State(context): State<NodeContext>,
+) -> Json<Liveness> {
+    Json(Liveness { down_nodes: context.view.get_current().down_nodes.clone() })
+}
+
+/// Get the model's tensors and striping
+#[utoipa::path(get, path = "/v1/model", tag = "any role", responses((status = 200, body = LayoutSpec)))]
+pub(super) async fn get_layout(caller: Caller<AnyRole>, State(context): State<NodeContext>) -> HttpResult<Response> {
+    caller.check_rate(&context.admission.metadata_requests)?;
+    context.ledger.read(|ledger| {
+        let layout = get_layout_of(ledger)?;
+        Ok(context.responses.layout.get_or_encode(0, || layout))
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WaitQuery {
+    /// Answer as soon as this version is published.
+    min_version: Option<Version>,
+    /// Answer after this time at the latest. Values above 60000 count as 60000.
+    wait_ms: Option<u64>,
+}
+
+impl WaitQuery {
+    async fn wait_for_version(&self, context: &NodeContext, requested: Option<Version>) -> Result<(), ApiError> {
+        let max_wait = Duration::from_millis(self.wait_ms.unwrap_or(0).min(MAX_WAIT_MS));
+        context.ledger.wait_for_version(self.min_version.max(requested).unwrap_or_default(), max_wait).await
+    }
+}
+
+fn build_round_info(context: &NodeContext, ledger: &Ledger) -> Result<RoundInfo, ApiError> {
+    ledger.check_open()?;
+    let server_time_ms = get_unix_millis();
+    Ok(RoundInfo {
+        version: ledger.get_latest_version(),
+        open_round: ledger.get_open_round(),
+        remaining_ms: ledger.get_remaining_ms(server_time_ms),
+        server_time_ms,
+        settings: ledger.get_settings().clone(),
+        placement_epoch: ledger.get_placement().epoch,
+        down_nodes: context.view.get_current().down_nodes.clone(),
+    })
+}
+
+/// Get the latest version and the open round, linearizably
+#[utoipa::path(get, path = "/v1/round", tag = "any role", params(WaitQuery), responses((status = 200, body = RoundInfo)))]
+pub(super) async fn get_round(
+    caller: Caller<AnyRole>,
+    State(context): State<NodeContext>,
+    Query(query): Query<WaitQuery>,
+) -> HttpResult<Json<RoundInfo>> {
+    caller.check_rate(&context.admission.metadata_requests)?;
+    query.wait_for_version(&context, None).await?;
+    Ok(Json(context.ledger.read(|ledger| build_round_info(&context, ledger))?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ExpertsQuery {
+    /// Comma-separated expert indexes. Absent for all experts; empty for none.
+    experts: Option<String>,
+}
+
+impl ExpertsQuery {
+    fn parse_experts(&self, layout: &ModelLayout) -> Result<BTreeSet<ExpertIndex>, ApiError> {
+        let Some(list) = &self.experts else { return Ok(layout.iterate_experts().collect()) };
+        let parse_expert = |text: &str| {
+            text.parse().ok().filter(|expert: &ExpertIndex| expert.0 < layout.get_expert_count()).ok_or_else(|| {
+                let last_expert = layout.get_expert_count() - 1;
+                ApiError::invalid_input(format!("unknown expert {text:.40}: expected 0 to {last_expert}"))
+            })
+        };
+        list.split(',').map(str::trim).filter(|text| !text.is_empty()).map(parse_expert).collect()
+    }
+}
+
+/// Get the stripe hashes of a version, linearizably
+#[utoipa::path(
+    get, path = "/v1/versions/{version}", tag = "any role",
+    params(("version" = String, Path, description = "A version number or `latest`"), ExpertsQuery, WaitQuery),
+    responses((status = 200, body = VersionManifest))
+)]
+pub(super) async fn get_version(
+    caller: Caller<AnyRole>,
+    State(context): State<NodeContext>,
+    Path(version): Path<String>,
+    Query(experts_query): Query<ExpertsQuery>,
+    Query(wait_query): Query<WaitQuery>,
+) -> HttpResult<Json<VersionManifest>> {
+    caller.check_rate(&context.admission.metadata_requests)?;
+    let requested = (version != "latest").then(|| version.parse()).transpose();
+    let requested = requested
+        .map_err(|_| ApiError::invalid_input(format!("version is {version:.40?}, expected a number or \"latest\"")))?;
+    let experts = context.ledger.read(|ledger| experts_query.parse_experts(get_layout_of(ledger)?))?;
+    wait_query.wait_for_version(&context, requested).await?;
+    context.ledger.read(|ledger| {
+        let (layout, round) = (get_layout_of(ledger)?, build_round_info(&context, ledger)?);
+        let version = requested.unwrap_or(round.version);
+        let hashes = ledger.get_retained_version(version)?;
+        let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
+        Ok(Json(VersionManifest {
+            version,
+            gate: list_hashes(Group::Gate),
+            frozen: list_hashes(Group::Frozen),
+            experts: experts.into_iter().map(|expert| (expert, list_hashes(Group::Expert(expert)))).collect(),
+            round,
+        }))
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WeightsQuery {
+    /// The hash of this stripe's weights in the caller's cache. The response may be encoded against them.
+    held: Option<Hash>,
+    format: Option<WeightsFormat>,
+}
+
+/// Download one stripe's encoded weights
+#[utoipa::path(
+    get, path = "/v1/weights/{stripe}/{hash}", tag = "any role", params(WeightsQuery),
+    responses((status = 200, body = Binary, content_type = "application/octet-stream"))
+)]
+pub(super) async fn download_weights(
+    caller: Caller<AnyRole>,
+    State(context): State<NodeContext>,
+    Path((stripe, hash)): Path<(StripeIndex, Hash)>,
+    Query(query): Query<WeightsQuery>,
+) -> HttpResult<Bytes> {
+    let read = context.shard.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
+    Ok(load_stripe_response(&context, &caller.name, stripe, read).await?)
+}

@@ -1,0 +1,61 @@
+//! Status, metrics, health checks and the API's description. None of them needs a quorum to answer.
+
+use std::sync::LazyLock;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use http::header::CONTENT_TYPE;
+use moefed_ledger::Ledger;
+use moefed_protocol::status::ClusterStatus;
+use utoipa::openapi::OpenApi;
+
+use super::authentication::{Caller, Operator, OperatorOrAuditor, WithoutQuorum};
+use super::error::HttpResult;
+use crate::node::NodeContext;
+use crate::{metrics, status};
+
+static DESCRIPTION: LazyLock<OpenApi> = LazyLock::new(super::build_openapi);
+
+/// Get the cluster's status, from fresh probes of all nodes
+#[utoipa::path(get, path = "/v1/status", tag = "operator", responses((status = 200, body = ClusterStatus)))]
+pub(super) async fn get_status(
+    _: Caller<WithoutQuorum<Operator>>,
+    State(context): State<NodeContext>,
+) -> Json<ClusterStatus> {
+    Json(status::build_status(&context).await)
+}
+
+/// Get this node's Prometheus metrics
+#[utoipa::path(get, path = "/metrics", tag = "operator or auditor", responses((status = 200, body = String)))]
+pub(super) async fn get_metrics(
+    _: Caller<WithoutQuorum<OperatorOrAuditor>>,
+    State(context): State<NodeContext>,
+) -> impl IntoResponse {
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode_metrics(&context).await)
+}
+
+/// Check that the process answers
+#[utoipa::path(get, path = "/healthz", tag = "public", security(()), responses((status = 200, body = String)))]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that this node can serve sites
+///
+/// It can if the cluster is open and the node reaches a ledger quorum, even while it repairs its replicas.
+#[utoipa::path(get, path = "/readyz", tag = "public", security(()), responses((status = 200, body = String)))]
+pub(super) async fn check_readiness(State(context): State<NodeContext>) -> HttpResult<&'static str> {
+    // The cause names other nodes, which a caller without a token has no need to learn.
+    if !status::check_quorum(&context).await {
+        return Err(moefed_protocol::ApiError::unavailable("this node reaches no ledger quorum").into());
+    }
+    context.ledger.read(Ledger::check_open)?;
+    Ok("ready\n")
+}
+
+/// Get this description
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "public", security(()), responses((status = 200, body = Object)))]
+pub(super) async fn get_openapi() -> Json<&'static OpenApi> {
+    Json(&DESCRIPTION)
+}

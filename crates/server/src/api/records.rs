@@ -1,0 +1,158 @@
+//! What operators and auditors look up: actions, accounts, receipts, rounds, and the inputs of a recomputation.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use bytes::Bytes;
+use moefed_ledger::archive::{format_action_key, format_round_key};
+use moefed_ledger::{BaseHistory, Ledger};
+use moefed_protocol::admin::{AccountInfo, ActionRecord};
+use moefed_protocol::round::RoundRecord;
+use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, StripeIndex, SubmissionId, Version};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor};
+use super::error::HttpResult;
+use super::extractors::{Binary, Path, Query, load_stripe_response};
+use crate::node::NodeContext;
+
+/// The number of archive records that one request reads at most.
+const PAGE_LENGTH: u64 = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ActionsQuery {
+    /// Lists 1000 actions from this one on, counted from zero. By default the last 1000 are listed.
+    first_index: Option<u64>,
+}
+
+/// List operators' actions, oldest first
+#[utoipa::path(
+    get, path = "/v1/actions", tag = "operator or auditor", params(ActionsQuery),
+    responses((status = 200, body = Vec<ActionRecord>))
+)]
+pub(super) async fn list_actions(
+    _: Caller<OperatorOrAuditor>,
+    State(context): State<NodeContext>,
+    Query(query): Query<ActionsQuery>,
+) -> HttpResult<Json<Vec<ActionRecord>>> {
+    context.ledger.wait_for_barrier().await?;
+    let action_count = context.ledger.read(Ledger::get_action_count);
+    let first_index = query.first_index.unwrap_or(action_count.saturating_sub(PAGE_LENGTH));
+    let mut records = Vec::new();
+    for index in (first_index..action_count).take(PAGE_LENGTH as usize) {
+        records.extend(context.ledger.read_archive::<ActionRecord>(&format_action_key(index)).await?);
+    }
+    Ok(Json(records))
+}
+
+/// List all accounts
+#[utoipa::path(get, path = "/v1/accounts", tag = "operator", responses((status = 200, body = Vec<AccountInfo>)))]
+pub(super) async fn list_accounts(
+    _: Caller<Operator>,
+    State(context): State<NodeContext>,
+) -> HttpResult<Json<Vec<AccountInfo>>> {
+    context.ledger.wait_for_barrier().await?;
+    Ok(Json(context.ledger.read(|ledger| {
+        let accounts = ledger.iterate_accounts().map(|account| (&account.spec, account.state));
+        accounts.map(|(spec, state)| AccountInfo { name: spec.name.clone(), role: spec.role, state }).collect()
+    })))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReceiptsQuery {
+    /// The first base version. At most 1000 stale versions may be in the range, and by default that many are.
+    from_version: Option<Version>,
+    /// The last base version; unlimited by default.
+    to_version: Option<Version>,
+}
+
+/// List a site's receipts by base version
+///
+/// A `stale_base` refusal is listed under the version that was the latest when it was given.
+#[utoipa::path(
+    get, path = "/v1/sites/{name}/receipts", tag = "operator or auditor", params(ReceiptsQuery),
+    responses((status = 200, body = Vec<Receipt>))
+)]
+pub(super) async fn list_receipts(
+    _: Caller<OperatorOrAuditor>,
+    State(context): State<NodeContext>,
+    Path(name): Path<String>,
+    Query(query): Query<ReceiptsQuery>,
+) -> HttpResult<Json<Vec<Receipt>>> {
+    context.ledger.wait_for_barrier().await?;
+    let to_version = query.to_version.unwrap_or(Version(u64::MAX));
+    let (min_base, recent_histories) = context.ledger.read(|ledger| {
+        ledger.get_account(&name)?;
+        let histories: Vec<_> =
+            ledger.iterate_histories(&name).map(|(base, history)| (base, history.clone())).collect();
+        Ok::<_, ApiError>((ledger.get_min_base(), histories))
+    })?;
+    let archive_end = min_base.0.min(to_version.0.saturating_add(1));
+    let from_version = query.from_version.unwrap_or(Version(archive_end.saturating_sub(PAGE_LENGTH)));
+    if archive_end.saturating_sub(from_version.0) > PAGE_LENGTH {
+        let message = format!("from_version {from_version} and to_version span more than {PAGE_LENGTH} stale versions");
+        return Err(ApiError::invalid_input(message).into());
+    }
+    let mut receipts = Vec::new();
+    for base_version in (from_version.0..archive_end).map(Version) {
+        let histories = context.ledger.read_histories(base_version).await?;
+        receipts.extend(histories.get(&name).into_iter().flat_map(BaseHistory::iterate_receipts).cloned());
+    }
+    let recent_histories = recent_histories.iter().filter(|(base, _)| (from_version..=to_version).contains(base));
+    receipts.extend(recent_histories.flat_map(|(_, history)| history.iterate_receipts()).cloned());
+    Ok(Json(receipts))
+}
+
+/// Get the record of an open, closing or published round
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}", tag = "operator or auditor", responses((status = 200, body = RoundRecord))
+)]
+pub(super) async fn get_round_record(
+    _: Caller<OperatorOrAuditor>,
+    State(context): State<NodeContext>,
+    Path(round): Path<Version>,
+) -> HttpResult<Json<RoundRecord>> {
+    context.ledger.wait_for_barrier().await?;
+    let record = match context.ledger.read(|ledger| ledger.build_round_record(round)) {
+        None => context.ledger.read_archive(&format_round_key(round)).await?,
+        record => record,
+    };
+    Ok(Json(record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("there is no round {round}")))?))
+}
+
+async fn find_manifest(context: &NodeContext, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+    let create_error =
+        || ApiError::new(ErrorCode::Released, format!("submission {id} is unknown, or its chunks have been released"));
+    context
+        .ledger
+        .read_or_catch_up(|ledger| Ok(ledger.get_submission(&id).ok_or_else(create_error)?.manifest.clone()))
+        .await
+}
+
+/// Get the manifest of a submission whose chunks are retained
+#[utoipa::path(get, path = "/v1/submissions/{id}/manifest", tag = "auditor", responses((status = 200, body = Manifest)))]
+pub(super) async fn get_manifest(
+    _: Caller<Auditor>,
+    State(context): State<NodeContext>,
+    Path(id): Path<SubmissionId>,
+) -> HttpResult<Json<Arc<Manifest>>> {
+    Ok(Json(find_manifest(&context, id).await?))
+}
+
+/// Download a stored chunk
+#[utoipa::path(
+    get, path = "/v1/submissions/{id}/chunks/{stripe}", tag = "auditor",
+    responses((status = 200, body = Binary, content_type = "application/octet-stream"))
+)]
+pub(super) async fn download_chunk(
+    caller: Caller<Auditor>,
+    State(context): State<NodeContext>,
+    Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
+) -> HttpResult<Bytes> {
+    find_manifest(&context, id).await?;
+    Ok(load_stripe_response(&context, &caller.name, stripe, context.shard.read_chunk(id, stripe)).await?)
+}

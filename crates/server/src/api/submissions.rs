@@ -1,0 +1,248 @@
+//! A site's begin, chunk uploads, commit and lookup.
+//!
+//! A commit is proposed only after every chunk was found durable on a majority. A receipt is final, so any node that
+//! has one may return it without a quorum. Another site's submission is indistinguishable from an unknown one.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use http::StatusCode;
+use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
+use moefed_protocol::api::SubmissionState;
+use moefed_protocol::limits::MAX_REQUEST_BYTES;
+use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version};
+use moefed_shard::Durability;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::authentication::{Caller, Site};
+use super::error::HttpResult;
+use super::extractors::{Binary, Path, Query, read_body, read_json};
+use crate::node::NodeContext;
+
+/// Attempts at a commit while the placement keeps changing under it.
+const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BaseQuery {
+    /// The submission's base version, under which its receipt is kept.
+    base_version: Version,
+}
+
+/// One submission of the calling site.
+struct Submission<'a> {
+    context: &'a NodeContext,
+    site: &'a str,
+    id: SubmissionId,
+    base_version: Version,
+}
+
+enum Progress {
+    Pending(Durability),
+    Decided(Receipt),
+}
+
+fn create_unknown_error(site: &str, id: SubmissionId) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("site {site} has no pending or recorded submission {id}"))
+}
+
+impl Submission<'_> {
+    fn look_up(&self) -> SubmissionLookup {
+        self.context.ledger.read(|ledger| ledger.look_up_submission(self.site, self.id, self.base_version))
+    }
+
+    /// Turns a lookup into a receipt or, for a pending submission, the replicas' account of its chunks.
+    async fn resolve_lookup(&self, mut lookup: SubmissionLookup) -> Result<Progress, ApiError> {
+        if lookup == SubmissionLookup::Pending {
+            let error = match self.context.shard.check_durability(self.id).await {
+                Ok(durability) => return Ok(Progress::Pending(durability)),
+                Err(error) => error,
+            };
+            // The submission may have been decided during the check, or this node may not have applied its begin.
+            lookup = self.look_up();
+            if matches!(lookup, SubmissionLookup::Pending | SubmissionLookup::Unknown) {
+                return Err(if error.code.is_retryable() { error } else { ApiError::unavailable(error.message) });
+            }
+        }
+        let receipt = match lookup {
+            SubmissionLookup::Decided(receipt) => Some(receipt),
+            SubmissionLookup::Archived => {
+                let histories = self.context.ledger.read_histories(self.base_version).await?;
+                histories.get(self.site).and_then(|history| history.find_receipt(self.id)).cloned()
+            }
+            SubmissionLookup::Pending | SubmissionLookup::Unknown => None,
+        };
+        receipt.map(Progress::Decided).ok_or_else(|| create_unknown_error(self.site, self.id))
+    }
+
+    fn build_state(&self, progress: Progress) -> SubmissionState {
+        match progress {
+            Progress::Pending(Durability { missing_stripes, .. }) => SubmissionState::Pending { missing_stripes },
+            Progress::Decided(receipt) => SubmissionState::Decided {
+                receipt,
+                lost_stripes: self.context.view.get_current().list_lost_stripes(self.id),
+            },
+        }
+    }
+
+    /// Returns `None` if the ledger's answer is not a lookup: a new registration, or a changed placement.
+    async fn propose(&self, operation: Operation) -> Result<Option<SubmissionLookup>, ApiError> {
+        let Outcome::Submission(lookup) = self.context.ledger.propose(operation).await? else { return Ok(None) };
+        if let SubmissionLookup::Decided(receipt) = &lookup {
+            self.report_verdict(receipt);
+        }
+        Ok(Some(lookup))
+    }
+
+    fn report_verdict(&self, receipt: &Receipt) {
+        self.context.metrics.record_verdict(receipt.status);
+        let (verdict, reason, round) = (receipt.status, receipt.reason, receipt.round.map(|round| round.0));
+        tracing::info!(site = self.site, submission = %self.id, ?verdict, ?reason, round, "submission decided");
+    }
+
+    async fn begin(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
+        let mut lookup = self.look_up();
+        if lookup == SubmissionLookup::Unknown {
+            self.context.ledger.read_or_catch_up(|ledger| self.check_admission(ledger, &manifest)).await?;
+            let Some(ledger_lookup) = self.propose(Operation::BeginSubmission(manifest.clone())).await? else {
+                let missing_stripes = manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
+                return Ok(SubmissionState::Pending { missing_stripes });
+            };
+            lookup = ledger_lookup;
+        }
+        let progress = match lookup {
+            SubmissionLookup::Archived => Progress::Decided(self.decide_stale_base().await?),
+            lookup => self.resolve_lookup(lookup).await?,
+        };
+        Ok(self.build_state(progress))
+    }
+
+    /// Keeps invalid manifests out of the log, and refuses what the disks cannot hold before it is uploaded.
+    fn check_admission(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
+        if ledger.look_up_submission(self.site, self.id, self.base_version) != SubmissionLookup::Unknown {
+            return Ok(());
+        }
+        ledger.validate_manifest(manifest)?;
+        if ledger.is_base_acceptable(self.site, self.base_version) {
+            self.context.view.get_current().check_disk_space(ledger, manifest)?;
+        }
+        Ok(())
+    }
+
+    async fn decide_stale_base(&self) -> Result<Receipt, ApiError> {
+        let histories = self.context.ledger.read_histories(self.base_version).await?;
+        let history = histories.get(self.site).cloned().unwrap_or_default();
+        let receipt = history.decide_archived(self.site, self.id, self.base_version);
+        if receipt.reason == Some(RefusalReason::StaleBase) && history.find_receipt(self.id).is_none() {
+            let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
+            self.context.ledger.propose(Operation::RecordStaleRefusal { site, id, base_version }).await?;
+            self.report_verdict(&receipt);
+        }
+        Ok(receipt)
+    }
+
+    async fn commit(&self) -> Result<Progress, ApiError> {
+        if self.look_up() == SubmissionLookup::Unknown {
+            self.context.ledger.wait_for_barrier().await?;
+        }
+        for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
+            let placement_epoch = match self.resolve_lookup(self.look_up()).await? {
+                Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability.placement_epoch,
+                progress => return Ok(progress),
+            };
+            let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
+            if let Some(lookup) =
+                self.propose(Operation::CommitSubmission { site, id, base_version, placement_epoch }).await?
+            {
+                return self.resolve_lookup(lookup).await;
+            }
+        }
+        Err(ApiError::unavailable("the placement of the submission's stripes is changing"))
+    }
+}
+
+/// Begin or resume a submission
+#[utoipa::path(
+    post, path = "/v1/submissions", tag = "site", request_body = Manifest,
+    responses((status = 200, body = SubmissionState))
+)]
+pub(super) async fn begin_submission(
+    caller: Caller<Site>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<Json<SubmissionState>> {
+    caller.check_rate(&context.admission.submission_requests)?;
+    let (manifest, _reservation) = read_json::<Manifest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    if manifest.site != *caller.name {
+        let message =
+            format!("the manifest names site {:.80?}, but the token belongs to {}", manifest.site, caller.name);
+        return Err(ApiError::new(ErrorCode::Forbidden, message).into());
+    }
+    let (id, base_version) = (manifest.compute_id(), manifest.base_version);
+    Ok(Json(Submission { context: &context, site: &caller.name, id, base_version }.begin(Arc::new(manifest)).await?))
+}
+
+/// Upload one chunk
+///
+/// The response follows once the chunk is valid and durable on a majority of its stripe's replicas.
+#[utoipa::path(
+    put, path = "/v1/submissions/{id}/chunks/{stripe}", tag = "site",
+    request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
+)]
+pub(super) async fn upload_chunk(
+    caller: Caller<Site>,
+    State(context): State<NodeContext>,
+    Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    let find_chunk = |ledger: &Ledger| {
+        let record = ledger.get_submission(&id).filter(|record| record.manifest.site == *caller.name);
+        Ok(record.ok_or_else(|| create_unknown_error(&caller.name, id))?.manifest.find_chunk(stripe).copied())
+    };
+    let chunk = context.ledger.read_or_catch_up(find_chunk).await?;
+    let chunk =
+        chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
+    let (data, _reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
+    context.shard.upload_chunk(id, stripe, data).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Commit a submission
+///
+/// The state is `pending` if chunks are missing, and otherwise holds the final receipt.
+#[utoipa::path(
+    post, path = "/v1/submissions/{id}/commit", tag = "site", params(BaseQuery),
+    responses((status = 200, body = SubmissionState))
+)]
+pub(super) async fn commit_submission(
+    caller: Caller<Site>,
+    State(context): State<NodeContext>,
+    Path(id): Path<SubmissionId>,
+    Query(BaseQuery { base_version }): Query<BaseQuery>,
+) -> HttpResult<Json<SubmissionState>> {
+    caller.check_rate(&context.admission.submission_requests)?;
+    let submission = Submission { context: &context, site: &caller.name, id, base_version };
+    Ok(Json(submission.build_state(submission.commit().await?)))
+}
+
+/// Look up a submission, however old
+#[utoipa::path(
+    get, path = "/v1/submissions/{id}", tag = "site", params(BaseQuery),
+    responses((status = 200, body = SubmissionState))
+)]
+pub(super) async fn get_submission(
+    caller: Caller<Site>,
+    State(context): State<NodeContext>,
+    Path(id): Path<SubmissionId>,
+    Query(BaseQuery { base_version }): Query<BaseQuery>,
+) -> HttpResult<Json<SubmissionState>> {
+    caller.check_rate(&context.admission.submission_requests)?;
+    let submission = Submission { context: &context, site: &caller.name, id, base_version };
+    if matches!(submission.look_up(), SubmissionLookup::Unknown | SubmissionLookup::Pending) {
+        context.ledger.wait_for_barrier().await?;
+    }
+    Ok(Json(submission.build_state(submission.resolve_lookup(submission.look_up()).await?)))
+}

@@ -1,0 +1,117 @@
+//! What the ledger leader knows of all nodes, as its heartbeats deliver it. It affects timing only, never a result.
+//!
+//! Silence is measured in this node's own ticks, not in elapsed time, so a node that was paused accuses nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_ledger::Ledger;
+use moefed_protocol::status::LostChunk;
+use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, SubmissionId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(150);
+/// A node that is silent for this many ticks is down.
+pub(crate) const DOWN_TICK_COUNT: u32 = 4;
+/// A view that no heartbeat has renewed for this many ticks is discarded.
+const VIEW_EXPIRY_TICK_COUNT: u32 = 40;
+const DISK_FULL_RETRY_AFTER_MS: u64 = 2000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct ClusterView {
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub down_nodes: BTreeSet<NodeId>,
+    /// Each reporting node's disk space for new submissions.
+    pub unreserved_bytes: BTreeMap<NodeId, i64>,
+    pub lost_chunks: BTreeSet<LostChunk>,
+    /// Why the closing round is not published yet.
+    pub publication_delay: Option<String>,
+}
+
+impl ClusterView {
+    pub fn list_lost_stripes(&self, id: SubmissionId) -> Vec<StripeIndex> {
+        self.lost_chunks.iter().filter(|chunk| chunk.submission_id == id).map(|chunk| chunk.stripe).collect()
+    }
+
+    /// Fails unless a majority of each stripe's replicas has room for its part of `manifest`, which must be valid.
+    pub fn check_disk_space(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
+        let placements = manifest.chunks.iter().map(|chunk| ledger.get_placement().get_stripe(chunk.stripe));
+        let mut full_nodes = self.unreserved_bytes.clone();
+        for (chunk, placement) in manifest.chunks.iter().zip(placements.clone()) {
+            for node in placement.iterate_holders() {
+                full_nodes.entry(node).and_modify(|free_bytes| *free_bytes -= i64::from(chunk.length));
+            }
+        }
+        full_nodes.retain(|_, free_bytes| *free_bytes < 0);
+        if placements.into_iter().all(|placement| placement.has_majority(|node| !full_nodes.contains_key(&node))) {
+            return Ok(());
+        }
+        let names: Vec<_> =
+            full_nodes.keys().filter_map(|node| ledger.get_node(*node)).map(|spec| &*spec.name).collect();
+        let message =
+            format!("no disk space for {} bytes of chunks on {}", manifest.get_encoded_bytes(), names.join(", "));
+        Err(ApiError::new(ErrorCode::DiskFull, message).with_retry_after_ms(DISK_FULL_RETRY_AFTER_MS))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ViewTracker(Mutex<TrackedView>);
+
+#[derive(Default)]
+struct TrackedView {
+    view: Arc<ClusterView>,
+    silent_tick_count: u32,
+}
+
+impl ViewTracker {
+    pub fn get_current(&self) -> Arc<ClusterView> {
+        self.0.lock().view.clone()
+    }
+
+    /// Ignores the view of a deposed leader while its successor is heard.
+    pub fn record_heartbeat(&self, view: Arc<ClusterView>) {
+        let mut tracked = self.0.lock();
+        if view.term >= tracked.view.term || tracked.silent_tick_count >= DOWN_TICK_COUNT {
+            *tracked = TrackedView { view, silent_tick_count: 0 };
+        }
+    }
+
+    /// Marks a silent leader as down, because nobody else can report that.
+    pub fn record_tick(&self, own_id: NodeId) {
+        let mut tracked = self.0.lock();
+        tracked.silent_tick_count = tracked.silent_tick_count.saturating_add(1);
+        if tracked.silent_tick_count == DOWN_TICK_COUNT {
+            let view = Arc::make_mut(&mut tracked.view);
+            view.down_nodes.extend(view.leader.filter(|leader| *leader != own_id));
+        } else if tracked.silent_tick_count == VIEW_EXPIRY_TICK_COUNT {
+            tracked.view = Arc::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_view(leader: u32, term: u64) -> Arc<ClusterView> {
+        Arc::new(ClusterView { leader: Some(NodeId(leader)), term, ..ClusterView::default() })
+    }
+
+    #[test]
+    fn follower_marks_a_silent_leader_down_and_ignores_it_once_it_is_deposed() {
+        let tracker = ViewTracker::default();
+        tracker.record_heartbeat(create_view(1, 7));
+        for _ in 0..DOWN_TICK_COUNT {
+            assert!(tracker.get_current().down_nodes.is_empty());
+            tracker.record_tick(NodeId(0));
+        }
+        assert_eq!(tracker.get_current().down_nodes, [NodeId(1)].into());
+        tracker.record_heartbeat(create_view(2, 8));
+        tracker.record_heartbeat(create_view(1, 7));
+        assert_eq!(tracker.get_current().leader, Some(NodeId(2)));
+    }
+}

@@ -1,0 +1,106 @@
+//! The leader's heartbeats: each request carries its view of the cluster, and each reply a node's report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_platform::TransportError;
+use moefed_platform::process::spawn;
+use moefed_protocol::NodeSpec;
+use tokio::time::sleep;
+
+use super::Controller;
+use crate::cluster_view::{ClusterView, DOWN_TICK_COUNT, TICK_INTERVAL};
+use crate::peer::{CallError, NodeRequest, call_node};
+use crate::status::NodeReport;
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the size of a heartbeat. Further lost chunks are listed once these have been uploaded again.
+const MAX_LOST_CHUNK_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct NodeHealth {
+    pub silent_tick_count: u32,
+    /// Absent until the node answers this leader.
+    pub report: Option<NodeReport>,
+    is_heartbeat_in_flight: bool,
+}
+
+impl NodeHealth {
+    pub fn is_down(&self) -> bool {
+        self.silent_tick_count >= DOWN_TICK_COUNT
+    }
+
+    pub fn get_current_report(&self) -> Option<&NodeReport> {
+        self.report.as_ref().filter(|_| !self.is_down())
+    }
+}
+
+impl Controller {
+    pub(super) async fn run_heartbeats(self: Arc<Self>) {
+        let context = &self.context;
+        loop {
+            context.view.record_tick(context.config.node_id);
+            if self.is_leader() {
+                self.send_heartbeats();
+            } else {
+                self.health.lock().clear();
+            }
+            context.shard.set_down_nodes(context.view.get_current().down_nodes.clone());
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    fn send_heartbeats(self: &Arc<Self>) {
+        let (nodes, previous_view) = (self.context.list_nodes(), self.context.view.get_current());
+        let mut view = ClusterView {
+            leader: Some(self.context.config.node_id),
+            term: self.context.ledger.consensus.get_status().term,
+            publication_delay: self.publication_delay.lock().clone(),
+            ..ClusterView::default()
+        };
+        let mut recipients = Vec::new();
+        let mut health_by_node = self.health.lock();
+        health_by_node.retain(|id, _| nodes.iter().any(|node| node.id == *id));
+        for node in nodes {
+            let was_down = previous_view.down_nodes.contains(&node.id);
+            let silent_tick_count = if was_down { DOWN_TICK_COUNT } else { 0 };
+            let health =
+                health_by_node.entry(node.id).or_insert(NodeHealth { silent_tick_count, ..NodeHealth::default() });
+            health.silent_tick_count = health.silent_tick_count.saturating_add(1);
+            if health.is_down() {
+                view.down_nodes.insert(node.id);
+            }
+            if health.is_down() != was_down {
+                tracing::info!(node = node.name, is_down = health.is_down(), "a node's liveness changed");
+            }
+            if let Some(report) = health.get_current_report() {
+                view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
+                view.lost_chunks
+                    .extend(report.shard.lost_chunks.iter().take(MAX_LOST_CHUNK_COUNT - view.lost_chunks.len()));
+            }
+            if !std::mem::replace(&mut health.is_heartbeat_in_flight, true) {
+                recipients.push(node);
+            }
+        }
+        drop(health_by_node);
+        let view = Arc::new(view);
+        for node in recipients {
+            spawn(self.clone().send_heartbeat(node, view.clone()));
+        }
+    }
+
+    async fn send_heartbeat(self: Arc<Self>, node: NodeSpec, view: Arc<ClusterView>) {
+        let result = call_node(&self.context, &node, NodeRequest::Heartbeat(view), HEARTBEAT_TIMEOUT).await;
+        let mut health_by_node = self.health.lock();
+        let Some(health) = health_by_node.get_mut(&node.id) else { return };
+        health.is_heartbeat_in_flight = false;
+        match result {
+            Ok(report) => (health.report, health.silent_tick_count) = (Some(report), 0),
+            // No process listens there, so waiting for more silence would only delay the failover.
+            Err(CallError::Transport(TransportError::Connect(_))) => {
+                health.silent_tick_count = health.silent_tick_count.max(DOWN_TICK_COUNT);
+            }
+            Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The duties of the ledger leader. Every node runs these tasks, and they act only while it leads.
+//!
+//! The controller keeps no durable state and proposes only commands that the ledger checks again, so two nodes that
+//! both believe they lead cannot cause a wrong result.
+
+mod heartbeats;
+mod membership;
+mod rounds;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use moefed_platform::process::spawn;
+use moefed_protocol::NodeId;
+use parking_lot::Mutex;
+
+use self::heartbeats::NodeHealth;
+use crate::node::NodeContext;
+
+struct Controller {
+    context: NodeContext,
+    /// Empty while this node does not lead.
+    health: Mutex<BTreeMap<NodeId, NodeHealth>>,
+    publication_delay: Mutex<Option<String>>,
+}
+
+pub(crate) fn spawn_tasks(context: &NodeContext) {
+    let controller = Arc::new(Controller {
+        context: context.clone(),
+        health: Mutex::default(),
+        publication_delay: Mutex::default(),
+    });
+    spawn(controller.clone().run_heartbeats());
+    spawn(controller.clone().run_rounds());
+    spawn(controller.run_membership());
+}
+
+impl Controller {
+    fn is_leader(&self) -> bool {
+        *self.context.ledger.consensus.subscribe_leader().borrow() == Some(self.context.config.node_id.0)
+    }
+
+    async fn wait_until_leader(&self) {
+        let own_id = Some(self.context.config.node_id.0);
+        let mut leader = self.context.ledger.consensus.subscribe_leader();
+        leader.wait_for(|leader| *leader == own_id).await.expect("the context owns the sender");
+    }
+}

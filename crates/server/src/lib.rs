@@ -1,0 +1,22 @@
+//! A node: its copy of the ledger, its shard replicas, and the two routers that serve them.
+//!
+//! A client's request passes through `api` (authentication, `admission`, a handler) to `replicated_ledger` or to the
+//! shard. Other nodes' requests enter through `peer`. On the ledger leader, `controller` closes and publishes rounds
+//! and keeps `cluster_view` and the placement current. `runtime` alone touches the operating system directly.
+
+mod admission;
+mod api;
+mod certificates;
+mod cluster_view;
+mod controller;
+mod metrics;
+mod node;
+mod peer;
+mod problems;
+mod replicated_ledger;
+mod runtime;
+mod status;
+
+pub use api::build_openapi;
+pub use node::{Node, NodeError};
+pub use runtime::run_node;

@@ -1,0 +1,143 @@
+//! This node's Prometheus metrics. Counters of requests are updated as they end; the rest is read at each scrape.
+
+use std::time::Duration;
+
+use moefed_ledger::Ledger;
+use moefed_platform::process::get_unix_millis;
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::cluster_view::ClusterView;
+use crate::node::NodeContext;
+use crate::status::{Probe, build_probe};
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RouteLabels {
+    route: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct ResponseLabels {
+    route: String,
+    status: u16,
+}
+
+type SingleLabel = [(&'static str, String); 1];
+
+pub(crate) struct Metrics {
+    responses: Family<ResponseLabels, Counter>,
+    durations: Family<RouteLabels, Histogram, fn() -> Histogram>,
+    verdicts: Family<SingleLabel, Counter>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let durations =
+            Family::<_, _, fn() -> _>::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 9)));
+        Self { responses: Family::default(), durations, verdicts: Family::default() }
+    }
+}
+
+impl Metrics {
+    /// `route` is a route's pattern, so that the number of series is bounded.
+    pub fn record_response(&self, route: &str, status: u16, duration: Duration) {
+        self.responses.get_or_create(&ResponseLabels { route: route.to_owned(), status }).inc();
+        self.durations.get_or_create(&RouteLabels { route: route.to_owned() }).observe(duration.as_secs_f64());
+    }
+
+    pub fn record_verdict(&self, verdict: moefed_protocol::Verdict) {
+        self.verdicts.get_or_create(&[("verdict", format!("{verdict:?}").to_lowercase())]).inc();
+    }
+}
+
+/// A metric's name, help text and value.
+type Sample<T> = (&'static str, &'static str, T);
+
+pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
+    let (probe, metrics, view) = (build_probe(context).await, &context.metrics, context.view.get_current());
+    let mut registry = Registry::with_prefix("moefed");
+    registry.register("http_responses", "API responses", metrics.responses.clone());
+    registry.register("http_request_duration_seconds", "Time until an API response", metrics.durations.clone());
+    registry.register("verdicts", "Verdicts on submissions that this node proposed", metrics.verdicts.clone());
+    let expiries = Family::<SingleLabel, Gauge>::default();
+    for certificate in &probe.certificates {
+        expiries.get_or_create(&[("certificate", certificate.kind.clone())]).set(certificate.expires_at_seconds);
+    }
+    registry.register("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires", expiries);
+    let cluster_gauges = context.ledger.read(|ledger| list_cluster_gauges(ledger, &view));
+    for (name, help, value) in cluster_gauges.into_iter().chain(list_node_gauges(context, &probe)) {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in list_counters(&probe) {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> {
+    let (time_ms, stripes) = (get_unix_millis(), &ledger.get_placement().stripes);
+    let convert_to_seconds = |duration_ms: Option<u64>| duration_ms.unwrap_or(0) as f64 / 1000.0;
+    let closing_round = ledger.get_closing_round().and_then(|round| ledger.get_round(round));
+    let late_ms = closing_round.map(|round| time_ms.saturating_sub(round.deadline_ms));
+    let publication_ms = ledger
+        .get_round(ledger.get_latest_version())
+        .and_then(|round| Some(round.published_at_ms?.saturating_sub(round.deadline_ms)));
+    let acknowledged_count = ledger.get_round(ledger.get_open_round()).map_or(0, |round| round.submissions.len());
+    let blocked_count =
+        stripes.iter().filter(|stripe| !stripe.has_majority(|node| !view.down_nodes.contains(&node))).count();
+    let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
+    vec![
+        ("version", "The latest published version", ledger.get_latest_version().0 as f64),
+        ("rounds_paused", "1 while rounds are paused", ledger.is_paused().into()),
+        ("round_duration_seconds", "The round_duration setting", ledger.get_settings().round_duration.as_secs_f64()),
+        ("round_remaining_seconds", "Time until the deadline", convert_to_seconds(ledger.get_remaining_ms(time_ms))),
+        ("round_unpublished_seconds", "Time since the closing round was due, or 0", convert_to_seconds(late_ms)),
+        ("close_to_publish_seconds", "Close-to-publish time of the latest round", convert_to_seconds(publication_ms)),
+        ("acknowledged_submissions", "Submissions in the open round", acknowledged_count as f64),
+        ("pending_submissions", "Submissions begun and not committed", ledger.get_pending_count() as f64),
+        ("nodes", "Nodes in the cluster", ledger.iterate_nodes().count() as f64),
+        ("down_nodes", "Nodes that miss heartbeats", view.down_nodes.len() as f64),
+        ("stripes_without_majority", "Stripes with most replicas down", blocked_count as f64),
+        ("moving_stripes", "Stripes with a replica move in progress", moving_count as f64),
+        ("lost_chunks", "Chunks that a round needs and no reachable replica holds", view.lost_chunks.len() as f64),
+    ]
+}
+
+fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
+    let (shard, consensus, admission) = (&probe.report.shard, &probe.report.consensus, &context.admission);
+    vec![
+        ("ready", "1 if this node has caught up and has nothing to repair", probe.is_ready().into()),
+        ("ledger_has_quorum", "1 if this node reaches a ledger quorum", probe.has_quorum.into()),
+        ("ledger_is_leader", "1 on the ledger leader", consensus.is_leader.into()),
+        ("ledger_term", "The ledger's Raft term", consensus.term as f64),
+        ("ledger_applied_index", "The last applied log index", consensus.applied_index as f64),
+        ("ledger_log_bytes", "Size of the ledger's log", consensus.log_bytes as f64),
+        ("ledger_snapshot_bytes", "Size of the ledger's snapshot", consensus.snapshot_bytes as f64),
+        ("missing_blobs", "Chunks and weights that this node has yet to fetch", shard.missing_blob_count as f64),
+        ("disk_available_bytes", "Free space on the data disk", shard.available_bytes as f64),
+        ("disk_unreserved_bytes", "Disk space for new submissions", shard.unreserved_bytes as f64),
+        ("store_bytes", "Size of the stored chunks and weights", shard.stored_bytes as f64),
+        ("sum_memory_bytes", "Memory of the running sums", shard.sum_bytes as f64),
+        ("upload_memory_bytes", "Memory reserved for request bodies", admission.uploads.get_reserved_bytes() as f64),
+        ("download_memory_bytes", "Memory reserved for responses", admission.downloads.get_reserved_bytes() as f64),
+    ]
+}
+
+fn list_counters(probe: &Probe) -> Vec<Sample<u64>> {
+    let shard = &probe.report.shard;
+    vec![
+        ("received_chunk_bytes", "Chunk bytes that this replica stored", shard.received_chunk_bytes),
+        ("served_weights_bytes", "Weight bytes that this replica served", shard.served_weights_bytes),
+        ("repaired_blobs", "Chunks and weights restored on this node", shard.repaired_blob_count),
+        ("corrupt_blobs", "Stored chunks and weights that failed their checksum", shard.corrupt_blob_count),
+        ("hash_mismatches", "Weights that differed from another replica's", shard.hash_mismatch_count),
+    ]
+}

@@ -1,0 +1,125 @@
+//! Opens a node's data directory and starts its components.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::Router;
+use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, Tuning};
+use moefed_platform::process::spawn;
+use moefed_platform::{FileSystem, HttpsSetupError, Transport};
+use moefed_protocol::NodeSpec;
+use moefed_protocol::config::NodeConfig;
+use moefed_shard::{Shard, ShardConfig};
+use moefed_store::{Store, StoreError, StoreOptions};
+
+use crate::admission::Admission;
+use crate::api::ResponseCache;
+use crate::cluster_view::ViewTracker;
+use crate::metrics::Metrics;
+use crate::replicated_ledger::ReplicatedLedger;
+use crate::{api, certificates, controller, peer};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("invalid node configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot {action}: {source}")]
+    Io { action: String, source: std::io::Error },
+    #[error(transparent)]
+    Consensus(#[from] ConsensusError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Https(#[from] HttpsSetupError),
+}
+
+/// A running node. Its background tasks run until the process ends.
+#[derive(Clone)]
+pub struct Node {
+    pub(crate) context: NodeContext,
+}
+
+/// The components that handlers and background tasks share.
+#[derive(Clone)]
+pub(crate) struct NodeContext(Arc<Components>);
+
+pub(crate) struct Components {
+    pub config: NodeConfig,
+    pub file_system: Arc<dyn FileSystem>,
+    pub transport: Arc<dyn Transport>,
+    pub ledger: Arc<ReplicatedLedger>,
+    pub shard: Shard,
+    pub view: ViewTracker,
+    pub admission: Admission,
+    pub responses: ResponseCache,
+    pub metrics: Metrics,
+}
+
+impl Deref for NodeContext {
+    type Target = Components;
+
+    fn deref(&self) -> &Components {
+        &self.0
+    }
+}
+
+impl Components {
+    /// Returns the ledger's nodes or, while this node has no ledger, those of its configuration.
+    pub fn list_nodes(&self) -> Vec<NodeSpec> {
+        let nodes: Vec<_> = self.ledger.read(|ledger| ledger.iterate_nodes().map(|node| node.spec.clone()).collect());
+        if nodes.is_empty() { self.config.nodes.clone() } else { nodes }
+    }
+}
+
+impl Node {
+    /// Returns without waiting for any other node.
+    pub async fn start(
+        config: NodeConfig,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, NodeError> {
+        let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
+        let own_spec = own_spec
+            .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
+        let admission = Admission::new(&config.resources).map_err(NodeError::InvalidConfig)?;
+        let consensus_config = ConsensusConfig {
+            node_id: config.node_id.0,
+            cluster_id: config.cluster_id.clone(),
+            peer_address: own_spec.peer_address.clone(),
+            seed_addresses: config.nodes.iter().map(|spec| spec.peer_address.clone()).collect(),
+            directory: config.data_directory.join("ledger"),
+            assume_no_disk_rollback: config.assume_no_disk_rollback,
+            tuning: Tuning::default(),
+        };
+        // The store opens first, because its lock keeps a second process out of the data directory.
+        let store_directory = config.data_directory.join("store");
+        let store = Store::open(file_system.clone(), store_directory, StoreOptions::default()).await?;
+        let ledger =
+            ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
+        let shard_config = ShardConfig { node_id: config.node_id, resources: config.resources.clone() };
+        let context = NodeContext(Arc::new(Components {
+            shard: Shard::start(shard_config, store, ledger.clone(), transport.clone()),
+            view: ViewTracker::default(),
+            responses: ResponseCache::default(),
+            metrics: Metrics::default(),
+            admission,
+            config,
+            file_system,
+            transport,
+            ledger,
+        }));
+        controller::spawn_tasks(&context);
+        spawn(certificates::log_expiry_warnings(context.clone()));
+        Ok(Self { context })
+    }
+
+    /// Returns the router for sites, operators and auditors.
+    pub fn get_api_router(&self) -> Router {
+        api::build_router(self.context.clone())
+    }
+
+    /// Returns the router for other nodes. It authenticates nobody: its listener must require a node's certificate.
+    pub fn get_peer_router(&self) -> Router {
+        peer::build_router(self.context.clone())
+    }
+}

@@ -1,0 +1,124 @@
+//! The router for other nodes, `POST /peer/<component>/<operation>`, and the client of this crate's own operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::routing::post;
+use bytes::Bytes;
+use moefed_consensus::MAX_PEER_BODY_BYTES;
+use moefed_platform::record::{decode_message, encode_message};
+use moefed_platform::{Lane, TransportError};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::api::HttpError;
+use crate::cluster_view::ClusterView;
+use crate::node::NodeContext;
+use crate::replicated_ledger::convert_consensus_error;
+use crate::status;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum NodeRequest {
+    /// Answered at once with a [`status::NodeReport`].
+    Heartbeat(Arc<ClusterView>),
+    /// Answered with a [`status::Probe`], after an attempt at a read barrier.
+    Probe,
+    /// Answered with the cluster's status, for a node that has no quorum.
+    BuildStatus,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    /// An address can pass to another node, which must not answer for the previous one.
+    recipient: NodeId,
+    request: NodeRequest,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CallError {
+    #[error("no answer within {0:?}")]
+    Timeout(Duration),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("invalid exchange: {0}")]
+    Protocol(String),
+}
+
+pub(crate) fn build_router(context: NodeContext) -> Router {
+    Router::new()
+        .route("/peer/consensus/{*operation}", post(handle_consensus_request))
+        .route("/peer/shard/{*operation}", post(handle_shard_request))
+        .route("/peer/node/request", post(handle_node_request))
+        .layer(DefaultBodyLimit::max(MAX_PEER_BODY_BYTES))
+        .with_state(context)
+}
+
+async fn handle_consensus_request(
+    State(context): State<NodeContext>,
+    Path(operation): Path<String>,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
+    Ok(context.ledger.consensus.handle_peer_request(&operation, body).await.map_err(convert_consensus_error)?)
+}
+
+async fn handle_shard_request(
+    State(context): State<NodeContext>,
+    Path(operation): Path<String>,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
+    Ok(context.shard.handle_peer_request(&operation, body).await?)
+}
+
+async fn handle_node_request(State(context): State<NodeContext>, body: Bytes) -> Result<Vec<u8>, HttpError> {
+    let envelope: Envelope = decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
+    if envelope.recipient != context.config.node_id {
+        let message = format!("this is node {}, not node {}", context.config.node_id, envelope.recipient);
+        return Err(ApiError::new(ErrorCode::NotFound, message).into());
+    }
+    Ok(execute_request(&context, envelope.request).await)
+}
+
+async fn execute_request(context: &NodeContext, request: NodeRequest) -> Vec<u8> {
+    match request {
+        NodeRequest::Heartbeat(view) => {
+            context.view.record_heartbeat(view);
+            context.shard.set_down_nodes(context.view.get_current().down_nodes.clone());
+            encode_message(&status::build_report(context))
+        }
+        NodeRequest::Probe => encode_message(&status::build_probe(context).await),
+        NodeRequest::BuildStatus => encode_message(&status::build_local_status(context).await),
+    }
+}
+
+/// Sends `request` to `node`, which may be this node.
+pub(crate) async fn call_node<R: DeserializeOwned>(
+    context: &NodeContext,
+    node: &NodeSpec,
+    request: NodeRequest,
+    timeout: Duration,
+) -> Result<R, CallError> {
+    let exchange = async {
+        if node.id == context.config.node_id {
+            return Ok(execute_boxed(context, request).await.into());
+        }
+        let request = http::Request::post(format!("https://{}/peer/node/request", node.peer_address))
+            .extension(Lane::Control)
+            .body(encode_message(&Envelope { recipient: node.id, request }).into())
+            .map_err(|error| CallError::Protocol(error.to_string()))?;
+        let response = context.transport.send(request).await?;
+        if !response.status().is_success() {
+            return Err(CallError::Protocol(String::from_utf8_lossy(response.body()).into_owned()));
+        }
+        Ok::<Bytes, _>(response.into_body())
+    };
+    let reply = tokio::time::timeout(timeout, exchange).await.map_err(|_| CallError::Timeout(timeout))??;
+    decode_message(&reply).map_err(|error| CallError::Protocol(error.to_string()))
+}
+
+/// A status request makes further calls, so the future's type would otherwise contain itself.
+fn execute_boxed(context: &NodeContext, request: NodeRequest) -> futures::future::BoxFuture<'_, Vec<u8>> {
+    Box::pin(execute_request(context, request))
+}

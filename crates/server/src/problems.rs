@@ -1,0 +1,149 @@
+//! The conditions that delay rounds or need an operator, each as one sentence that names what it affects.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use moefed_ledger::Ledger;
+use moefed_protocol::{ModelLayout, NodeId, StripePlacement};
+
+use crate::cluster_view::ClusterView;
+use crate::status::{Probe, Survey};
+
+const MAX_LISTED_COUNT: usize = 12;
+
+/// Joins the first items with commas, and counts the rest.
+fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
+    let mut items = items.into_iter();
+    let listed: Vec<_> = items.by_ref().take(MAX_LISTED_COUNT).map(|item| item.to_string()).collect();
+    match items.count() {
+        0 => listed.join(", "),
+        remaining_count => format!("{} and {remaining_count} more", listed.join(", ")),
+    }
+}
+
+/// Returns the most severe problems first.
+pub(crate) fn list_problems(ledger: &Ledger, survey: &Survey, view: &ClusterView) -> Vec<String> {
+    let mut problems = Vec::from_iter(describe_ledger(ledger, survey));
+    if let Some(layout) = ledger.get_layout() {
+        let is_reachable = |node| survey.find_probe(node).is_some();
+        if let Some(description) = describe_missing_majority(ledger, survey, is_reachable) {
+            problems.push(format!("There is {description}. Submissions and rounds that need them wait."));
+        }
+        problems.extend(describe_lost_chunks(ledger, layout, survey));
+    }
+    if let (Some(round), Some(cause)) = (ledger.get_closing_round(), &view.publication_delay) {
+        problems.push(format!("Round {round} is closed but not published: {cause}."));
+    }
+    for (node, result) in survey.0.values() {
+        match result {
+            Ok(probe) if ledger.is_open() => problems.extend(describe_node(&node.name, probe, survey)),
+            Ok(_) => {}
+            Err(cause) => problems.push(format!("{} is down ({cause}).", node.name)),
+        }
+        let certificates = result.iter().flat_map(|probe| &probe.certificates);
+        problems.extend(certificates.filter_map(|certificate| certificate.format_warning(&node.name)));
+    }
+    problems.extend(describe_placement(ledger, survey));
+    if ledger.is_paused() {
+        problems.push("Rounds are paused: the open round closes only on an operator's command.".to_owned());
+    }
+    problems
+}
+
+fn describe_ledger(ledger: &Ledger, survey: &Survey) -> Option<String> {
+    if survey.find_leader().is_some() {
+        return (!ledger.is_open())
+            .then(|| "The cluster is not open: the import of its model has not finished.".to_owned());
+    }
+    let statuses = || survey.iterate_probes().map(|(_, probe)| &probe.report.consensus);
+    let awaited_nodes: BTreeSet<_> = statuses().flat_map(|status| &status.waiting_for).map(|id| NodeId(*id)).collect();
+    Some(if statuses().all(|status| status.term == 0) {
+        "No node that answers has a ledger: create the cluster, or start the nodes that hold it.".to_owned()
+    } else if awaited_nodes.is_empty() {
+        "The ledger has no leader: nothing is acknowledged or published until a majority of its voters is up."
+            .to_owned()
+    } else {
+        format!(
+            "The ledger has no leader: the restarted voters wait for {}. Start the missing nodes or, if no disk was \
+             restored from an older image, run `moefed cluster resume`.",
+            format_list(awaited_nodes.into_iter().map(|node| survey.get_name(node)))
+        )
+    })
+}
+
+/// Names the groups with a stripe for which `is_available` does not hold on a majority, and the nodes at fault.
+pub(crate) fn describe_missing_majority(
+    ledger: &Ledger,
+    survey: &Survey,
+    is_available: impl Fn(NodeId) -> bool,
+) -> Option<String> {
+    let (mut groups, mut nodes) = (BTreeSet::new(), BTreeSet::new());
+    for (stripe, placement) in ledger.get_placement().iterate_stripes() {
+        if !placement.has_majority(&is_available) {
+            groups.insert(ledger.get_layout()?.get_stripe(stripe).group);
+            nodes.extend(placement.iterate_holders().filter(|node| !is_available(*node)));
+        }
+    }
+    let node_names = format_list(nodes.into_iter().map(|node| survey.get_name(node)));
+    (!groups.is_empty()).then(|| format!("no majority of replicas for {} without {node_names}", format_list(groups)))
+}
+
+fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, survey: &Survey) -> Vec<String> {
+    let chunks: BTreeSet<_> = survey.iterate_probes().flat_map(|(_, probe)| &probe.report.shard.lost_chunks).collect();
+    let chunks = Vec::from_iter(chunks);
+    let submissions = chunks.chunk_by(|left, right| left.submission_id == right.submission_id);
+    let descriptions = submissions.filter_map(|chunks| {
+        let (id, record) = (chunks[0].submission_id, ledger.get_submission(&chunks[0].submission_id)?);
+        let stripes =
+            chunks.iter().map(|chunk| format!("stripe {} of {}", chunk.stripe, layout.get_stripe(chunk.stripe).group));
+        Some(format!(
+            "Round {} needs {} from submission {id}, which no reachable replica holds. Site {} uploads them again from \
+             its spool when it next contacts the cluster.",
+            record.round?,
+            format_list(stripes),
+            record.manifest.site
+        ))
+    });
+    descriptions.take(MAX_LISTED_COUNT).collect()
+}
+
+fn describe_node(name: &str, probe: &Probe, survey: &Survey) -> Vec<String> {
+    let (shard, mut problems) = (&probe.report.shard, Vec::new());
+    if survey.find_leader().is_some() && !(probe.has_quorum && probe.report.consensus.has_seat) {
+        problems.push(format!("{name} has not caught up with the ledger or taken its role in it."));
+    }
+    if shard.missing_blob_count > 0 {
+        problems.push(format!("{name} is fetching {} missing chunks or weights.", shard.missing_blob_count));
+    }
+    if shard.unreserved_bytes <= 0 {
+        problems.push(format!(
+            "{name} has no disk space for new submissions: add space or nodes, or lower retained_rounds."
+        ));
+    }
+    if shard.hash_mismatch_count > 0 {
+        problems.push(format!(
+            "{name} computed weights that differed from another replica's {} times: check its memory.",
+            shard.hash_mismatch_count
+        ));
+    }
+    problems
+}
+
+fn describe_placement(ledger: &Ledger, survey: &Survey) -> Vec<String> {
+    let stripes = &ledger.get_placement().stripes;
+    let is_stuck_on = |node, stripe: &StripePlacement| stripe.replica_move.is_none() && stripe.is_held_by(node);
+    let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
+    if moving_count > 0 {
+        return vec![format!("{moving_count} stripes are moving to other nodes.")];
+    }
+    let retiring_nodes = ledger.iterate_nodes().filter(|node| !node.is_eligible()).map(|node| node.spec.id);
+    retiring_nodes
+        .filter(|node| stripes.iter().any(|stripe| is_stuck_on(*node, stripe)))
+        .map(|node| {
+            format!(
+                "{} is out of service but still holds stripes: add a node if there is no spare.",
+                survey.get_name(node)
+            )
+        })
+        .collect()
+}

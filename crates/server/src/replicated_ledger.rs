@@ -1,0 +1,208 @@
+//! The ledger on top of consensus: proposals, local reads, read barriers and the archive.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
+use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key};
+use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
+use moefed_platform::process::{get_unix_millis, spawn};
+use moefed_protocol::{ApiError, ErrorCode, Version};
+use moefed_shard::LedgerView;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// How long a proposer waits to apply its own committed entry before it answers regardless.
+const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node waits for a client's log index before it asks the leader whether that entry exists.
+const CLIENT_INDEX_TIMEOUT: Duration = Duration::from_millis(50);
+const CACHED_BASE_COUNT: usize = 4;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct LedgerMachine(Ledger);
+
+impl StateMachine for LedgerMachine {
+    type Command = Command;
+    type Response = Response;
+
+    fn apply(&mut self, _log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
+        self.0.apply(command, archive)
+    }
+
+    fn list_members(&self) -> Vec<Member> {
+        let members = self.0.iterate_nodes().map(|node| Member {
+            node_id: node.spec.id.0,
+            peer_address: node.spec.peer_address.clone(),
+            is_voter: node.is_voter,
+        });
+        members.collect()
+    }
+}
+
+pub(crate) struct ReplicatedLedger {
+    pub consensus: Consensus<LedgerMachine>,
+    /// A read barrier has succeeded since the process started, so the state is not that of an old disk.
+    has_caught_up: AtomicBool,
+    latest_version: watch::Sender<Version>,
+    /// The most recently decoded histories. Late sites ask for the same few bases.
+    cached_histories: Mutex<VecDeque<(Version, Arc<SiteHistories>)>>,
+}
+
+pub(crate) fn convert_consensus_error(error: ConsensusError) -> ApiError {
+    let code = match error {
+        ConsensusError::CommandTooLarge { .. } => ErrorCode::TooLarge,
+        ConsensusError::AlreadyCreated => ErrorCode::Conflict,
+        _ => ErrorCode::Unavailable,
+    };
+    ApiError::new(code, error.to_string())
+}
+
+fn create_command(operation: Operation) -> Command {
+    Command { time_ms: get_unix_millis(), operation }
+}
+
+impl ReplicatedLedger {
+    pub fn start(consensus: Consensus<LedgerMachine>) -> Arc<Self> {
+        let ledger = Arc::new(Self {
+            consensus,
+            has_caught_up: AtomicBool::new(false),
+            latest_version: watch::Sender::default(),
+            cached_histories: Mutex::default(),
+        });
+        spawn(ledger.clone().track_latest_version());
+        ledger
+    }
+
+    /// Lets long polls wake on publications alone, not on every entry.
+    async fn track_latest_version(self: Arc<Self>) {
+        let mut applied = self.consensus.subscribe_applied();
+        loop {
+            let version = self.read(Ledger::get_latest_version);
+            self.latest_version.send_if_modified(|latest| std::mem::replace(latest, version) != version);
+            if applied.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Reads the local state, which can be of any age unless a read barrier precedes the call.
+    pub fn read<T>(&self, reader: impl FnOnce(&Ledger) -> T) -> T {
+        self.consensus.read(|machine, _| reader(&machine.0))
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.consensus.read(|_, applied_index| applied_index)
+    }
+
+    pub async fn wait_for_barrier(&self) -> Result<u64, ApiError> {
+        // Boxed, so that the future of every handler does not embed the state of a rarely taken path.
+        let index = self.consensus.wait_for_read_barrier().boxed().await.map_err(convert_consensus_error)?;
+        self.has_caught_up.store(true, Ordering::Relaxed);
+        Ok(index)
+    }
+
+    /// Runs `reader` on the local state and, if it fails there, again after a read barrier.
+    pub async fn read_or_catch_up<T>(&self, reader: impl Fn(&Ledger) -> Result<T, ApiError>) -> Result<T, ApiError> {
+        if let Ok(output) = self.read(&reader) {
+            return Ok(output);
+        }
+        self.wait_for_barrier().await?;
+        self.read(reader)
+    }
+
+    /// Returns once this node has applied what a client has seen. An index that does not exist, such as one from before
+    /// a restore, costs a read barrier.
+    pub async fn wait_for_client_index(&self, index: u64) -> Result<(), ApiError> {
+        if self.has_caught_up.load(Ordering::Relaxed)
+            && timeout(CLIENT_INDEX_TIMEOUT, self.consensus.wait_for_applied(index)).await.is_ok()
+        {
+            return Ok(());
+        }
+        self.wait_for_barrier().await.map(drop)
+    }
+
+    /// Waits until `min_version` is published or `max_wait` has passed, and then for a read barrier. Fails early if
+    /// this node loses the quorum, so that the client can wait elsewhere.
+    pub async fn wait_for_version(&self, min_version: Version, max_wait: Duration) -> Result<(), ApiError> {
+        let (mut latest_version, mut leader) = (self.latest_version.subscribe(), self.consensus.subscribe_leader());
+        let wait = async {
+            loop {
+                if leader.borrow_and_update().is_none() {
+                    self.wait_for_barrier().await?;
+                }
+                tokio::select! {
+                    biased;
+                    _ = latest_version.wait_for(|version| *version >= min_version) => return Ok::<_, ApiError>(()),
+                    _ = leader.changed() => {}
+                }
+            }
+        };
+        timeout(max_wait, wait).await.unwrap_or(Ok(()))?;
+        self.wait_for_barrier().await.map(drop)
+    }
+
+    /// After an error with a retryable code the operation may still take effect.
+    pub async fn propose(&self, operation: Operation) -> Result<Outcome, ApiError> {
+        self.finish_proposal(self.consensus.propose(create_command(operation)).boxed().await).await
+    }
+
+    /// Proposes the first entry of a new cluster, or repeats it in an existing one.
+    pub async fn propose_first(&self, operation: Operation) -> Result<Outcome, ApiError> {
+        match self.consensus.create_cluster(create_command(operation.clone())).boxed().await {
+            Err(ConsensusError::AlreadyCreated) => self.propose(operation).await,
+            result => self.finish_proposal(result).await,
+        }
+    }
+
+    async fn finish_proposal(&self, result: Result<(Response, u64), ConsensusError>) -> Response {
+        let (response, index) = result.map_err(convert_consensus_error)?;
+        let _ = timeout(LOCAL_APPLY_TIMEOUT, self.consensus.wait_for_applied(index)).await;
+        response
+    }
+
+    pub async fn read_archive<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
+        let encoded = self.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
+        let value = encoded.map(|encoded| decode_value(&encoded)).transpose();
+        value.map_err(|error| ApiError::unavailable(format!("cannot read archive record {key}: {error}")))
+    }
+
+    /// Returns the final histories of a base that some node has found stale.
+    pub async fn read_histories(&self, base_version: Version) -> Result<Arc<SiteHistories>, ApiError> {
+        if let Some((_, histories)) = self.cached_histories.lock().iter().find(|(base, _)| *base == base_version) {
+            return Ok(histories.clone());
+        }
+        // On a node that lags, an absent record would turn an acknowledged submission into a refused one.
+        let create_error =
+            || ApiError::unavailable(format!("the receipts of base {base_version} are not archived yet"));
+        self.read_or_catch_up(|ledger| (base_version < ledger.get_min_base()).then_some(()).ok_or_else(create_error))
+            .await?;
+        let histories: Arc<SiteHistories> =
+            self.read_archive(&format_history_key(base_version)).await?.unwrap_or_default();
+        let mut cache = self.cached_histories.lock();
+        cache.truncate(CACHED_BASE_COUNT - 1);
+        cache.push_front((base_version, histories.clone()));
+        Ok(histories)
+    }
+}
+
+#[async_trait::async_trait]
+impl LedgerView for ReplicatedLedger {
+    fn read(&self, reader: &mut dyn FnMut(&Ledger)) {
+        Self::read(self, reader);
+    }
+
+    fn subscribe_applied(&self) -> watch::Receiver<u64> {
+        self.consensus.subscribe_applied()
+    }
+
+    async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {
+        self.wait_for_barrier().await
+    }
+}

@@ -1,0 +1,48 @@
+//! Runs a node on the operating system's disk and network.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem, ServerTls, serve_https};
+use moefed_protocol::config::{CertificateFiles, NodeConfig};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{Node, NodeError};
+
+/// Serves until SIGTERM or SIGINT. Whatever was acknowledged is already durable, so there is nothing to flush.
+pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
+    let listen_for = |kind| signal(kind).map_err(|source| NodeError::Io { action: "handle signals".into(), source });
+    let (mut terminate, mut interrupt) = (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
+    let peer_tls = create_server_tls(&config.peer_certificate, Some(config.ca_file.clone()));
+    let api_tls = create_server_tls(&config.api_certificate, None);
+    let transport = HttpsTransport::new(HttpsOptions {
+        ca_file: Some(config.ca_file.clone()),
+        client_identity: Some((peer_tls.certificate_file.clone(), peer_tls.key_file.clone())),
+        use_proxy_environment: false,
+        ..HttpsOptions::default()
+    })?;
+    let (node_id, api_address, peer_address) = (config.node_id, config.api_listen_address, config.peer_listen_address);
+    // The listeners open last: while the store loads, a refused connection sends clients to another node at once.
+    let node = Node::start(config, Arc::new(OsFileSystem), Arc::new(transport)).await?;
+    let (api_listener, peer_listener) = (bind_listener(api_address).await?, bind_listener(peer_address).await?);
+    tracing::info!(%node_id, %api_address, %peer_address, release = env!("CARGO_PKG_VERSION"), "node started");
+    tokio::select! {
+        biased;
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        result = serve_https(peer_listener, peer_tls, node.get_peer_router()) => result?,
+        result = serve_https(api_listener, api_tls, node.get_api_router()) => result?,
+    }
+    tracing::info!(%node_id, "node stopped");
+    Ok(())
+}
+
+fn create_server_tls(files: &CertificateFiles, client_ca_file: Option<PathBuf>) -> ServerTls {
+    ServerTls { certificate_file: files.certificate_file.clone(), key_file: files.key_file.clone(), client_ca_file }
+}
+
+async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address).await.map_err(|source| NodeError::Io { action: format!("listen on {address}"), source })
+}

@@ -1,0 +1,165 @@
+//! The cluster's status, from fresh probes of all nodes. It needs no quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use moefed_consensus::ConsensusStatus;
+use moefed_ledger::Ledger;
+use moefed_platform::process::get_unix_millis;
+use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, ShardReport, StripeStatus};
+use moefed_protocol::{Group, NodeId, NodeSpec, StripePlacement};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::certificates::{CertificateExpiry, read_expiries};
+use crate::node::NodeContext;
+use crate::peer::{NodeRequest, call_node};
+use crate::problems::list_problems;
+
+const BARRIER_TIMEOUT: Duration = Duration::from_millis(700);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub shard: ShardReport,
+    pub consensus: ConsensusStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// A read barrier succeeded during the probe.
+    pub has_quorum: bool,
+    pub report: NodeReport,
+    pub certificates: Vec<CertificateExpiry>,
+}
+
+impl Probe {
+    pub fn is_ready(&self) -> bool {
+        self.has_quorum && self.report.consensus.has_seat && self.report.shard.is_reconciled
+    }
+}
+
+/// The nodes that were probed, each with its answer or the reason why there is none.
+pub(crate) struct Survey(pub BTreeMap<NodeId, (NodeSpec, Result<Probe, String>)>);
+
+impl Survey {
+    pub async fn collect(context: &NodeContext) -> Self {
+        let probe_node = |node: NodeSpec| async move {
+            let result = call_node(context, &node, NodeRequest::Probe, PROBE_TIMEOUT).await;
+            (node.id, (node, result.map_err(|error| error.to_string())))
+        };
+        Self(join_all(context.list_nodes().into_iter().map(probe_node)).await.into_iter().collect())
+    }
+
+    pub fn find_probe(&self, node: NodeId) -> Option<&Probe> {
+        self.0.get(&node)?.1.as_ref().ok()
+    }
+
+    pub fn iterate_probes(&self) -> impl Iterator<Item = (&NodeSpec, &Probe)> {
+        self.0.values().filter_map(|(node, result)| Some((node, result.as_ref().ok()?)))
+    }
+
+    pub fn get_name(&self, node: NodeId) -> String {
+        self.0.get(&node).map_or_else(|| format!("node {node}"), |(spec, _)| spec.name.clone())
+    }
+
+    /// Returns `None` if no node has a quorum.
+    pub fn find_leader(&self) -> Option<NodeId> {
+        let statuses =
+            self.iterate_probes().filter(|(_, probe)| probe.has_quorum).map(|(_, probe)| &probe.report.consensus);
+        statuses.filter(|status| status.leader.is_some()).max_by_key(|status| status.term)?.leader.map(NodeId)
+    }
+
+    fn build_stripe_status(&self, placement: &StripePlacement) -> StripeStatus {
+        let leader = placement.replicas.iter().find(|node| self.find_probe(**node).is_some());
+        StripeStatus {
+            leader: leader.map(|node| self.get_name(*node)),
+            replicas: placement.replicas.iter().map(|node| self.get_name(*node)).collect(),
+        }
+    }
+}
+
+pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
+    NodeReport { shard: context.shard.get_report(), consensus: context.ledger.consensus.get_status() }
+}
+
+pub(crate) async fn check_quorum(context: &NodeContext) -> bool {
+    matches!(timeout(BARRIER_TIMEOUT, context.ledger.wait_for_barrier()).await, Ok(Ok(_)))
+}
+
+pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
+    let has_quorum = check_quorum(context).await;
+    Probe { has_quorum, certificates: read_expiries(context).await, report: build_report(context) }
+}
+
+/// If this node's ledger may be out of date and another node's is not, that node builds the status.
+pub(crate) async fn build_status(context: &NodeContext) -> ClusterStatus {
+    let survey = collect_current_survey(context).await;
+    if !survey.find_probe(context.config.node_id).is_some_and(|probe| probe.has_quorum)
+        && let Some((node, _)) = survey.iterate_probes().find(|(_, probe)| probe.has_quorum)
+        && let Ok(status) = call_node(context, node, NodeRequest::BuildStatus, 2 * PROBE_TIMEOUT).await
+    {
+        return status;
+    }
+    context.ledger.read(|ledger| assemble_status(context, ledger, &survey))
+}
+
+pub(crate) async fn build_local_status(context: &NodeContext) -> ClusterStatus {
+    let survey = collect_current_survey(context).await;
+    context.ledger.read(|ledger| assemble_status(context, ledger, &survey))
+}
+
+/// Probing this node catches its ledger up, which may reveal other nodes than the ones probed.
+async fn collect_current_survey(context: &NodeContext) -> Survey {
+    let survey = Survey::collect(context).await;
+    let is_current = context.list_nodes().iter().all(|node| survey.0.contains_key(&node.id));
+    if is_current { survey } else { Survey::collect(context).await }
+}
+
+fn assemble_status(context: &NodeContext, ledger: &Ledger, survey: &Survey) -> ClusterStatus {
+    let list_stripes = |group| {
+        let stripes = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_group_stripes(group));
+        stripes.map(|stripe| survey.build_stripe_status(ledger.get_placement().get_stripe(stripe))).collect()
+    };
+    let experts = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_experts());
+    ClusterStatus {
+        version: ledger.get_latest_version(),
+        open_round: ledger.get_open_round(),
+        closing_round: ledger.get_closing_round(),
+        remaining_ms: ledger.get_remaining_ms(get_unix_millis()),
+        is_paused: ledger.is_paused(),
+        acknowledged_count: ledger.get_round(ledger.get_open_round()).map_or(0, |round| round.submissions.len()),
+        pending_count: ledger.get_pending_count(),
+        retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
+        pinned_versions: ledger.get_pinned_versions().iter().copied().collect(),
+        settings: ledger.get_settings().clone(),
+        ledger_leader: survey.find_leader().map(|node| survey.get_name(node)),
+        nodes: list_node_statuses(ledger, survey),
+        gate: list_stripes(Group::Gate),
+        experts: experts.map(|index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) }).collect(),
+        problems: list_problems(ledger, survey, &context.view.get_current()),
+    }
+}
+
+fn list_node_statuses(ledger: &Ledger, survey: &Survey) -> Vec<NodeStatus> {
+    let mut stripe_counts = BTreeMap::<NodeId, usize>::new();
+    for node in ledger.get_placement().stripes.iter().flat_map(StripePlacement::iterate_holders) {
+        *stripe_counts.entry(node).or_default() += 1;
+    }
+    let statuses = survey.0.values().map(|(spec, result)| {
+        let (probe, record) = (result.as_ref().ok(), ledger.iterate_nodes().find(|record| record.spec.id == spec.id));
+        NodeStatus {
+            id: spec.id,
+            name: spec.name.clone(),
+            zone: spec.zone.clone(),
+            is_reachable: probe.is_some(),
+            ready: probe.is_some_and(Probe::is_ready),
+            is_voter: record.is_some_and(|record| record.is_voter),
+            is_draining: record.is_some_and(|record| record.state != moefed_ledger::NodeState::Active),
+            stripe_count: stripe_counts.get(&spec.id).copied().unwrap_or(0),
+            shard: probe.map(|probe| probe.report.shard.clone()),
+        }
+    });
+    statuses.collect()
+}
