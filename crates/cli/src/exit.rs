@@ -8,6 +8,7 @@ use moefed_client::ClientError;
 use moefed_platform::ConfigError;
 use moefed_protocol::layout::LayoutError;
 use moefed_provision::InputError;
+use moefed_server::NodeError;
 use serde::Serialize;
 
 use crate::context::print_line;
@@ -64,6 +65,7 @@ fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatu
     let is_bad_input = error.is::<ConfigError>()
         || error.is::<InputError>()
         || error.is::<LayoutError>()
+        || matches!(error.downcast_ref(), Some(NodeError::InvalidConfig(_)))
         || error.downcast_ref().is_some_and(CheckpointError::is_bad_input);
     is_bad_input.then_some(ExitStatus::BadInput)
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod cluster_start;
 mod completions;
 mod model;
+mod node;
 mod records;
 mod round;
 mod settings;
@@ -25,6 +26,7 @@ pub enum Command {
     /// Download the model and submit deltas, as a training site
     #[command(subcommand)]
     Site(site::SiteCommand),
+    Node(node::NodeCommand),
     Status(status::StatusCommand),
     /// Close, pause, resume and look up rounds
     #[command(subcommand)]
@@ -49,6 +51,7 @@ impl Command {
         match self {
             Self::Cluster(command) => block_on(command.run(context)),
             Self::Site(command) => block_on(command.run(context)),
+            Self::Node(command) => block_on(command.run()),
             Self::Status(command) => block_on(command.run(context)),
             Self::Round(command) => block_on(command.run(context)),
             Self::Model(command) => block_on(command.run(context)),
@@ -62,7 +65,8 @@ impl Command {
     }
 
     pub fn get_default_log_filter(&self) -> &'static str {
-        "warn"
+        // The consensus crate logs what matters of openraft's events, which include one for each failed heartbeat.
+        if matches!(self, Self::Node(_)) { "info,openraft=off" } else { "warn" }
     }
 }
 
