@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use crate::leadership::LeaderContact;
 use crate::node::{Node, RaftHandle};
 use crate::peer::{
-    AppendRejection, CommitFence, Envelope, GetReadIndex, GetReport, PreVote, Propose, ReadArchive, Reply, Request,
-    SnapshotPage, TrustDisk,
+    AppendRejection, CommitFence, Envelope, GetReadIndex, GetReport, PreVote, Propose, ReadArchive, ReadEntries,
+    RelayedAppend, Reply, Request, SnapshotPage, TrustDisk,
 };
 use crate::raft_types::{LogId, Snapshot, Types, Vote};
 use crate::storage::SnapshotRecord;
@@ -22,6 +22,13 @@ impl<M: StateMachine> Node<M> {
             AppendEntriesRequest::<Types>::OPERATION => {
                 self.serve_request(body, |request, sender_address| self.handle_append(request, sender_address)).await
             }
+            RelayedAppend::OPERATION => {
+                let handle_relayed_append = |relayed, sender_address| async {
+                    self.handle_append(self.complete_append(relayed).await?, sender_address).await
+                };
+                self.serve_request(body, handle_relayed_append).await
+            }
+            ReadEntries::OPERATION => self.serve_request(body, |query, _| self.read_entries(query)).await,
             VoteRequest::<Types>::OPERATION => {
                 let handle_vote = |request: VoteRequest<Types>, sender_address| async move {
                     let raft = self.admit_candidate(&request, sender_address)?;
@@ -56,12 +63,7 @@ impl<M: StateMachine> Node<M> {
             }
             GetReadIndex::OPERATION => self.serve_request(body, |GetReadIndex, _| self.get_read_index()).await,
             GetReport::OPERATION => self.serve_request(body, |GetReport, _| self.build_report()).await,
-            CommitFence::OPERATION => {
-                let commit_fence = |CommitFence, _| async {
-                    Ok(self.get_raft()?.write_blank().await.map_err(ConsensusError::from_cause)?.log_id)
-                };
-                self.serve_request(body, commit_fence).await
-            }
+            CommitFence::OPERATION => self.serve_request(body, |CommitFence, _| self.commit_fence()).await,
             TrustDisk::OPERATION => {
                 self.serve_request(body, |TrustDisk { incarnation }, _| async move { self.trust_disk(incarnation) })
                     .await

@@ -18,6 +18,7 @@ mod node;
 mod peer;
 mod raft_types;
 mod recovery;
+mod relay;
 mod runtime;
 mod state_machine;
 mod storage;

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::forwarding::MAX_UNFLUSHED_BYTES;
 use crate::node::{MAINTENANCE_INTERVAL, Node, RaftHandle};
 use crate::raft_types::{Membership, Peer, Types};
+use crate::relay::assign_parents;
 use crate::{Member, StateMachine};
 
 /// A node that is at most this many entries behind has caught up.
@@ -62,7 +63,10 @@ impl<M: StateMachine> Node<M> {
                 continue;
             }
             let metrics = raft.metrics().borrow_watched().clone();
-            let Some(step) = self.choose_step(&metrics) else { continue };
+            let current_ids = self.list_current_nodes(&metrics);
+            *self.network.control.parent_addresses.lock() =
+                assign_parents(metrics.membership_config.membership(), &current_ids);
+            let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
             tracing::info!(?step, "changing the ledger's membership");
             let change = match step {
                 Step::SetNodes(nodes) => ChangeMembers::ReplaceAllNodes(nodes),
@@ -86,29 +90,32 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    fn choose_step(&self, metrics: &RaftMetrics<Types>) -> Option<Step> {
-        let has_applied_earlier_terms = metrics.last_applied?.leader_id == metrics.vote.leader_id;
-        if !has_applied_earlier_terms || metrics.membership_config != metrics.committed_membership_config {
-            return None;
-        }
-        let (leader_id, membership) = (self.config.node_id, metrics.membership_config.membership());
+    /// Returns this node, which leads, and the nodes that respond and have caught up.
+    fn list_current_nodes(&self, metrics: &RaftMetrics<Types>) -> BTreeSet<u32> {
         let required_index = metrics.local_committed.next_index().saturating_sub(MAX_LAG_ENTRY_COUNT).max(1);
         let is_responding = |node_id| {
             let acknowledged_at = metrics.heartbeat.as_ref().and_then(|times| *times.get(node_id)?);
             acknowledged_at.is_some_and(|time| time.elapsed() < self.config.tuning.election_timeout)
         };
-        let mut current_ids: BTreeSet<u32> = (metrics.replication.as_ref()?.iter())
+        (metrics.replication.iter().flatten())
             .filter(|(node_id, matching)| matching.next_index() >= required_index && is_responding(node_id))
             .map(|(node_id, _)| *node_id)
-            .collect();
+            .chain([self.config.node_id])
+            .collect()
+    }
+
+    fn choose_step(&self, metrics: &RaftMetrics<Types>, current_ids: &BTreeSet<u32>) -> Option<Step> {
+        let membership = metrics.membership_config.membership();
         if self.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
-            let last_log_id = self.storage.log.get_last_log_id();
-            let matching = metrics.replication.as_ref()?;
+            let (last_log_id, matching) = (self.storage.log.get_last_log_id(), metrics.replication.as_ref()?);
             let has_whole_log = |node_id: &u32| matching.get(node_id) == Some(&last_log_id);
             return membership.voter_ids().find(has_whole_log).map(Step::TransferLeadership);
         }
-        current_ids.insert(leader_id);
+        let has_applied_earlier_terms = metrics.last_applied?.leader_id == metrics.vote.leader_id;
+        if !has_applied_earlier_terms || metrics.membership_config != metrics.committed_membership_config {
+            return None;
+        }
         let desired = self.storage.state.read_machine(|machine, _| machine.list_members());
-        plan_step(membership, &desired, leader_id, &current_ids)
+        plan_step(membership, &desired, self.config.node_id, current_ids)
     }
 }

@@ -1,5 +1,6 @@
 //! openraft's outgoing requests, with their timeouts and the pacing of learners.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
@@ -12,12 +13,13 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::ConsensusError;
 use crate::config::PAGE_BYTES;
-use crate::peer::{PeerClient, PreVote, Request, SnapshotPage};
-use crate::raft_types::{Peer, Snapshot, Types, Vote, get_entry_bytes};
+use crate::peer::{AppendRejection, PeerClient, PreVote, RelayedAppend, Request, SnapshotPage};
+use crate::raft_types::{LogId, Peer, Snapshot, Types, Vote, get_entry_bytes};
 
 /// Covers an fsync on a saturated disk. A request that times out is sent again and loses no progress.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,8 +27,14 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 const SNAPSHOT_PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The slowest transfer that is not taken for a failure.
 const MIN_BYTES_PER_SECOND: f64 = 1e6;
-/// Limits replication to all learners together to 4,000 requests a second; the entries in between form batches.
-const LEARNER_REQUEST_SPACING: Duration = Duration::from_micros(250);
+/// Limits replication to all learners together to 2,000 requests a second; the entries in between form batches.
+const LEARNER_REQUEST_SPACING: Duration = Duration::from_micros(500);
+/// Lets an idle learner receive an entry and its commit without a pause.
+const BURST_REQUEST_COUNT: u32 = 2;
+/// A smaller batch costs the leader less to send than the relay costs the learner.
+const MIN_RELAYED_BYTES: usize = 16 << 10;
+/// How long a learner is sent its entries directly after its parent has failed it.
+const RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What the rest of the node tells the connections.
 #[derive(Default)]
@@ -34,6 +42,8 @@ pub(crate) struct NetworkControl {
     /// Stops the leader's messages, so that followers that hear it but cannot answer it elect another.
     pub is_muted: AtomicBool,
     pub learner_count: AtomicU32,
+    /// See [`crate::relay`].
+    pub parent_addresses: Mutex<BTreeMap<u32, String>>,
 }
 
 #[derive(Clone)]
@@ -47,13 +57,22 @@ pub(crate) struct Connection {
     target_id: u32,
     target: Peer,
     is_for_heartbeats: bool,
+    next_append_at: Instant,
+    next_relay_at: Instant,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Connection;
 
     async fn new_client(&mut self, target_id: u32, target: &Peer) -> Connection {
-        Connection { network: self.clone(), target_id, target: target.clone(), is_for_heartbeats: false }
+        Connection {
+            network: self.clone(),
+            target_id,
+            target: target.clone(),
+            is_for_heartbeats: false,
+            next_append_at: Instant::now(),
+            next_relay_at: Instant::now(),
+        }
     }
 
     async fn new_heartbeat_client(&mut self, target_id: u32, target: &Peer) -> Connection {
@@ -75,6 +94,31 @@ impl Connection {
         response.await.map_err(|error| Unreachable::new(&error))
     }
 
+    async fn send_append(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<Result<Option<LogId>, AppendRejection>, Unreachable<Types>> {
+        if self.is_for_heartbeats {
+            // One lost heartbeat must leave time for another before the follower campaigns.
+            return self.send_request(&request, self.network.client.config.tuning.election_timeout * 5 / 8).await;
+        }
+        let batch_bytes = request.entries.iter().map(get_entry_bytes).sum();
+        let timeout = add_transfer_time(APPEND_TIMEOUT, batch_bytes);
+        let parent_address = self.network.control.parent_addresses.lock().get(&self.target_id).cloned();
+        if let (Some(parent_address), Some(last_entry)) = (parent_address, request.entries.last())
+            && batch_bytes >= MIN_RELAYED_BYTES
+            && Instant::now() >= self.next_relay_at
+        {
+            let request = AppendEntriesRequest { entries: Vec::new(), ..request };
+            let relayed = RelayedAppend { request, last_log_id: last_entry.log_id, parent_address };
+            match self.send_request(&relayed, timeout).await {
+                Ok(response) => return Ok(response),
+                Err(_) => self.next_relay_at = Instant::now() + RELAY_RETRY_INTERVAL,
+            }
+        }
+        self.send_request(&request, timeout).await
+    }
+
     async fn send_snapshot(&self, vote: Vote, encoded: Bytes) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         for offset in (0..encoded.len()).step_by(PAGE_BYTES) {
             let end = encoded.len().min(offset + PAGE_BYTES);
@@ -93,7 +137,7 @@ impl Connection {
     fn get_append_spacing(&self) -> Duration {
         match (self.target.is_electable, self.is_for_heartbeats) {
             (true, _) => Duration::ZERO,
-            (false, true) => self.network.client.config.tuning.heartbeat_interval,
+            (false, true) => self.network.client.config.tuning.election_timeout / 4,
             (false, false) => LEARNER_REQUEST_SPACING * self.network.control.learner_count.load(Ordering::Relaxed),
         }
     }
@@ -110,16 +154,13 @@ impl RaftNetworkV2<Types> for Connection {
         if self.network.control.is_muted.load(Ordering::Relaxed) {
             return Err(Unreachable::new(&ConsensusError::from_cause("the leader has lost its quorum")).into());
         }
-        let timeout = match self.is_for_heartbeats {
-            // One lost heartbeat must leave time for another before the follower campaigns.
-            true => self.network.client.config.tuning.election_timeout * 5 / 8,
-            false => add_transfer_time(APPEND_TIMEOUT, request.entries.iter().map(get_entry_bytes).sum()),
-        };
-        let next_request_at = Instant::now() + self.get_append_spacing();
-        let response = self.send_request(&request, timeout).await?;
-        // Waiting after the response, not before the request, sends an entry to an idle learner at once.
-        if Instant::now() < next_request_at {
-            sleep_until(next_request_at).await;
+        let (started_at, spacing) = (Instant::now(), self.get_append_spacing());
+        let response = self.send_append(request).await?;
+        // Waiting after the response, not before the request, keeps the next batch up to date.
+        let earliest_start = started_at.checked_sub(spacing * BURST_REQUEST_COUNT).unwrap_or(started_at);
+        self.next_append_at = self.next_append_at.max(earliest_start) + spacing;
+        if Instant::now() < self.next_append_at {
+            sleep_until(self.next_append_at).await;
         }
         Ok(response.map_err(Into::into))
     }

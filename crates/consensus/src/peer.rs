@@ -13,7 +13,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::raft_types::{EncodedCommand, LogId, Types, Vote};
+use crate::raft_types::{EncodedCommand, Entry, LogId, Types, Vote};
 use crate::recovery::Report;
 use crate::storage::RecordHash;
 use crate::{ConsensusConfig, ConsensusError};
@@ -39,6 +39,8 @@ macro_rules! declare_request {
 }
 
 declare_request!(AppendEntriesRequest<Types>, "append", Result<Option<LogId>, AppendRejection>);
+declare_request!(RelayedAppend, "relayed-append", Result<Option<LogId>, AppendRejection>);
+declare_request!(ReadEntries, "entries", Vec<Entry>);
 declare_request!(VoteRequest<Types>, "vote", VoteResponse<Types>);
 declare_request!(PreVote, "pre-vote", VoteResponse<Types>);
 declare_request!(TransferLeaderRequest<Types>, "transfer-leader", TransferLeaderResponse<Types>);
@@ -52,6 +54,20 @@ declare_request!(ReadArchive, "archive", Vec<Option<Bytes>>, Lane::Bulk);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PreVote(pub VoteRequest<Types>);
+
+/// An append without its entries, which end at `last_log_id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayedAppend {
+    pub request: AppendEntriesRequest<Types>,
+    pub last_log_id: LogId,
+    pub parent_address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadEntries {
+    pub first_index: u64,
+    pub last_log_id: LogId,
+}
 
 /// Part of a snapshot. The response to the last page is the receiver's vote after the installation.
 #[derive(Serialize, Deserialize)]

@@ -28,7 +28,7 @@ use crate::raft_types::LogId;
 use crate::{ConsensusError, StateMachine};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -220,6 +220,16 @@ impl<M: StateMachine> Node<M> {
             is_complete: self.storage.log.is_complete(),
             log,
         })
+    }
+
+    /// Fails as soon as the quorum is lost, so that the recovering node turns to the poll.
+    pub async fn commit_fence(&self) -> Result<LogId, ConsensusError> {
+        let mut leader = self.leader.leader_id.subscribe();
+        tokio::select! {
+            biased;
+            response = self.get_raft()?.write_blank() => Ok(response.map_err(ConsensusError::from_cause)?.log_id),
+            _ = leader.wait_for(Option::is_none) => Err(ConsensusError::from_cause("the leader has lost its quorum")),
+        }
     }
 
     /// Tells every reachable node with a complete directory to trust it.

@@ -36,15 +36,16 @@ impl Directory {
         self.file_system.lock_file(&self.path.join("lock")).map_err(|source| self.describe_io_error("lock", source))
     }
 
-    /// Renames the subdirectory `source` to `destination`, whose previous contents are deleted.
-    pub fn replace_subdirectory(&self, source: &str, destination: &str) -> Result<(), ConsensusError> {
-        let destination_path = self.path.join(destination);
-        let has_destination = self.list_names()?.iter().any(|name| name == destination);
-        let removal = if has_destination { self.file_system.remove_directory(&destination_path) } else { Ok(()) };
-        removal
-            .and_then(|()| self.file_system.rename(&self.path.join(source), &destination_path))
-            .and_then(|()| self.sync())
-            .map_err(|error| self.describe_io_error(source, error))
+    pub fn remove_subdirectory(&self, name: &str) -> Result<(), ConsensusError> {
+        self.file_system.remove_directory(&self.path.join(name)).map_err(|source| self.describe_io_error(name, source))
+    }
+
+    /// Returns the numbers in the entry names that consist of `prefix` and a number, in ascending order.
+    pub fn list_numbers(&self, prefix: &str) -> Result<Vec<u64>, ConsensusError> {
+        let names = self.list_names()?;
+        let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     pub fn list_names(&self) -> Result<Vec<String>, ConsensusError> {

@@ -91,9 +91,7 @@ pub(super) struct SegmentWriter {
 impl SegmentWriter {
     /// Replays the segments and cuts off a torn frame. All that it returns is durable.
     pub fn load(directory: Directory, config: &ConsensusConfig) -> Result<(Self, LogState), ConsensusError> {
-        let names = directory.list_names()?;
-        let numbers: Vec<u64> =
-            names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
+        let numbers = directory.list_numbers(SEGMENT_PREFIX)?;
         let mut writer = Self {
             directory,
             owner: Owner { cluster_id: config.cluster_id.clone(), node_id: config.node_id },

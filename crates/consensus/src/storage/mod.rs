@@ -1,7 +1,8 @@
-//! The ledger directory: `raft/` holds the log segments and the snapshot, and `archive/` the permanent records.
+//! The ledger directory: `raft-<generation>/` holds the log segments and the snapshot, and `archive/` the permanent
+//! records.
 //!
-//! A `raft/` that fails verification is moved to `corrupt/`, and the node starts as if its disk were empty. A record
-//! with a valid checksum that this release cannot read is an error, and nothing is moved.
+//! When the latest generation fails verification, the node starts an empty one and keeps the corrupt one for
+//! inspection. A record with a valid checksum that this release cannot read is an error, and nothing is changed.
 
 mod archive;
 mod disk;
@@ -26,8 +27,7 @@ use crate::{ConsensusConfig, ConsensusError, StateMachine};
 
 /// The version of every record in the directory.
 const FORMAT_VERSION: u32 = 1;
-const RAFT_DIRECTORY: &str = "raft";
-const QUARANTINE_DIRECTORY: &str = "corrupt";
+const GENERATION_PREFIX: &str = "raft-";
 
 pub(crate) struct Storage<M> {
     pub log: LogStore,
@@ -42,14 +42,7 @@ impl<M: StateMachine> Storage<M> {
         let (directory_lock, archive, loaded) = process::run_blocking(move || {
             let root = Directory::open(file_system, config.directory.clone())?;
             let directory_lock = root.lock()?;
-            let loaded = match load_raft_directory::<M>(&root, &config) {
-                Err(ConsensusError::Format { path, source: RecordError::Corrupt }) => {
-                    tracing::error!(path = %path.display(), "the ledger is corrupt; fetching it again from the peers");
-                    root.replace_subdirectory(RAFT_DIRECTORY, QUARANTINE_DIRECTORY)?;
-                    load_raft_directory(&root, &config)
-                }
-                result => result,
-            }?;
+            let loaded = load_latest_generation::<M>(&root, &config)?;
             Ok::<_, ConsensusError>((directory_lock, Archive::load(root.open_subdirectory("archive")?)?, loaded))
         })
         .await?;
@@ -67,11 +60,27 @@ struct LoadedDirectory<M> {
     snapshot: Option<LoadedSnapshot<M>>,
 }
 
-fn load_raft_directory<M: StateMachine>(
+fn load_latest_generation<M: StateMachine>(
     root: &Directory,
     config: &ConsensusConfig,
 ) -> Result<LoadedDirectory<M>, ConsensusError> {
-    let directory = root.open_subdirectory(RAFT_DIRECTORY)?;
+    let get_name = |generation: u64| format!("{GENERATION_PREFIX}{generation}");
+    let mut generations = root.list_numbers(GENERATION_PREFIX)?;
+    let latest = generations.pop().unwrap_or(0);
+    match load_generation(root.open_subdirectory(&get_name(latest))?, config) {
+        Err(ConsensusError::Format { path, source: RecordError::Corrupt }) => {
+            tracing::error!(path = %path.display(), "the ledger is corrupt; fetching it again from the peers");
+            generations.into_iter().try_for_each(|generation| root.remove_subdirectory(&get_name(generation)))?;
+            load_generation(root.open_subdirectory(&get_name(latest + 1))?, config)
+        }
+        result => result,
+    }
+}
+
+fn load_generation<M: StateMachine>(
+    directory: Directory,
+    config: &ConsensusConfig,
+) -> Result<LoadedDirectory<M>, ConsensusError> {
     let snapshot = LoadedSnapshot::load(&directory)?;
     let (writer, log_state) = SegmentWriter::load(directory.clone(), config)?;
     if !log_state.is_consistent_with(snapshot.as_ref().and_then(LoadedSnapshot::get_last_log_id)) {

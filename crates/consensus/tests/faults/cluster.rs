@@ -1,0 +1,293 @@
+//! A simulated cluster that replicates a list of numbers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, ConsensusStatus, Member, StateMachine, Tuning};
+use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+/// Every value that is a multiple of this is also archived.
+pub const ARCHIVE_STRIDE: u64 = 8;
+pub const DIRECTORY: &str = "/ledger";
+/// Simulated time after which a wait is reported as a lack of progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct NumberList {
+    members: Vec<Member>,
+    /// The log index at which each value was first applied.
+    pub indexes: BTreeMap<u64, u64>,
+    membership_version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    SetMembers { version: u64, members: Vec<Member> },
+    Add { value: u64, padding: Bytes },
+}
+
+impl StateMachine for NumberList {
+    type Command = Command;
+    type Response = u64;
+
+    fn apply(&mut self, log_index: u64, command: Command, archive: &mut Vec<(String, Vec<u8>)>) -> u64 {
+        match command {
+            Command::SetMembers { version, members } => {
+                if version > self.membership_version {
+                    (self.membership_version, self.members) = (version, members);
+                }
+                self.membership_version
+            }
+            Command::Add { value, .. } => *self.indexes.entry(value).or_insert_with(|| {
+                if value.is_multiple_of(ARCHIVE_STRIDE) {
+                    archive.push((value.to_string(), create_archive_value(value)));
+                }
+                log_index
+            }),
+        }
+    }
+
+    fn list_members(&self) -> Vec<Member> {
+        self.members.clone()
+    }
+}
+
+pub fn create_archive_value(value: u64) -> Vec<u8> {
+    format!("record {value}; ").repeat(100).into_bytes()
+}
+
+pub fn get_host(node_id: usize) -> String {
+    format!("node-{node_id}")
+}
+
+fn get_address(node_id: usize) -> String {
+    format!("{}:1", get_host(node_id))
+}
+
+#[derive(Clone)]
+pub struct RunningNode {
+    pub process: SimulatedProcess,
+    pub consensus: Consensus<NumberList>,
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub network: SimulatedNetwork,
+    pub disks: Vec<Arc<SimulatedDisk>>,
+    pub assume_no_disk_rollback: bool,
+    pub padding_bytes: usize,
+    /// The request bytes that each node has received from any peer, by operation.
+    pub received_bytes: Arc<Mutex<BTreeMap<(usize, String), usize>>>,
+    /// Peer operations that no node serves.
+    pub refused_operations: Arc<Mutex<Vec<&'static str>>>,
+    nodes: Mutex<BTreeMap<usize, RunningNode>>,
+    /// The first log index of every acknowledged value.
+    acknowledged: Mutex<BTreeMap<u64, u64>>,
+    last_number: Mutex<u64>,
+}
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < PROGRESS_TIMEOUT, "no progress while waiting until {description}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Cluster {
+    pub fn new(simulation: Simulation, node_count: usize) -> Self {
+        Self {
+            network: simulation.create_network(),
+            disks: (0..node_count).map(|_| simulation.create_disk()).collect(),
+            simulation,
+            assume_no_disk_rollback: false,
+            padding_bytes: 100,
+            received_bytes: Arc::default(),
+            refused_operations: Arc::default(),
+            nodes: Mutex::default(),
+            acknowledged: Mutex::default(),
+            last_number: Mutex::new(0),
+        }
+    }
+
+    /// Starts all nodes and creates a cluster whose voters are the first `voter_count` of them.
+    pub async fn create(self, voter_count: usize) -> Self {
+        self.start_stopped_nodes().await;
+        let command = self.build_members_command(0..self.disks.len(), &(0..voter_count).collect());
+        self.call_node(0, |node| async move { node.create_cluster(command).await }).await.unwrap().unwrap();
+        self.wait_for_seats().await;
+        self
+    }
+
+    pub fn build_config(&self, node_id: usize) -> ConsensusConfig {
+        ConsensusConfig {
+            node_id: node_id as u32,
+            cluster_id: "test".into(),
+            peer_address: get_address(node_id),
+            seed_addresses: (0..self.disks.len().min(5)).map(get_address).collect(),
+            directory: DIRECTORY.into(),
+            assume_no_disk_rollback: self.assume_no_disk_rollback,
+            tuning: Tuning {
+                snapshot_entry_count: 40,
+                retained_entry_count: 16,
+                segment_bytes: 8 << 10,
+                archive_scrub_interval: Duration::from_secs(10),
+                ..Tuning::default()
+            },
+        }
+    }
+
+    pub async fn try_start_node(&self, node_id: usize, config: ConsensusConfig) -> Result<(), ConsensusError> {
+        let process = self.simulation.start_process(&get_host(node_id));
+        let transport = self.network.create_transport(&get_host(node_id));
+        let start = Consensus::<NumberList>::start(config, self.disks[node_id].clone(), transport);
+        let consensus = process.run(start).await.expect("no fault is injected during the start")?;
+        let (server, received_bytes) = (consensus.clone(), self.received_bytes.clone());
+        let refused_operations = self.refused_operations.clone();
+        self.network.serve(&get_address(node_id), &process, move |request| {
+            let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap().to_owned();
+            *received_bytes.lock().entry((node_id, operation.clone())).or_default() += request.body().len();
+            let operation = if refused_operations.lock().contains(&&*operation) { "refused".into() } else { operation };
+            let server = server.clone();
+            async move {
+                match server.handle_peer_request(&operation, request.into_body()).await {
+                    Ok(body) => http::Response::new(body),
+                    Err(error) => http::Response::builder().status(400).body(error.to_string().into()).unwrap(),
+                }
+            }
+        });
+        self.nodes.lock().insert(node_id, RunningNode { process, consensus });
+        Ok(())
+    }
+
+    pub async fn start_node(&self, node_id: usize) {
+        self.crash_node(node_id);
+        self.try_start_node(node_id, self.build_config(node_id)).await.unwrap();
+    }
+
+    pub async fn start_stopped_nodes(&self) {
+        for node_id in 0..self.disks.len() {
+            if self.get_node(node_id).is_none() {
+                self.start_node(node_id).await;
+            }
+        }
+    }
+
+    pub fn crash_node(&self, node_id: usize) {
+        let node = self.nodes.lock().remove(&node_id);
+        node.inspect(|node| node.process.crash());
+    }
+
+    pub fn cut_power(&self, node_ids: impl IntoIterator<Item = usize>) {
+        for node_id in node_ids {
+            self.crash_node(node_id);
+            self.disks[node_id].lose_power();
+        }
+    }
+
+    pub fn isolate_node(&self, node_id: usize) {
+        (0..self.disks.len()).for_each(|other| self.network.partition_hosts(&get_host(node_id), &get_host(other)));
+    }
+
+    pub fn get_node(&self, node_id: usize) -> Option<RunningNode> {
+        self.nodes.lock().get(&node_id).filter(|node| node.process.is_alive()).cloned()
+    }
+
+    pub fn list_running_nodes(&self) -> Vec<usize> {
+        (0..self.disks.len()).filter(|node_id| self.get_node(*node_id).is_some()).collect()
+    }
+
+    pub fn get_status(&self, node_id: usize) -> ConsensusStatus {
+        self.get_node(node_id).map(|node| node.consensus.get_status()).unwrap_or_default()
+    }
+
+    pub fn get_leader(&self) -> usize {
+        (0..self.disks.len()).find(|node_id| self.get_status(*node_id).is_leader).unwrap()
+    }
+
+    /// Runs `call` in the node's process. Returns `None` if the node is down or crashes meanwhile.
+    pub async fn call_node<F: Future<Output: Send + 'static> + Send + 'static>(
+        &self,
+        node_id: usize,
+        call: impl FnOnce(Consensus<NumberList>) -> F,
+    ) -> Option<F::Output> {
+        let node = self.get_node(node_id)?;
+        node.process.run(call(node.consensus)).await
+    }
+
+    pub async fn wait_for_seats(&self) {
+        for node_id in self.list_running_nodes() {
+            wait_until(&format!("node {node_id} has its seat"), || self.get_status(node_id).has_seat).await;
+        }
+    }
+
+    fn allocate_number(&self) -> u64 {
+        let mut last_number = self.last_number.lock();
+        *last_number += 1;
+        *last_number
+    }
+
+    pub fn build_members_command(&self, node_ids: impl Iterator<Item = usize>, voter_ids: &BTreeSet<usize>) -> Command {
+        let create_member =
+            |id| Member { node_id: id as u32, peer_address: get_address(id), is_voter: voter_ids.contains(&id) };
+        Command::SetMembers { version: self.allocate_number(), members: node_ids.map(create_member).collect() }
+    }
+
+    /// Proposes a new value through `node_id`, and returns whether it was acknowledged.
+    pub async fn try_add_value(&self, node_id: usize) -> bool {
+        let value = self.allocate_number();
+        let command = Command::Add { value, padding: vec![1; self.padding_bytes].into() };
+        match self.call_node(node_id, |node| async move { node.propose(command).await }).await {
+            Some(Ok((index, _))) => self.acknowledged.lock().insert(value, index).is_none(),
+            Some(Err(error)) => {
+                assert!(error.is_retryable(), "{error}");
+                false
+            }
+            None => false,
+        }
+    }
+
+    pub async fn add_values(&self, node_id: usize, value_count: usize) {
+        for _ in 0..value_count {
+            assert!(self.try_add_value(node_id).await, "{:?}", self.get_status(node_id));
+        }
+    }
+
+    /// Returns whether a read barrier succeeded. The node must then have every value acknowledged before it.
+    pub async fn try_check_node(&self, node_id: usize) -> bool {
+        let expected = self.acknowledged.lock().clone();
+        let read = |node: Consensus<NumberList>| async move {
+            node.wait_for_read_barrier().await.ok().map(|_| node.read(|list, _| list.indexes.clone()))
+        };
+        let Some(actual) = self.call_node(node_id, read).await.flatten() else { return false };
+        for (value, index) in &expected {
+            assert_eq!(actual.get(value), Some(index), "value {value} on node {node_id}");
+        }
+        true
+    }
+
+    pub fn list_archived_values(&self) -> Vec<u64> {
+        self.acknowledged.lock().keys().copied().filter(|value| value.is_multiple_of(ARCHIVE_STRIDE)).collect()
+    }
+
+    pub async fn read_archive(&self, node_id: usize, value: u64) -> Result<Option<Vec<u8>>, ConsensusError> {
+        self.call_node(node_id, |node| async move { node.read_archive(&value.to_string()).await }).await.unwrap()
+    }
+
+    /// Checks that every running node gets its seat, accepts a proposal, and has all acknowledged values and records.
+    pub async fn check_running_nodes(&self) {
+        self.wait_for_seats().await;
+        for node_id in self.list_running_nodes() {
+            self.add_values(node_id, 1).await;
+            assert!(self.try_check_node(node_id).await, "{:?}", self.get_status(node_id));
+            for value in self.list_archived_values() {
+                assert_eq!(self.read_archive(node_id, value).await.unwrap(), Some(create_archive_value(value)));
+            }
+        }
+    }
+}

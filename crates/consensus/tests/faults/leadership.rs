@@ -1,0 +1,105 @@
+use std::time::Duration;
+
+use moefed_consensus::{ConsensusError, MAX_COMMAND_BYTES};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Command, get_host, wait_until};
+use crate::run_seeds;
+
+#[test]
+fn requests_to_a_paused_leader_move_to_its_successor() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 6).create(5).await;
+        let leader_id = cluster.get_leader();
+        let leader = cluster.get_node(leader_id).unwrap();
+        leader.process.pause();
+        let outcomes = tokio::join!(biased; cluster.try_add_value((leader_id + 1) % 5), cluster.try_check_node(5));
+        assert_eq!(outcomes, (true, true));
+        leader.process.resume();
+        assert!(cluster.try_check_node(leader_id).await);
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn an_isolated_leader_serves_no_read_and_reports_no_leader() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let leader_id = cluster.get_leader();
+        cluster.isolate_node(leader_id);
+        assert!(!cluster.try_check_node(leader_id).await);
+        assert_eq!((cluster.get_status(leader_id).leader, cluster.get_status(leader_id).has_seat), (None, false));
+        cluster.add_values((leader_id + 1) % 3, 3).await;
+        cluster.network.heal_partitions();
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_receive_is_replaced() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let [leader_id, follower_ids @ ..] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
+        follower_ids.iter().for_each(|id| cluster.network.block_route(&get_host(*id), &get_host(leader_id)));
+        wait_until("a follower leads", || follower_ids.iter().any(|id| cluster.get_status(*id).is_leader)).await;
+        cluster.add_values(follower_ids[0], 3).await;
+    });
+}
+
+#[test]
+fn neither_a_returning_follower_nor_slow_disks_cause_an_election() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 5).create(5).await;
+        let (leader_id, term) = (cluster.get_leader(), cluster.get_status(cluster.get_leader()).term);
+        cluster.isolate_node((leader_id + 1) % 5);
+        sleep(Duration::from_secs(10)).await;
+        cluster.network.heal_partitions();
+        cluster.start_node((leader_id + 2) % 5).await;
+        cluster.check_running_nodes().await;
+        (0..5).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(1500)));
+        cluster.add_values(leader_id, 50).await;
+        assert!((0..5).all(|node_id| cluster.get_status(node_id).term == term));
+    });
+}
+
+#[test]
+fn an_election_completes_on_disks_slower_than_the_election_timeout() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        (0..3).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_secs(3)));
+        cluster.crash_node(cluster.get_leader());
+        let applied_index = (0..3).map(|node_id| cluster.get_status(node_id).applied_index).max().unwrap();
+        wait_until("a new leader commits", || (0..3).any(|id| cluster.get_status(id).applied_index > applied_index))
+            .await;
+    });
+}
+
+#[test]
+fn concurrent_read_barriers_share_requests() {
+    run_seeds(1, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let leader_id = cluster.get_leader();
+        let count_request_bytes = async |barrier_count| {
+            cluster.received_bytes.lock().clear();
+            let barriers = (0..barrier_count).map(|_| cluster.try_check_node((leader_id + 1) % 3));
+            assert!(futures::future::join_all(barriers).await.into_iter().all(|has_succeeded| has_succeeded));
+            cluster.received_bytes.lock()[&(leader_id, "read-index".to_owned())]
+        };
+        assert_eq!(count_request_bytes(100).await, 2 * count_request_bytes(1).await);
+    });
+}
+
+#[test]
+fn oversized_commands_and_invalid_requests_are_refused() {
+    run_seeds(1, async |simulation| {
+        let cluster = Cluster::new(simulation, 2).create(1).await;
+        let node = cluster.get_node(0).unwrap().consensus;
+        let command = Command::Add { value: 0, padding: vec![0; MAX_COMMAND_BYTES].into() };
+        assert!(matches!(node.propose(command).await, Err(ConsensusError::CommandTooLarge { .. })));
+        for operation in ["append", "vote", "snapshot", "propose", "unknown"] {
+            let response = node.handle_peer_request(operation, "not MessagePack".into()).await;
+            assert!(matches!(response, Err(ConsensusError::InvalidRequest(_))));
+        }
+        cluster.check_running_nodes().await;
+    });
+}

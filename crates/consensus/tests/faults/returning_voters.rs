@@ -1,0 +1,215 @@
+use std::time::Duration;
+
+use moefed_platform::simulation::{DiskSnapshot, Simulation};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::run_seeds;
+
+async fn resume_on_majority(cluster: &Cluster, node_id: usize) -> Result<(), String> {
+    let result = cluster.call_node(node_id, |node| async move { node.resume_on_majority().await }).await;
+    result.unwrap().map_err(|error| error.to_string())
+}
+
+/// Commits values on three of five voters and stops all five. Returns the three, the leader first, with images of
+/// their disks from before those values, and the other two.
+async fn commit_on_bare_majority(simulation: Simulation) -> (Cluster, Vec<(usize, DiskSnapshot)>, Vec<usize>) {
+    let cluster = Cluster::new(simulation, 5).create(5).await;
+    let mut node_ids: Vec<usize> = (0..5).map(|offset| (cluster.get_leader() + offset) % 5).collect();
+    let lagging_ids = node_ids.split_off(3);
+    let holders = node_ids.iter().map(|node_id| (*node_id, cluster.disks[*node_id].take_snapshot())).collect();
+    cluster.cut_power(lagging_ids.clone());
+    cluster.add_values(node_ids[0], 5).await;
+    cluster.cut_power(node_ids);
+    (cluster, holders, lagging_ids)
+}
+
+#[test]
+fn every_node_in_turn_returns_with_an_intact_empty_old_or_corrupt_disk() {
+    run_seeds(5, async |simulation| {
+        let cluster = Cluster::new(simulation, 5).create(5).await;
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
+        for damage_index in 0..4 {
+            for (node_id, disk) in cluster.disks.iter().enumerate() {
+                cluster.add_values(node_id, 10).await;
+                cluster.crash_node(node_id);
+                match damage_index {
+                    0 => {}
+                    1 => disk.wipe(),
+                    2 => disk.restore_snapshot(&images[node_id]),
+                    _ => assert!(disk.corrupt_random_file(|path| path.to_string_lossy().contains("raft-")).is_some()),
+                }
+                cluster.start_node(node_id).await;
+                cluster.wait_for_seats().await;
+            }
+            cluster.check_running_nodes().await;
+        }
+    });
+}
+
+#[test]
+fn any_number_of_voters_lose_power_at_once() {
+    run_seeds(5, async |simulation| {
+        for voter_count in [1, 2, 3, 5] {
+            let cluster = Cluster::new(simulation.clone(), voter_count).create(voter_count).await;
+            for restart_count in 1..=voter_count {
+                cluster.add_values(0, 15).await;
+                let first_id = simulation.choose_index(voter_count);
+                cluster.cut_power((0..restart_count).map(|offset| (first_id + offset) % voter_count));
+                cluster.start_stopped_nodes().await;
+                cluster.check_running_nodes().await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_rolling_restart_needs_no_operator_while_one_voter_stays_dead() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 5).create(5).await;
+        cluster.crash_node(4);
+        for node_id in 0..4 {
+            cluster.add_values(node_id, 5).await;
+            cluster.start_node(node_id).await;
+            cluster.check_running_nodes().await;
+        }
+    });
+}
+
+#[test]
+fn two_rolled_back_voters_wait_for_the_only_holder_of_an_entry() {
+    run_seeds(10, async |simulation| {
+        let (cluster, holders, lagging_ids) = commit_on_bare_majority(simulation.clone()).await;
+        let missing_id = holders[simulation.choose_index(3)].0;
+        for (node_id, image) in holders.iter().filter(|(node_id, _)| *node_id != missing_id) {
+            cluster.disks[*node_id].restore_snapshot(image);
+        }
+        for node_id in (0..5).filter(|node_id| *node_id != missing_id) {
+            cluster.start_node(node_id).await;
+        }
+        assert!(!cluster.try_add_value(lagging_ids[0]).await);
+        assert!(!cluster.try_check_node(lagging_ids[0]).await);
+        for node_id in cluster.list_running_nodes() {
+            assert_eq!(cluster.get_status(node_id).waiting_for, [missing_id as u32]);
+        }
+        cluster.start_node(missing_id).await;
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn a_rolled_back_voter_does_not_help_a_lagging_one_to_an_election() {
+    run_seeds(20, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let [leader_id, follower_id, lagging_id] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
+        let image = cluster.disks[follower_id].take_snapshot();
+        cluster.isolate_node(lagging_id);
+        cluster.add_values(leader_id, 5).await;
+        cluster.crash_node(follower_id);
+        cluster.disks[follower_id].restore_snapshot(&image);
+        // A process whose disk is full reports its log but cannot campaign, so the others get to try first.
+        cluster.start_node(leader_id).await;
+        cluster.disks[leader_id].set_capacity_bytes(Some(0));
+        cluster.start_node(follower_id).await;
+        cluster.network.heal_partitions();
+        assert!(!cluster.try_add_value(lagging_id).await);
+        cluster.disks[leader_id].set_capacity_bytes(None);
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn an_operator_resumes_a_majority_and_the_missing_voters_return_later() {
+    run_seeds(10, async |simulation| {
+        let (cluster, holders, lagging_ids) = commit_on_bare_majority(simulation).await;
+        for node_id in &lagging_ids {
+            cluster.start_node(*node_id).await;
+        }
+        assert!(resume_on_majority(&cluster, lagging_ids[0]).await.unwrap_err().contains("no majority"));
+        cluster.start_node(holders[1].0).await;
+        assert!(!cluster.try_add_value(lagging_ids[0]).await);
+        resume_on_majority(&cluster, lagging_ids[0]).await.unwrap();
+        cluster.check_running_nodes().await;
+        cluster.start_stopped_nodes().await;
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn an_emptied_voter_never_counts_toward_resuming() {
+    run_seeds(10, async |simulation| {
+        let (mut cluster, holders, lagging_ids) = commit_on_bare_majority(simulation.clone()).await;
+        cluster.assume_no_disk_rollback = simulation.choose_bool(0.5);
+        cluster.disks[holders[1].0].wipe();
+        for node_id in [holders[1].0, lagging_ids[0], lagging_ids[1]] {
+            cluster.start_node(node_id).await;
+        }
+        assert!(resume_on_majority(&cluster, lagging_ids[0]).await.unwrap_err().contains("no majority"));
+        assert!(!cluster.try_add_value(lagging_ids[0]).await);
+        cluster.start_node(holders[2].0).await;
+        resume_on_majority(&cluster, lagging_ids[0]).await.unwrap();
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn assume_no_disk_rollback_resumes_a_majority_unasked() {
+    run_seeds(10, async |simulation| {
+        let (mut cluster, holders, lagging_ids) = commit_on_bare_majority(simulation).await;
+        cluster.assume_no_disk_rollback = true;
+        for node_id in [holders[2].0, lagging_ids[0], lagging_ids[1]] {
+            cluster.start_node(node_id).await;
+        }
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn a_floor_that_was_never_flushed_does_not_block_the_election() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let [leader_id, follower_ids @ ..] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
+        // The leader holds an entry in memory only, and reports it to the followers but cannot replicate it.
+        cluster.disks[leader_id].set_capacity_bytes(Some(0));
+        cluster.refused_operations.lock().push("append");
+        cluster.cut_power(follower_ids);
+        assert!(!cluster.try_add_value(leader_id).await);
+        cluster.start_stopped_nodes().await;
+        let has_resumed = |node_id: &usize| !cluster.get_status(*node_id).voters.is_empty();
+        wait_until("the followers have resumed", || follower_ids.iter().all(has_resumed)).await;
+        cluster.cut_power([leader_id]);
+        cluster.disks[leader_id].set_capacity_bytes(None);
+        cluster.refused_operations.lock().clear();
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.get_status(follower_ids[0]).waiting_for, [leader_id as u32]);
+        cluster.start_node(leader_id).await;
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn a_voter_that_forgot_its_vote_does_not_follow_the_deposed_leader() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let old_leader_id = cluster.get_leader();
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
+        cluster.isolate_node(old_leader_id);
+        cluster.add_values((old_leader_id + 1) % 3, 3).await;
+        wait_until("the old leader has lost its quorum", || !cluster.get_status(old_leader_id).is_leader).await;
+        let leader_id = cluster.get_leader();
+        let voter_id = 3 - leader_id - old_leader_id;
+        cluster.crash_node(voter_id);
+        cluster.disks[voter_id].restore_snapshot(&images[voter_id]);
+        // The voter recovers by a poll, and then hears the deposed leader alone.
+        cluster.refused_operations.lock().push("append");
+        cluster.network.heal_partitions();
+        cluster.start_node(voter_id).await;
+        wait_until("the voter has resumed", || !cluster.get_status(voter_id).voters.is_empty()).await;
+        cluster.isolate_node(leader_id);
+        cluster.refused_operations.lock().clear();
+        assert!(!cluster.try_check_node(old_leader_id).await);
+        assert!(!cluster.try_add_value(old_leader_id).await);
+        cluster.network.heal_partitions();
+        cluster.check_running_nodes().await;
+    });
+}
