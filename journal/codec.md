@@ -72,7 +72,7 @@ slowest run's fastest stripe. The first row is commit `7c782ac`.
 | A + B + one mantissa bit in the key, not two (kept) | 20.985 | 2.47 | 4.39 | 3.35 |
 
 A came from the profile: for a `match` on the exponent, the compiler had made the base's load a masked load that waited
-for the gather, and 41% of the samples were on it. B also doubled the portable encoder, from 0.29 to 0.50 GB/s.
+for the gather, and 41% of the samples were on it. B also took the portable encoder from 0.29 to 0.50 GB/s.
 
 Two more changes were measured out of cache, as a node runs. Seconds per GB, median stripe, eight alternating runs:
 
@@ -101,4 +101,4 @@ shifts; ARM was not measured.
 
 The AVX-512 decoder has about 260 vector instructions for 64 values. At four a cycle and 2.6 GHz, that bounds it at
 10 GB/s, or 8 GB/s with the CRC, and it reaches 5 to 5.6. Closing that gap would save 0.2 of the 4.8 s. Encoding is
-over 100 times faster than a 20 Mbps link on every path, and was left there.
+at least 50 times faster than a 20 Mbps link, even on the portable path, and was left there.

@@ -31,7 +31,7 @@ The narrow sum alone halves the time and the memory; the prefetch alone removes 
 hardware would prefetch so plain a loop well enough. At 0.18 s per GB the loop moves 22 GB/s of sums on one core.
 
 A stripe that widens costs twice as much until the next reset, and holds both arrays while it converts. At production
-size that takes, for example, 400 sites with a million tokens each and deltas of 0.02, so the gate is the likely case.
+size that takes, for example, 400 sites with a million tokens each and deltas of 0.025, so the gate is the likely case.
 The memory budget still counts 16 bytes a parameter, because a single submission can force the widening.
 
 ## Computing the weights
