@@ -9,6 +9,7 @@ mod describe;
 mod exit;
 mod logging;
 mod model_file;
+mod shutdown;
 
 use std::process::ExitCode;
 

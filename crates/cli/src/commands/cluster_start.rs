@@ -8,12 +8,12 @@ use moefed_checkpoint::LayoutOptions;
 use moefed_protocol::Settings;
 use moefed_provision::{Deployment, LocalCluster, LocalClusterOptions};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::settings::SettingsOptions;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
 use crate::model_file::open_model;
+use crate::shutdown::run_until_signal;
 
 /// Run a cluster of node processes on this machine until SIGTERM or Ctrl-C
 ///
@@ -44,17 +44,8 @@ pub struct StartCommand {
 
 impl StartCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut hangup = signal(SignalKind::hangup())?;
         // Dropping the future kills the nodes.
-        tokio::select! {
-            biased;
-            _ = terminate.recv() => Ok(ExitStatus::Success),
-            _ = interrupt.recv() => Ok(ExitStatus::Success),
-            _ = hangup.recv() => Ok(ExitStatus::Success),
-            result = self.run_cluster(context) => result,
-        }
+        Ok(run_until_signal(self.run_cluster(context)).await?.unwrap_or(ExitStatus::Success))
     }
 
     async fn run_cluster(self, context: &Context) -> Result<ExitStatus> {

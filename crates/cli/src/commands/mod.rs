@@ -5,11 +5,13 @@ mod audit;
 mod cluster;
 mod cluster_start;
 mod completions;
+mod demo;
 mod model;
 mod node;
 mod records;
 mod round;
 mod settings;
+mod simulate;
 mod site;
 mod status;
 
@@ -20,6 +22,7 @@ use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::DemoCommand),
     /// Provision, create and resize a cluster, or run a local one
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -43,12 +46,14 @@ pub enum Command {
     Settings(settings::SettingsCommand),
     Receipts(records::ReceiptsCommand),
     Actions(records::ActionsCommand),
+    Simulate(Box<simulate::SimulateCommand>),
     Completions(completions::CompletionsCommand),
 }
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Demo(command) => block_on(command.run(context)),
             Self::Cluster(command) => block_on(command.run(context)),
             Self::Site(command) => block_on(command.run(context)),
             Self::Node(command) => block_on(command.run()),
@@ -60,6 +65,7 @@ impl Command {
             Self::Settings(command) => block_on(command.run(context)),
             Self::Receipts(command) => block_on(command.run(context)),
             Self::Actions(command) => block_on(command.run(context)),
+            Self::Simulate(command) => command.run(context),
             Self::Completions(command) => command.run(),
         }
     }

@@ -1,0 +1,76 @@
+//! `moefed demo`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use moefed_platform::load_config;
+use moefed_protocol::config::AdminConfig;
+use moefed_protocol::{Encoding, Settings};
+use moefed_simulator::demo::{DEMO_ROUND_COUNT, create_workload, format_summary};
+use moefed_simulator::local::{LocalOptions, LocalSimulation};
+
+use super::simulate::{create_site_options, get_exit_status};
+use crate::context::Context;
+use crate::exit::{ExitStatus, create_error};
+use crate::shutdown::run_until_signal;
+
+const NODE_COUNT: usize = 5;
+/// Six hours at the default round length.
+const KEEP_RUNNING_ROUND_COUNT: usize = 1800;
+
+/// Run a few verified rounds on a temporary local cluster, and kill a node midway
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  moefed demo\n  moefed demo --keep-running")]
+pub struct DemoCommand {
+    /// Keep the rounds running until Ctrl-C, and print the dashboard's address
+    #[arg(long)]
+    keep_running: bool,
+    /// The length of a round
+    #[arg(long, value_name = "DURATION", default_value = "12s", value_parser = humantime::parse_duration)]
+    round_duration: Duration,
+}
+
+impl DemoCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        match run_until_signal(self.run_simulation(context)).await? {
+            Some(status) => Ok(status),
+            None if self.keep_running => {
+                context.print_result(&serde_json::json!({"state": "stopped"}), || "stopped".to_owned())?;
+                Ok(ExitStatus::Success)
+            }
+            None => bail!("interrupted"),
+        }
+    }
+
+    async fn run_simulation(&self, context: &Context) -> Result<ExitStatus> {
+        let round_count = if self.keep_running { KEEP_RUNNING_ROUND_COUNT } else { DEMO_ROUND_COUNT };
+        let workload = create_workload(round_count, self.round_duration.as_secs_f64())
+            .map_err(|error| create_error(ExitStatus::BadInput, format!("--round-duration: {error:#}")))?;
+        eprintln!(
+            "{} simulated hospitals on 20 Mbps links train {} synthetic experts on {NODE_COUNT} nodes: {round_count} \
+             rounds of {} s.",
+            workload.sites.len(),
+            workload.model.expert_count,
+            workload.round_seconds
+        );
+        let options = LocalOptions {
+            sites: create_site_options(Encoding::Lossless, context)?,
+            node_count: NODE_COUNT,
+            data_directory: None,
+            site_data_directory: None,
+            settings: Settings::default(),
+            closes_early: false,
+        };
+        let simulation = LocalSimulation::start(workload, options).await?;
+        if self.keep_running {
+            let path = simulation.get_admin_config_path();
+            let config: AdminConfig = load_config(&path)?;
+            eprintln!("Dashboard: https://{}/dashboard", config.connection.addresses[0]);
+            eprintln!("Sign in with operator_token from {}. Ctrl-C stops and deletes everything.", path.display());
+        }
+        let (history, report) = simulation.run().await?;
+        let summary = format_summary(&history, &report)?;
+        context.print_result(&report, || format!("\n{summary}"))?;
+        Ok(get_exit_status(&report))
+    }
+}

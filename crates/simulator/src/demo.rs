@@ -1,0 +1,88 @@
+//! The workload of `moefed demo`, and its summary.
+
+use std::fmt::Write;
+
+use moefed_protocol::{ExpertIndex, Version};
+
+use crate::history::History;
+use crate::report::Report;
+use crate::workload::{BuiltinOptions, BuiltinWorkload, CLINIC_COUNT, Fault, FaultAction, FaultTarget, Workload};
+
+pub const DEMO_ROUND_COUNT: usize = 4;
+const SITE_COUNT: usize = 24;
+const FAULT_ROUND_INDEX: usize = 1;
+
+/// Returns a small `meridale`, in whose second round the busiest expert's leader is killed halfway.
+pub fn create_workload(round_count: usize, round_seconds: f64) -> anyhow::Result<Workload> {
+    let options = BuiltinOptions {
+        site_count: SITE_COUNT,
+        expert_count: 32,
+        expert_bytes: 250_000,
+        round_count,
+        round_seconds: Some(round_seconds),
+        ..BuiltinOptions::default()
+    };
+    let mut workload = BuiltinWorkload::Meridale.generate(&options)?;
+    let experts = (0..options.expert_count).map(ExpertIndex);
+    let round = &mut workload.rounds[FAULT_ROUND_INDEX];
+    let count_users =
+        |expert: &ExpertIndex| round.submissions.iter().filter(|entry| entry.tokens.0.contains_key(expert)).count();
+    round.faults.push(Fault {
+        after_acks: Some(SITE_COUNT / 2),
+        after_close_seconds: None,
+        action: FaultAction::Kill,
+        target: FaultTarget::ShardLeader(experts.max_by_key(count_users).unwrap_or_default()),
+        duration_seconds: round_seconds / 2.0,
+    });
+    Ok(workload)
+}
+
+pub fn format_summary(history: &History, report: &Report) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    writeln!(text, "Round  Sites counted  Deferred  Refused  Close to publish  Fault")?;
+    for round in &report.rounds {
+        let fault = report.faults.iter().find(|fault| fault.round == round.round);
+        let description = fault.map(|fault| format!("killed {}, a shard leader, mid-round", fault.node));
+        writeln!(
+            text,
+            "{:>5}  {:>13}  {:>8}  {:>7}  {:>14.3} s  {}",
+            round.round,
+            format!("{} of {SITE_COUNT}", round.accepted + round.deferred),
+            round.deferred,
+            round.refused,
+            round.close_to_publish_seconds,
+            description.as_deref().unwrap_or("-")
+        )?;
+    }
+    write_clinic_shares(&mut text, history, Version(FAULT_ROUND_INDEX as u64 + 1))?;
+    writeln!(text, "\nTraffic: {}", report.format_traffic())?;
+    writeln!(text, "{}", report.format_verification())?;
+    Ok(text)
+}
+
+/// Takes the contributors from the ledger's record. The verification shows that the weights follow from them.
+fn write_clinic_shares(text: &mut String, history: &History, round: Version) -> std::fmt::Result {
+    let Some(publication) = history.publications.get(&round) else { return Ok(()) };
+    let expert = ExpertIndex(history.start.workload.model.expert_count - 1);
+    let contributions = &publication.record.contributions;
+    let users = contributions.iter().filter_map(|entry| Some((&entry.site, *entry.tokens.0.get(&expert)?)));
+    let mut users: Vec<(&String, u32)> = users.collect();
+    users.sort();
+    let expert_tokens: f64 = users.iter().map(|(_, count)| f64::from(*count)).sum();
+    let all_tokens: u64 = contributions.iter().map(|entry| entry.tokens.get_total()).sum();
+    let clinic_tokens: u64 = contributions
+        .iter()
+        .filter(|entry| entry.tokens.0.contains_key(&expert))
+        .map(|entry| entry.tokens.get_total())
+        .sum();
+    writeln!(text, "\nOnly {CLINIC_COUNT} small clinics use expert {expert}. Its update in round {round}:")?;
+    writeln!(text, "  Site      Tokens   Share")?;
+    for (site, count) in &users {
+        writeln!(text, "  {site:<8}  {count:>6}  {:>5.1}%", 100.0 * f64::from(*count) / expert_tokens)?;
+    }
+    writeln!(
+        text,
+        "  They determine the whole update. Averaging over all sites by size would have scaled it to {:.2}%.",
+        100.0 * clinic_tokens as f64 / all_tokens as f64
+    )
+}

@@ -1,0 +1,49 @@
+//! Simulated sites. Each is a process that runs the real client over a throttled link.
+//!
+//! The supervisor writes a [`SitePlan`] line to the process's standard input, and an empty line when the run starts.
+//! The process writes an empty line once it is connected, and then one history event per line. It exits when its
+//! standard input closes, so it never outlives the supervisor.
+
+mod process;
+mod supervisor;
+mod training;
+mod transport;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use moefed_protocol::{Encoding, Version};
+use serde::{Deserialize, Serialize};
+
+pub use process::run_site_process;
+pub(crate) use supervisor::SiteGroup;
+pub use supervisor::SiteOptions;
+
+use crate::history::{Event, SiteEvent, SubmissionKey};
+use crate::workload::{SiteLink, SubmissionPlan};
+
+#[derive(Serialize, Deserialize)]
+struct SitePlan {
+    config_path: PathBuf,
+    seed: u64,
+    expert_bytes: u64,
+    link: SiteLink,
+    encoding: Encoding,
+    timeout: Duration,
+    /// The remaining submissions, each with its round.
+    submissions: Vec<(Version, SubmissionPlan)>,
+    /// The first submission is already in the spool, because the previous process crashed during its upload.
+    is_resuming: bool,
+}
+
+/// Sends a line to the supervisor, or exits if that has gone.
+fn emit_line(line: &str) {
+    if writeln!(std::io::stdout(), "{line}").is_err() {
+        std::process::exit(1);
+    }
+}
+
+fn emit_event(key: SubmissionKey, event: SiteEvent) {
+    emit_line(&serde_json::to_string(&Event::Site(key, event)).expect("an event has string or integer keys only"));
+}

@@ -1,0 +1,126 @@
+//! Sits between the client and its sockets. It records what crosses them, whatever the client claims, and injects the
+//! site's scripted faults.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use http::{Method, Request, Response};
+use moefed_platform::{HttpsTransport, Link, Transport, TransportError};
+use moefed_protocol::StripeIndex;
+use moefed_protocol::api::SubmissionState;
+use parking_lot::Mutex;
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::emit_event;
+use crate::history::{SiteEvent, SubmissionKey};
+
+#[derive(Clone, Copy)]
+enum RequestKind {
+    Weights(StripeIndex),
+    Begin,
+    Chunk,
+    Commit,
+    Other,
+}
+
+fn classify_request(request: &Request<Bytes>) -> RequestKind {
+    let segments: Vec<&str> = request.uri().path().split('/').skip(2).collect();
+    match (request.method(), segments.as_slice()) {
+        (&Method::GET, ["weights", stripe, _]) => stripe.parse().map_or(RequestKind::Other, RequestKind::Weights),
+        (&Method::POST, ["submissions"]) => RequestKind::Begin,
+        (&Method::PUT, ["submissions", _, "chunks", _]) => RequestKind::Chunk,
+        (&Method::POST, ["submissions", _, "commit"]) => RequestKind::Commit,
+        _ => RequestKind::Other,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PendingCrash {
+    /// The chunk bytes that are still to be confirmed before the crash.
+    pub remaining_bytes: u64,
+    pub loses_state: bool,
+}
+
+/// The traffic and the faults of the current submission.
+#[derive(Default)]
+pub(super) struct Exchange {
+    pub key: SubmissionKey,
+    pub crash: Option<PendingCrash>,
+    pub drops_acknowledgement: bool,
+    pub downloaded_bytes: BTreeMap<StripeIndex, u64>,
+    pub begun_at: Option<Instant>,
+    pub commit_sent_at: Option<Instant>,
+}
+
+pub(super) struct RecordingTransport {
+    https: HttpsTransport,
+    link: Arc<Link>,
+    /// The link's sent and received bytes at the last `Transferred` event.
+    reported_bytes: Mutex<(u64, u64)>,
+    pub exchange: Mutex<Exchange>,
+}
+
+impl RecordingTransport {
+    /// `https` must send through `link`.
+    pub fn new(https: HttpsTransport, link: Arc<Link>) -> Self {
+        Self { https, link, reported_bytes: Mutex::default(), exchange: Mutex::default() }
+    }
+
+    pub fn emit_transferred_bytes(&self, key: SubmissionKey) {
+        let totals = (self.link.get_sent_bytes(), self.link.get_received_bytes());
+        let reported = std::mem::replace(&mut *self.reported_bytes.lock(), totals);
+        emit_event(
+            key,
+            SiteEvent::Transferred { sent_bytes: totals.0 - reported.0, received_bytes: totals.1 - reported.1 },
+        );
+    }
+
+    fn advance_crash(&self, exchange: &mut Exchange, confirmed_bytes: u64) {
+        let Some(crash) = &mut exchange.crash else { return };
+        crash.remaining_bytes = crash.remaining_bytes.saturating_sub(confirmed_bytes);
+        if crash.remaining_bytes == 0 {
+            self.emit_transferred_bytes(exchange.key);
+            emit_event(exchange.key, SiteEvent::Crashed { loses_state: crash.loses_state });
+            kill_process(getpid(), Signal::KILL).expect("a process may signal itself");
+        }
+    }
+
+    fn inspect_response(&self, kind: RequestKind, request_bytes: u64, body: &Bytes) -> Result<(), TransportError> {
+        let mut exchange = self.exchange.lock();
+        match kind {
+            RequestKind::Weights(stripe) => drop(exchange.downloaded_bytes.insert(stripe, body.len() as u64)),
+            RequestKind::Chunk => self.advance_crash(&mut exchange, request_bytes),
+            RequestKind::Begin | RequestKind::Commit => {
+                exchange.begun_at.get_or_insert_with(Instant::now);
+                if let Ok(SubmissionState::Decided { receipt, .. }) = serde_json::from_slice(body) {
+                    emit_event(exchange.key, SiteEvent::Replied(receipt));
+                    if std::mem::take(&mut exchange.drops_acknowledgement) {
+                        return Err(TransportError::Interrupted("the workload drops this reply".into()));
+                    }
+                }
+            }
+            RequestKind::Other => {}
+        }
+        Ok(())
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for RecordingTransport {
+    async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
+        let kind = classify_request(&request);
+        match kind {
+            RequestKind::Chunk => self.advance_crash(&mut self.exchange.lock(), 0),
+            RequestKind::Commit => _ = self.exchange.lock().commit_sent_at.get_or_insert_with(Instant::now),
+            _ => {}
+        }
+        let request_bytes = request.body().len() as u64;
+        let response = self.https.send(request).await?;
+        if response.status().is_success() {
+            self.inspect_response(kind, request_bytes, response.body())?;
+        }
+        Ok(response)
+    }
+}

@@ -1,0 +1,225 @@
+//! Recomputes every version from the regenerated deltas of the submissions that the sites saw acknowledged.
+//!
+//! The arithmetic shares no code with the nodes' merge. Stripes are independent: each thread follows one stripe
+//! through all versions, so memory is a few stripes per core for any number of sites, and machines can divide them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use moefed_platform::record::{decode_record, encode_record};
+use moefed_protocol::layout::Slice;
+use moefed_protocol::{Encoding, GateWeighting, Group, Hash, MergePolicy, StripeIndex, TokenCounts, Version};
+use multiversion::multiversion;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{History, SubmissionKey};
+use crate::share::Share;
+use crate::synthetic::Recipe;
+
+const RECOMPUTATION_FORMAT: u32 = 1;
+const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
+
+#[derive(Serialize)]
+struct Contribution {
+    key: SubmissionKey,
+    base_version: Version,
+    encoding: Encoding,
+    /// After the token cap.
+    tokens: TokenCounts,
+}
+
+/// Everything that determines the versions.
+#[derive(Serialize)]
+struct Inputs {
+    workload_hash: Hash,
+    policy: MergePolicy,
+    /// The contributions to each version, from version 1 on, in the order of the workload's rounds.
+    rounds: Vec<Vec<Contribution>>,
+    /// The largest difference between a contribution's round and its base version.
+    max_base_age: u64,
+}
+
+impl Inputs {
+    fn collect(history: &History) -> Self {
+        let policy = history.start.settings.policy;
+        let mut rounds: Vec<Vec<Contribution>> = (0..history.get_last_version().0).map(|_| Vec::new()).collect();
+        let mut max_base_age = 1;
+        for (key, submission) in &history.submissions {
+            let Some(receipt) = submission.find_decision().map(|decision| &decision.receipt) else { continue };
+            let prepared =
+                submission.iterate_preparations().find(|record| record.submission_id == receipt.submission_id);
+            // The check of the receipts reports whatever is skipped here.
+            if let (Some(prepared), Some(round)) = (prepared, receipt.round)
+                && prepared.base_version < round
+                && let Some(contributions) = rounds.get_mut(round.0 as usize - 1)
+            {
+                let tokens = apply_token_cap(&submission.plan.tokens, policy.site_token_cap);
+                let (base_version, encoding) = (prepared.base_version, prepared.encoding);
+                max_base_age = max_base_age.max(round.0 - base_version.0);
+                contributions.push(Contribution { key: *key, base_version, encoding, tokens });
+            }
+        }
+        Self { workload_hash: history.start.workload.compute_hash(), policy, rounds, max_base_age }
+    }
+
+    fn compute_hash(&self) -> Hash {
+        Hash::compute(&encode_record(RECOMPUTATION_FORMAT, self))
+    }
+}
+
+fn apply_token_cap(tokens: &TokenCounts, cap: Option<u64>) -> TokenCounts {
+    let total = tokens.get_total();
+    let cap = cap.map_or(total, |cap| cap.min(total));
+    let scale_count = |count: u32| (u128::from(count) * u128::from(cap) / u128::from(total)).max(1) as u32;
+    TokenCounts(tokens.0.iter().map(|(expert, count)| (*expert, scale_count(*count))).collect())
+}
+
+/// The hashes of some stripes in every version.
+#[derive(Serialize, Deserialize)]
+pub struct Recomputation {
+    inputs_hash: Hash,
+    stripe_hashes: BTreeMap<StripeIndex, Vec<Hash>>,
+}
+
+impl Recomputation {
+    /// Recomputes the stripes in `share`, on all cores.
+    pub fn compute(history: &History, share: Share) -> Self {
+        let inputs = Inputs::collect(history);
+        let stripes = history.layout.iterate_stripes().filter(|stripe| share.contains(stripe.to_usize()));
+        let stripe_hashes = stripes.par_bridge().map(|stripe| (stripe, recompute_stripe(history, &inputs, stripe)));
+        Self { stripe_hashes: stripe_hashes.collect(), inputs_hash: inputs.compute_hash() }
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        fs::write(path, encode_record(RECOMPUTATION_FORMAT, self))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read_file = || anyhow::Ok(decode_record(RECOMPUTATION_FORMAT, &fs::read(path)?)?);
+        read_file().with_context(|| format!("recomputation {}", path.display()))
+    }
+}
+
+/// The stripe hashes of each version from 0 to [`History::get_last_version`].
+pub struct ExpectedVersions(Vec<Vec<Hash>>);
+
+impl ExpectedVersions {
+    /// Fails unless `parts` were computed from `history` and cover every stripe.
+    pub fn combine(history: &History, parts: Vec<Recomputation>) -> anyhow::Result<Self> {
+        let inputs_hash = Inputs::collect(history).compute_hash();
+        let mut stripe_hashes = BTreeMap::new();
+        for part in parts {
+            ensure!(part.inputs_hash == inputs_hash, "a recomputation was made from other histories");
+            stripe_hashes.extend(part.stripe_hashes);
+        }
+        let stripe_count = history.layout.get_stripe_count();
+        ensure!(
+            stripe_hashes.len() == stripe_count,
+            "the recomputations cover {} of {stripe_count} stripes",
+            stripe_hashes.len()
+        );
+        let list_hashes = |version: u64| stripe_hashes.values().map(|hashes| hashes[version as usize]).collect();
+        Ok(Self((0..=history.get_last_version().0).map(list_hashes).collect()))
+    }
+
+    pub fn get_stripe_hashes(&self, version: Version) -> Option<&[Hash]> {
+        self.0.get(version.0 as usize).map(Vec::as_slice)
+    }
+}
+
+fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> Vec<Hash> {
+    let recipe = Recipe { seed: history.start.workload.seed };
+    let description = history.layout.get_stripe(stripe);
+    let uses_stripe = |contribution: &&Contribution| match description.group {
+        Group::Expert(expert) => contribution.tokens.0.contains_key(&expert),
+        _ => true,
+    };
+    let [mut weights, mut shared, mut delta] = [(); 3].map(|()| vec![0.0f32; description.parameter_count]);
+    recipe.fill_initial_weights(stripe, &mut weights);
+    let mut hashes = vec![Hash::compute(bytemuck::cast_slice(&weights))];
+    let mut bases = BTreeMap::new();
+    let mut shared_round = None;
+    for (round, contributions) in (1..).zip(&inputs.rounds) {
+        bases.retain(|version: &Version, _| version.0 + inputs.max_base_age >= round);
+        bases.insert(Version(round - 1), weights.clone());
+        let mut selected = contributions.iter().filter(uses_stripe).peekable();
+        if selected.peek().is_some() {
+            let mut sum = WeightedSum::new(description.parameter_count, &description.slices);
+            for contribution in selected {
+                let SubmissionKey { round: workload_round, site } = contribution.key;
+                if shared_round.replace(workload_round) != Some(workload_round) {
+                    recipe.fill_shared_update(workload_round, stripe, &mut shared);
+                }
+                let base = &bases[&contribution.base_version];
+                recipe.fill_delta(workload_round, site, stripe, base, &shared, &mut delta);
+                quantize_delta(&mut delta, contribution.encoding);
+                sum.add(&delta, |slice| get_weight(description.group, slice, &contribution.tokens, inputs.policy));
+            }
+            sum.add_mean_to(&mut weights);
+        }
+        hashes.push(Hash::compute(bytemuck::cast_slice(&weights)));
+    }
+    hashes
+}
+
+/// A lossy encoding's merge is defined over the decoded values. A lossless one is not passed through the codec, so a
+/// defect in it is detected.
+fn quantize_delta(delta: &mut [f32], encoding: Encoding) {
+    if matches!(encoding, Encoding::Bf16 | Encoding::Int8) {
+        let encoded = moefed_codec::encode_delta(delta, None, encoding);
+        moefed_codec::decode_delta(&encoded, None, delta).expect("the codec decodes its own output");
+    }
+}
+
+fn get_weight(group: Group, slice: &Slice, tokens: &TokenCounts, policy: MergePolicy) -> u64 {
+    let expert = match group {
+        Group::Expert(expert) => Some(expert),
+        _ => slice.router_row.filter(|_| policy.gate_weighting == GateWeighting::PerRow),
+    };
+    expert.map_or_else(|| tokens.get_total(), |expert| tokens.0.get(&expert).copied().map_or(0, u64::from))
+}
+
+struct WeightedSum<'a> {
+    slices: &'a [Slice],
+    sums: Vec<i128>,
+    slice_weights: Vec<u128>,
+}
+
+impl<'a> WeightedSum<'a> {
+    fn new(parameter_count: usize, slices: &'a [Slice]) -> Self {
+        Self { slices, sums: vec![0; parameter_count], slice_weights: vec![0; slices.len()] }
+    }
+
+    fn add(&mut self, delta: &[f32], get_slice_weight: impl Fn(&Slice) -> u64) {
+        for (slice, total_weight) in self.slices.iter().zip(&mut self.slice_weights) {
+            let weight = get_slice_weight(slice);
+            if weight > 0 {
+                *total_weight += u128::from(weight);
+                let range = slice.stripe_range.clone();
+                add_weighted(&mut self.sums[range.clone()], &delta[range], weight as i64);
+            }
+        }
+    }
+
+    fn add_mean_to(&self, weights: &mut [f32]) {
+        for (slice, total_weight) in self.slices.iter().zip(&self.slice_weights).filter(|(_, weight)| **weight > 0) {
+            let divisor = *total_weight as f64 * FIXED_POINT_SCALE;
+            for position in slice.stripe_range.clone() {
+                weights[position] = (f64::from(weights[position]) + self.sums[position] as f64 / divisor) as f32;
+            }
+        }
+    }
+}
+
+/// SSE4.1 makes the rounding one instruction instead of a library call.
+#[multiversion(targets("x86_64+sse4.1"))]
+fn add_weighted(sums: &mut [i128], delta: &[f32], weight: i64) {
+    for (sum, value) in sums.iter_mut().zip(delta) {
+        let fixed_point = (f64::from(*value) * FIXED_POINT_SCALE).round_ties_even() as i64;
+        *sum += i128::from(fixed_point) * i128::from(weight);
+    }
+}
