@@ -1,0 +1,258 @@
+//! Five simulated nodes with a small synthetic model, and the sites that use them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_client::{Admin, ClientOptions, ClusterSpec, Site, StripeSource, SubmissionInput, list_model_stripes};
+use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation, run_simulation};
+use moefed_platform::{FileSystem, OpenMode};
+use moefed_protocol::admin::{AccountSpec, Role};
+use moefed_protocol::config::{AdminConfig, CertificateFiles, ConnectionConfig, NodeConfig, SiteConfig, Token};
+use moefed_protocol::{
+    Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, Settings, StripeIndex, TensorInfo,
+    TensorRole, TokenCounts, Verdict, Version,
+};
+use moefed_server::Node;
+
+use crate::link::TestLink;
+
+pub const NODE_COUNT: usize = 5;
+pub const EXPERT_COUNT: u32 = 12;
+/// The gate and the frozen tensors have one stripe each.
+pub const STRIPES_PER_EXPERT: usize = 4;
+const CLUSTER_ID: &str = "test";
+
+pub struct TestCluster {
+    pub simulation: Simulation,
+    pub network: SimulatedNetwork,
+    pub layout: Arc<ModelLayout>,
+    pub admin: Admin,
+    pub admin_link: Arc<TestLink>,
+    pub nodes: Vec<(SimulatedProcess, Arc<SimulatedDisk>)>,
+}
+
+pub struct TestSite {
+    pub config: SiteConfig,
+    pub options: ClientOptions,
+    pub disk: Arc<SimulatedDisk>,
+    pub link: Arc<TestLink>,
+    process: SimulatedProcess,
+}
+
+pub fn run_with_cluster(test: impl AsyncFnOnce(TestCluster)) {
+    run_simulation(1, async |simulation| test(TestCluster::start(simulation).await).await);
+}
+
+/// Returns pseudorandom values in `-scale..scale` that depend on `seed` and the stripe alone.
+pub fn create_source(seed: u64, scale: f32) -> Arc<dyn StripeSource> {
+    Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
+        let mut words = vec![0i32; output.len()];
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(format!("{seed} {stripe}").as_bytes()).finalize_xof().fill(bytemuck::cast_slice_mut(&mut words));
+        output.iter_mut().zip(words).for_each(|(value, word)| *value = word as f32 / i32::MAX as f32 * scale);
+        Ok(())
+    })
+}
+
+pub fn create_input(base_version: u64, experts: impl IntoIterator<Item = u32>, seed: u64) -> SubmissionInput {
+    let tokens = TokenCounts(experts.into_iter().map(|expert| (ExpertIndex(expert), 100 + seed as u32)).collect());
+    let deltas = create_source(seed, 0.001);
+    SubmissionInput { base_version: Version(base_version), tokens, encoding: Encoding::Lossless, deltas }
+}
+
+pub fn select_experts(experts: impl IntoIterator<Item = u32>) -> BTreeSet<ExpertIndex> {
+    experts.into_iter().map(ExpertIndex).collect()
+}
+
+fn create_layout() -> ModelLayout {
+    let create_tensor = |name: String, shape: Vec<u64>, role| TensorInfo { name, dtype: Dtype::F32, shape, role };
+    let mut tensors = vec![
+        create_tensor(
+            "gate.weight".into(),
+            vec![EXPERT_COUNT.into(), 8],
+            TensorRole::Router { first_expert: ExpertIndex(0) },
+        ),
+        create_tensor("backbone".into(), vec![100], TensorRole::Frozen),
+    ];
+    tensors.extend((0..EXPERT_COUNT).map(ExpertIndex).map(|expert| {
+        create_tensor(format!("experts.{expert}.weight"), vec![64 << 10], TensorRole::Expert { expert })
+    }));
+    ModelLayout::new(EXPERT_COUNT, tensors, Default::default()).unwrap()
+}
+
+fn list_node_specs() -> Vec<NodeSpec> {
+    let create_spec = |id| NodeSpec {
+        id: NodeId(id),
+        name: format!("node-{id}"),
+        zone: None,
+        api_address: format!("node-{id}:1"),
+        peer_address: format!("node-{id}:2"),
+    };
+    (0..NODE_COUNT as u32).map(create_spec).collect()
+}
+
+fn create_connection_config() -> ConnectionConfig {
+    let addresses = list_node_specs().into_iter().map(|node| node.api_address).collect();
+    ConnectionConfig { addresses, ca_file: None, connect_to_nodes: true }
+}
+
+async fn start_node(
+    simulation: &Simulation,
+    network: &SimulatedNetwork,
+    index: usize,
+    disk: Arc<SimulatedDisk>,
+) -> SimulatedProcess {
+    let spec = list_node_specs().swap_remove(index);
+    let unused_files = CertificateFiles { certificate_file: "/unused".into(), key_file: "/unused".into() };
+    let config = NodeConfig {
+        format: Default::default(),
+        cluster_id: CLUSTER_ID.into(),
+        node_id: spec.id,
+        data_directory: "/data".into(),
+        api_listen_address: ([127, 0, 0, 1], 0).into(),
+        peer_listen_address: ([127, 0, 0, 1], 0).into(),
+        ca_file: "/unused".into(),
+        bootstrap_token_hash: Hash::compute(b"operator"),
+        assume_no_disk_rollback: false,
+        api_certificate: unused_files.clone(),
+        peer_certificate: unused_files,
+        resources: Default::default(),
+        nodes: list_node_specs(),
+    };
+    let process = simulation.start_process(&spec.name);
+    let node = process.run(Node::start(config, disk, network.create_transport(&spec.name))).await.unwrap().unwrap();
+    network.serve_router(&spec.api_address, &process, node.get_api_router());
+    network.serve_router(&spec.peer_address, &process, node.get_peer_router());
+    process.spawn(async move {
+        let _node = node;
+        std::future::pending::<()>().await;
+    });
+    process
+}
+
+impl TestCluster {
+    async fn start(simulation: Simulation) -> Self {
+        let network = simulation.create_network();
+        let mut nodes = Vec::new();
+        for index in 0..NODE_COUNT {
+            let disk = simulation.create_disk();
+            nodes.push((start_node(&simulation, &network, index, disk.clone()).await, disk));
+        }
+        let config = AdminConfig {
+            format: Default::default(),
+            cluster_id: CLUSTER_ID.into(),
+            operator_token: Some(Token("operator".into())),
+            auditor_token: Some(Token("auditor".into())),
+            connection: create_connection_config(),
+        };
+        let admin_link = TestLink::new(network.create_transport("operator"));
+        let admin = Admin::open(config, ClientOptions::default(), admin_link.clone()).unwrap();
+        let roles =
+            [("operator", Role::Operator), ("auditor", Role::Auditor), ("north", Role::Site), ("south", Role::Site)];
+        let accounts = roles.map(|(name, role)| AccountSpec {
+            name: name.into(),
+            role,
+            token_hash: Hash::compute(name.as_bytes()),
+        });
+        let settings = Settings { round_duration: Duration::from_secs(86_400), ..Settings::default() };
+        let spec =
+            ClusterSpec { layout: create_layout(), nodes: list_node_specs(), accounts: accounts.into(), settings };
+        admin.create_cluster(spec, create_source(0, 0.05)).await.unwrap();
+        let cluster = Self { simulation, network, layout: create_layout().into(), admin, admin_link, nodes };
+        cluster.wait_until_ready().await;
+        cluster
+    }
+
+    pub async fn wait_until_ready(&self) {
+        for _ in 0..600 {
+            if self.admin.get_status().await.unwrap().nodes.iter().all(|node| node.ready) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("the nodes did not become ready");
+    }
+
+    pub async fn restart_node(&mut self, index: usize) {
+        self.nodes[index].0.crash();
+        self.nodes[index].0 = start_node(&self.simulation, &self.network, index, self.nodes[index].1.clone()).await;
+    }
+
+    /// `name` is "north" or "south".
+    pub fn create_site(&self, name: &str) -> TestSite {
+        TestSite {
+            config: SiteConfig {
+                format: Default::default(),
+                cluster_id: CLUSTER_ID.into(),
+                site: name.into(),
+                token: Token(name.into()),
+                state_directory: "/state".into(),
+                connection: create_connection_config(),
+            },
+            options: ClientOptions { timeout: Duration::from_secs(20), ..ClientOptions::default() },
+            disk: self.simulation.create_disk(),
+            link: TestLink::new(self.network.create_transport(name)),
+            process: self.simulation.start_process(name),
+        }
+    }
+
+    /// Publishes one round in which site "south" changes `experts`.
+    pub async fn publish_round(&self, experts: impl IntoIterator<Item = u32>) {
+        let version = self.admin.get_round().await.unwrap().version.0;
+        let site = self.create_site("south").open().await;
+        let receipt = site.submit(create_input(version, experts, 1000 + version)).await.unwrap();
+        assert_eq!(receipt.status, Verdict::Accepted);
+        self.admin.close_round().await.unwrap();
+    }
+
+    /// Closes the round, and checks that it counts exactly the submission of `receipt`.
+    pub async fn verify_round(&self, receipt: &Receipt) {
+        let version = self.admin.close_round().await.unwrap();
+        let report = self.admin.audit(version).await.unwrap();
+        assert_eq!(
+            (report.matches, report.submission_ids, Some(version)),
+            (true, vec![receipt.submission_id], receipt.round)
+        );
+    }
+
+    /// Checks that `site` reads the published weights of `version`.
+    pub async fn verify_weights(&self, site: &Site, version: u64, experts: Option<&BTreeSet<ExpertIndex>>) {
+        let hashes = self.admin.get_stripe_hashes(Version(version)).await.unwrap();
+        for stripe in list_model_stripes(&self.layout, experts) {
+            let weights = site.read_stripe(Version(version), stripe).await.unwrap();
+            assert_eq!(Hash::compute(bytemuck::cast_slice(&weights)), hashes[stripe.to_usize()], "stripe {stripe}");
+        }
+    }
+}
+
+impl TestSite {
+    pub async fn try_open(&self) -> moefed_client::Result<Site> {
+        let open = Site::open(self.config.clone(), self.options.clone(), self.disk.clone(), self.link.clone());
+        self.process.run(open).await.unwrap()
+    }
+
+    pub async fn open(&self) -> Site {
+        self.try_open().await.unwrap()
+    }
+
+    /// Opens the state directory as a new process would, with a link that has no faults and an empty log.
+    pub async fn reopen(&self, previous: Site) -> Site {
+        drop(previous);
+        self.link.clear_faults();
+        self.link.take_requests();
+        self.open().await
+    }
+
+    pub fn list_files(&self, directory: &str) -> Vec<PathBuf> {
+        let directory = Path::new("/state").join(directory);
+        self.disk.list_directory(&directory).unwrap().iter().map(|name| directory.join(name)).collect()
+    }
+
+    /// Overwrites 16 bytes in the middle of the file.
+    pub fn damage_file(&self, path: &Path) {
+        let file = self.disk.open(path, OpenMode::Existing).unwrap();
+        file.write_all_at(&[0x55; 16], file.get_length().unwrap() / 2).unwrap();
+    }
+}

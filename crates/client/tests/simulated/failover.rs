@@ -1,0 +1,136 @@
+//! The link stays busy, a failed node costs little, and a slow link is not taken for a failure.
+
+use std::time::Duration;
+
+use moefed_protocol::{ApiError, ErrorCode, Version};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{
+    EXPERT_COUNT, NODE_COUNT, STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, run_with_cluster,
+};
+use crate::link::Fault;
+
+const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
+
+/// Submits every expert while `fault` runs, and returns the simulated seconds beyond the link time.
+async fn measure_overhead(
+    cluster: &TestCluster,
+    site: &TestSite,
+    uplink_mbps: f64,
+    round_trip_ms: u64,
+    fault: impl Future<Output = ()>,
+) -> f64 {
+    let client = site.open().await;
+    client.sync(None).await.unwrap();
+    site.link.set_shape(uplink_mbps, round_trip_ms);
+    let prepared = client.prepare(create_input(0, 0..EXPERT_COUNT, 1)).await.unwrap();
+    let link_seconds = prepared.get_encoded_bytes() as f64 / (uplink_mbps * 125e3);
+    let started_at = Instant::now();
+    let upload = async { (client.upload_and_commit(prepared).await.unwrap(), started_at.elapsed()) };
+    let ((receipt, elapsed), ()) = tokio::join!(upload, fault);
+    cluster.verify_round(&receipt).await;
+    elapsed.as_secs_f64() - link_seconds
+}
+
+#[test]
+fn upload_costs_three_round_trips_and_no_resent_chunk_on_any_link() {
+    for (uplink_mbps, round_trip_ms) in [(0.2, 30), (0.5, 300), (20.0, 30), (20.0, 300)] {
+        run_with_cluster(async |cluster| {
+            let north = cluster.create_site("north");
+            let overhead = measure_overhead(&cluster, &north, uplink_mbps, round_trip_ms, async {}).await;
+            assert!(
+                overhead < 0.1 + 3.0 * round_trip_ms as f64 / 1e3,
+                "{overhead} s at {uplink_mbps} Mbps, {round_trip_ms} ms"
+            );
+            assert_eq!(north.link.take_request_count("PUT"), CHUNK_COUNT);
+        });
+    }
+}
+
+#[test]
+fn any_node_paused_or_killed_during_an_upload_costs_less_than_the_target() {
+    for (index, is_paused) in (0..NODE_COUNT).flat_map(|index| [(index, true), (index, false)]) {
+        run_with_cluster(async |cluster| {
+            let fault = async {
+                sleep(Duration::from_millis(600)).await;
+                if is_paused { cluster.nodes[index].0.pause() } else { cluster.nodes[index].0.crash() }
+            };
+            let overhead = measure_overhead(&cluster, &cluster.create_site("north"), 20.0, 30, fault).await;
+            assert!(overhead < 2.5, "{overhead} s with node {index}, is_paused {is_paused}");
+        });
+    }
+}
+
+#[test]
+fn node_that_only_this_site_cannot_reach_is_left() {
+    run_with_cluster(async |cluster| {
+        let fault = async { cluster.network.block_route("north", "node-2") };
+        let overhead = measure_overhead(&cluster, &cluster.create_site("north"), 20.0, 30, fault).await;
+        assert!(overhead < 2.5, "{overhead} s");
+    });
+}
+
+#[test]
+fn request_that_hangs_behind_a_single_address_is_hedged() {
+    for pattern in ["POST https://node-0:1/v1/submissions", "PUT", "/commit"] {
+        run_with_cluster(async |cluster| {
+            let mut north = cluster.create_site("north");
+            north.config.connection.addresses.truncate(1);
+            north.config.connection.connect_to_nodes = false;
+            north.link.set_single_fault(pattern, Fault::Hang);
+            let overhead = measure_overhead(&cluster, &north, 20.0, 30, async {}).await;
+            assert!(overhead < 2.5, "{overhead} s for {pattern}");
+            assert!(north.link.take_requests().iter().all(|request| request.contains("//node-0:1/")));
+        });
+    }
+}
+
+#[test]
+fn long_poll_on_a_paused_node_moves_to_another() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        let publish = async {
+            sleep(Duration::from_millis(100)).await;
+            let request = north.link.take_requests().pop().unwrap();
+            let index = (0..NODE_COUNT).find(|index| request.contains(&format!("node-{index}:"))).unwrap();
+            cluster.nodes[index].0.pause();
+            sleep(Duration::from_secs(2)).await;
+            assert!(north.link.take_request_count("min_version=1") > 0);
+            cluster.publish_round([0]).await;
+        };
+        assert_eq!(tokio::join!(site.wait_for_version(Version(1)), publish).0.unwrap().version, Version(1));
+    });
+}
+
+#[test]
+fn retry_hint_is_honoured_and_a_proxy_error_is_retried() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        let error = ApiError::new(ErrorCode::Overloaded, "busy").with_retry_after_ms(4000);
+        north.link.set_single_fault("/v1/round", Fault::Respond(429, serde_json::to_string(&error).unwrap()));
+        let started_at = Instant::now();
+        site.get_round().await.unwrap();
+        assert!((4.0..6.1).contains(&started_at.elapsed().as_secs_f64()));
+        north.link.set_single_fault("/v1/round", Fault::Respond(502, "<html>Bad Gateway</html>".into()));
+        site.get_round().await.unwrap();
+        assert_eq!(north.link.take_request_count("/v1/round"), 4);
+    });
+}
+
+#[test]
+fn timeout_limits_the_time_without_progress_and_names_the_cause() {
+    run_with_cluster(async |cluster| {
+        let mut north = cluster.create_site("north");
+        north.options.timeout = Duration::from_secs(3);
+        north.link.set_shape(0.5, 30);
+        let (site, started_at) = (north.open().await, Instant::now());
+        site.submit(create_input(0, 0..EXPERT_COUNT, 1)).await.unwrap();
+        assert!(started_at.elapsed() > 10 * north.options.timeout);
+        north.link.set_faults(|_| Some(Fault::Refuse));
+        let error = site.get_round().await.unwrap_err();
+        assert_eq!(error.get_exit_code(), 4);
+        assert!(error.to_string().contains("no progress for 3s: TCP connection failed: the link is down"), "{error}");
+    });
+}

@@ -1,0 +1,9 @@
+//! The clients against real nodes in the deterministic simulation. Durations are simulated, so they do not depend on
+//! the machine.
+
+mod audit;
+mod cluster;
+mod downloads;
+mod failover;
+mod link;
+mod submissions;
