@@ -55,6 +55,8 @@ struct RequestDriver<'a> {
     failure_count: u32,
     hedge_count: u32,
     retry_at: Instant,
+    /// The longest queue that the request has been part of. The queue drains while the request is still in it.
+    max_queued_bytes: u64,
     /// The most bytes that any attempt has transferred. Only exceeding it counts as progress of the request.
     max_byte_count: u64,
     progressed_at: Instant,
@@ -73,12 +75,14 @@ impl Connection {
             failure_count: 0,
             hedge_count: 0,
             retry_at: now,
+            max_queued_bytes: 0,
             max_byte_count: 0,
             progressed_at: now,
             last_cause: "no node answered".into(),
         };
         self.start_rechecks();
         loop {
+            driver.max_queued_bytes = driver.max_queued_bytes.max(self.get_queued_bytes(request));
             if driver.is_attempt_due() {
                 driver.start_attempt();
             }
@@ -115,7 +119,7 @@ impl RequestDriver<'_> {
 
     fn get_hedge_delay(&self) -> Duration {
         let round_trip = self.connection.endpoints.lock().get_round_trip();
-        let link_duration = self.connection.estimate_link_duration(self.request);
+        let link_duration = self.connection.estimate_link_duration(self.request, self.max_queued_bytes);
         self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
     }
 

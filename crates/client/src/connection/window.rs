@@ -103,11 +103,15 @@ impl Connection {
         self.get_rate_estimate(direction).lock().delivered_at
     }
 
-    /// Returns a generous bound on how long the link alone may delay the response to `request`.
-    pub(super) fn estimate_link_duration(&self, request: &Request) -> Duration {
+    /// Returns the bytes that the link may carry before the response to `request`.
+    pub(super) fn get_queued_bytes(&self, request: &Request) -> u64 {
+        let get_in_flight_bytes = |direction| self.get_rate_estimate(direction).lock().in_flight_bytes;
+        request.get_direction().map_or(request.body.len() as u64, get_in_flight_bytes)
+    }
+
+    /// Returns a generous bound on how long the link takes for `queued_bytes` in the direction of `request`.
+    pub(super) fn estimate_link_duration(&self, request: &Request, queued_bytes: u64) -> Duration {
         let estimate = self.get_rate_estimate(request.get_direction().unwrap_or(Direction::Upload)).lock();
-        let queued_bytes =
-            if request.get_direction().is_some() { estimate.in_flight_bytes } else { request.body.len() as u64 };
         let has_sample = estimate.delivered_at.is_some();
         let rate = if has_sample { estimate.current_peak.max(1.0) / 2.0 } else { SLOWEST_BYTES_PER_SECOND };
         Duration::from_secs_f64(queued_bytes as f64 / rate.max(SLOWEST_BYTES_PER_SECOND / 2.0))

@@ -23,9 +23,9 @@ use crate::{ClientError, ClientOptions, Result};
 const ADDRESS_TIMEOUT: Duration = Duration::from_secs(35);
 /// The protocol needs no synchronized clocks, but certificate validation does.
 const MAX_CLOCK_OFFSET_SECONDS: f64 = 300.0;
-const TEST_BODY_BYTES: usize = 128 << 10;
-const MIN_TEST_DURATION: Duration = Duration::from_secs(1);
-const MAX_TEST_BYTES: u64 = 32 << 20;
+const TEST_BODY_BYTES: usize = 256 << 10;
+const MIN_TEST_DURATION: Duration = Duration::from_secs(2);
+const MAX_TEST_BYTES: u64 = 16 << 20;
 /// What the lossless coding takes for typical deltas and weight differences.
 const TYPICAL_BYTES_PER_PARAMETER: f64 = 21.5 / 8.0;
 
@@ -167,7 +167,7 @@ async fn measure_rate(connection: &Arc<Connection>, direction: Direction) -> Res
         let started_at = Instant::now();
         let items = vec![((), TEST_BODY_BYTES as u64); request_count];
         let byte_count = connection.run_transfers(direction, items, transfer).await?;
-        if (request_count > 1 && started_at.elapsed() >= MIN_TEST_DURATION) || byte_count >= MAX_TEST_BYTES {
+        if started_at.elapsed() >= MIN_TEST_DURATION || byte_count >= MAX_TEST_BYTES {
             return Ok(byte_count as f64 / started_at.elapsed().as_secs_f64());
         }
         request_count *= 4;

@@ -104,9 +104,9 @@ pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Re
     size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
 }
 
-struct ReservedBytes {
-    data: Bytes,
-    _reservation: Reservation,
+pub(super) struct ReservedBytes {
+    pub data: Bytes,
+    pub _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for ReservedBytes {

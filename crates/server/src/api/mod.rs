@@ -6,6 +6,7 @@ mod administration;
 mod authentication;
 mod error;
 mod extractors;
+mod link_test;
 mod model;
 mod monitoring;
 mod records;
@@ -40,6 +41,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
     OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(model::get_cluster, administration::create_cluster))
         .routes(routes!(model::get_liveness))
+        .routes(routes!(link_test::test_link))
         .routes(routes!(model::get_layout))
         .routes(routes!(model::get_round))
         .routes(routes!(model::get_version))

@@ -1,0 +1,47 @@
+//! Takes and returns bytes that mean nothing, so that `moefed site check` can measure a site's link.
+
+use axum::body::Body;
+use axum::extract::State;
+use bytes::Bytes;
+use moefed_protocol::ApiError;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::authentication::{AnyRole, Caller};
+use super::error::HttpResult;
+use super::extractors::{Binary, Query, ReservedBytes, read_body};
+use crate::node::NodeContext;
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LinkTestQuery {
+    /// At most 1048576. The default is 0.
+    #[serde(default)]
+    response_bytes: usize,
+}
+
+/// Discard the request body and return pseudorandom bytes
+#[utoipa::path(
+    post, path = "/v1/link-test", tag = "any role", params(LinkTestQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = 200, body = Binary, content_type = "application/octet-stream"))
+)]
+pub(super) async fn test_link(
+    caller: Caller<AnyRole>,
+    State(context): State<NodeContext>,
+    Query(LinkTestQuery { response_bytes }): Query<LinkTestQuery>,
+    body: Body,
+) -> HttpResult<Bytes> {
+    caller.check_rate(&context.admission.metadata_requests)?;
+    if response_bytes > MAX_BODY_BYTES {
+        let message = format!("response_bytes is {response_bytes}, expected at most {MAX_BODY_BYTES}");
+        return Err(ApiError::invalid_input(message).into());
+    }
+    read_body(&context, &caller.name, body, MAX_BODY_BYTES).await?;
+    let reservation = context.admission.downloads.reserve(&caller.name, response_bytes).await?;
+    let mut data = vec![0; response_bytes];
+    blake3::Hasher::new().finalize_xof().fill(&mut data);
+    Ok(Bytes::from_owner(ReservedBytes { data: data.into(), _reservation: reservation }))
+}
