@@ -115,6 +115,13 @@ impl Planner {
         count_conflicts(replica_move.incoming) - count_conflicts(replica_move.outgoing)
     }
 
+    /// Taking from the fullest node alone keeps the others level, so that no stripe moves merely to refill a donor.
+    fn is_fullest_in_zone(&self, node: NodeId, loads: &Loads) -> bool {
+        let zone = &self.nodes[&node].spec.zone;
+        let mut zone_nodes = self.nodes.values().filter(|other| other.is_eligible() && other.spec.zone == *zone);
+        zone_nodes.all(|other| loads.get(other.spec.id) <= loads.get(node))
+    }
+
     fn choose_move(&self, stripe: &StripePlacement, group_loads: &Loads, total_loads: &Loads) -> Option<ReplicaMove> {
         let is_target =
             |node: &NodeId| self.nodes[node].is_eligible() && self.is_up(*node) && !stripe.is_held_by(*node);
@@ -139,7 +146,8 @@ impl Planner {
         // Balancing never concentrates one expert's stripes further, because any expert may become hot.
         let is_improvement = |replica_move: &ReplicaMove| {
             let (added_conflicts, Reverse((group_difference, total_difference))) = get_rank(replica_move);
-            added_conflicts < 0 || (added_conflicts == 0 && group_difference >= 1 && total_difference >= 2)
+            let is_balancing = added_conflicts == 0 && group_difference >= 1 && total_difference >= 2;
+            added_conflicts < 0 || (is_balancing && self.is_fullest_in_zone(replica_move.outgoing, total_loads))
         };
         stripe.replicas.iter().copied().flat_map(create_moves).filter(is_improvement).min_by_key(get_rank)
     }

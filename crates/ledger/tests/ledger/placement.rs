@@ -1,0 +1,186 @@
+//! The initial placement, the planner and the choice of voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use moefed_ledger::{Ledger, Operation, Outcome};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{ErrorCode, NodeId, StripePlacement};
+
+use crate::harness::{Harness, STRIPES_PER_EXPERT, assert_error, create_genesis, create_node};
+
+const EXPERT_COUNT: u32 = 255;
+
+fn create_harness(node_count: u32, zone_count: u32) -> Harness {
+    Harness::from_genesis(create_genesis(node_count, zone_count, EXPERT_COUNT))
+}
+
+fn count_by_node(nodes: impl Iterator<Item = NodeId>) -> BTreeMap<u32, usize> {
+    let mut counts = BTreeMap::new();
+    nodes.for_each(|node| *counts.entry(node.0).or_default() += 1);
+    counts
+}
+
+fn count_loads(stripes: &[StripePlacement]) -> BTreeMap<u32, usize> {
+    count_by_node(stripes.iter().flat_map(StripePlacement::iterate_holders))
+}
+
+fn compute_spread(counts: &BTreeMap<u32, usize>) -> usize {
+    counts.values().max().unwrap() - counts.values().min().unwrap()
+}
+
+fn list_replica_sets(ledger: &Ledger) -> BTreeSet<BTreeSet<NodeId>> {
+    ledger.get_placement().stripes.iter().map(|stripe| stripe.replicas.iter().copied().collect()).collect()
+}
+
+fn list_voters(ledger: &Ledger) -> Vec<u32> {
+    ledger.iterate_nodes().filter(|node| node.is_voter).map(|node| node.spec.id.0).collect()
+}
+
+fn assert_zones_are_distinct(ledger: &Ledger) {
+    for nodes in list_replica_sets(ledger) {
+        let zones: BTreeSet<_> = nodes.iter().map(|node| &ledger.get_node(*node).unwrap().zone).collect();
+        assert_eq!(zones.len(), 3, "{nodes:?} share a zone");
+    }
+}
+
+fn set_failed(harness: &mut Harness, nodes: &[u32], is_failed: bool) {
+    for node in nodes {
+        harness.apply(Operation::SetNodeFailed { node: NodeId(*node), is_failed }).unwrap();
+    }
+}
+
+#[test]
+fn any_four_consecutive_stripes_cover_twelve_nodes_and_leaders_rotate() {
+    for zone_count in [0, 3, 4] {
+        let harness = create_harness(12, zone_count);
+        let stripes = &harness.ledger.get_placement().stripes;
+        assert!(stripes.windows(4).all(|window| count_loads(window).len() == 12));
+        assert_eq!(count_by_node(stripes[..12].iter().map(|stripe| stripe.replicas[0])).len(), 12);
+        assert_eq!(list_replica_sets(&harness.ledger).len(), 4);
+    }
+}
+
+#[test]
+fn clusters_of_1_to_100_nodes_start_balanced_with_few_replica_sets() {
+    for node_count in 1..=100 {
+        let harness = create_harness(node_count, 0);
+        let stripes = &harness.ledger.get_placement().stripes;
+        let (loads, leader_counts) =
+            (count_loads(stripes), count_by_node(stripes.iter().map(|stripe| stripe.replicas[0])));
+        assert_eq!((loads.len(), leader_counts.len()), (node_count as usize, node_count as usize));
+        assert!(compute_spread(&loads) <= 1 && compute_spread(&leader_counts) <= 2, "{node_count} nodes");
+        let replica_sets = list_replica_sets(&harness.ledger);
+        assert!(replica_sets.len() <= node_count as usize);
+        assert!(replica_sets.iter().all(|nodes| nodes.len() == node_count.min(3) as usize));
+        assert_eq!(harness.plan_moves(&[]).changes, []);
+    }
+}
+
+#[test]
+fn loss_of_any_zone_leaves_a_majority_of_every_stripe_and_of_the_voters() {
+    for (node_count, zone_count) in [(3, 3), (4, 3), (5, 3), (7, 4), (11, 3), (14, 5), (100, 3)] {
+        let harness = create_harness(node_count, zone_count);
+        assert_zones_are_distinct(&harness.ledger);
+        let voters = list_voters(&harness.ledger);
+        assert_eq!(voters.len(), if node_count >= 5 { 5 } else { 3 });
+        for zone in 0..zone_count {
+            assert!(2 * voters.iter().filter(|voter| *voter % zone_count != zone).count() > voters.len());
+        }
+        assert_eq!(harness.plan_moves(&[]).changes, [], "{node_count} nodes in {zone_count} zones");
+    }
+}
+
+#[test]
+fn added_node_takes_its_share_and_at_most_one_stripe_of_an_expert() {
+    let mut harness = create_harness(12, 0);
+    harness.execute(AdminAction::AddNode { node: create_node(12, None) }).unwrap();
+    assert_eq!(harness.begin_moves(&[12]), 0, "nothing moves to a node that is down");
+    let move_count = harness.settle_placement(&[]);
+    let stripes = &harness.ledger.get_placement().stripes;
+    let loads = count_loads(stripes);
+    assert!(compute_spread(&loads) <= 1 && loads.len() == 13);
+    assert_eq!(move_count, loads[&12]);
+    assert!(stripes.chunks(STRIPES_PER_EXPERT as usize).all(|expert| count_loads(expert).len() == 12));
+}
+
+#[test]
+fn removed_node_leaves_only_after_its_stripes_and_its_id_is_not_reused() {
+    let mut harness = create_harness(6, 3);
+    harness.execute(AdminAction::RemoveNode { name: "node-0".into() }).unwrap();
+    assert_eq!(list_voters(&harness.ledger), [1, 2, 3, 4, 5]);
+    assert_eq!(harness.begin_moves(&[]), 512);
+    assert!(harness.ledger.get_node(NodeId(0)).is_some());
+    harness.complete_moves();
+    assert!(harness.ledger.get_node(NodeId(0)).is_none());
+    assert_zones_are_distinct(&harness.ledger);
+    let result = harness.execute(AdminAction::AddNode { node: create_node(0, Some(0)) });
+    assert_error(result, ErrorCode::Conflict, "removed node");
+}
+
+#[test]
+fn drain_is_refused_without_a_spare_and_undone_by_adding_the_node_again() {
+    let mut harness = create_harness(4, 0);
+    harness.execute(AdminAction::DrainNode { name: "node-3".into() }).unwrap();
+    assert_error(harness.execute(AdminAction::DrainNode { name: "node-0".into() }), ErrorCode::Conflict, "add a node");
+    harness.settle_placement(&[]);
+    assert_eq!(count_loads(&harness.ledger.get_placement().stripes).len(), 3);
+    harness.execute(AdminAction::AddNode { node: create_node(3, None) }).unwrap();
+    harness.settle_placement(&[]);
+    assert_eq!(count_loads(&harness.ledger.get_placement().stripes)[&3], 768);
+}
+
+#[test]
+fn failed_voter_is_replaced_in_its_zone_and_gets_stripes_back_when_it_returns() {
+    let mut harness = create_harness(12, 3);
+    assert_eq!(harness.begin_moves(&[0]), 0, "a node that is merely down keeps its stripes");
+    set_failed(&mut harness, &[0], true);
+    assert_eq!(list_voters(&harness.ledger), [1, 2, 3, 4, 5]);
+    assert_eq!(harness.settle_placement(&[0]), 256);
+    assert_zones_are_distinct(&harness.ledger);
+    assert!(!count_loads(&harness.ledger.get_placement().stripes).contains_key(&0));
+    set_failed(&mut harness, &[0], false);
+    harness.settle_placement(&[]);
+    assert!(compute_spread(&count_loads(&harness.ledger.get_placement().stripes)) <= 1);
+}
+
+#[test]
+fn lost_zone_is_replaced_from_the_others_and_restored_when_it_returns() {
+    let mut harness = create_harness(6, 3);
+    set_failed(&mut harness, &[0, 3], true);
+    harness.settle_placement(&[0, 3]);
+    assert_eq!(Vec::from_iter(count_loads(&harness.ledger.get_placement().stripes).into_keys()), [1, 2, 4, 5]);
+    set_failed(&mut harness, &[0, 3], false);
+    harness.settle_placement(&[]);
+    assert_zones_are_distinct(&harness.ledger);
+}
+
+#[test]
+fn move_is_aborted_when_its_incoming_node_fails_and_a_late_completion_is_ignored() {
+    let mut harness = create_harness(3, 0);
+    let original_sets = list_replica_sets(&harness.ledger);
+    harness.execute(AdminAction::AddNode { node: create_node(3, None) }).unwrap();
+    let outdated_plan = harness.plan_moves(&[]);
+    let move_count = harness.begin_moves(&[]);
+    assert_eq!(harness.apply(Operation::ApplyMovePlan(outdated_plan)), Ok(Outcome::PlacementChanged));
+    let completions =
+        harness.ledger.get_placement().iterate_stripes().map(|(index, stripe)| (index, stripe.epoch)).collect();
+    assert_eq!(harness.plan_moves(&[3]).changes, []);
+    assert!(!harness.plan_moves(&[3, 0]).changes.is_empty(), "a move must not cost a stripe its majority");
+    set_failed(&mut harness, &[3], true);
+    assert_eq!(harness.begin_moves(&[3]), move_count);
+    set_failed(&mut harness, &[3], false);
+    harness.begin_moves(&[]);
+    harness.apply(Operation::CompleteMoves(completions)).unwrap();
+    assert_eq!(list_replica_sets(&harness.ledger), original_sets);
+}
+
+#[test]
+fn single_node_cluster_grows_to_three_replicas() {
+    let mut harness = create_harness(1, 0);
+    for index in 1..3 {
+        harness.execute(AdminAction::AddNode { node: create_node(index, None) }).unwrap();
+    }
+    harness.settle_placement(&[]);
+    assert_eq!(list_replica_sets(&harness.ledger), [[0, 1, 2].map(NodeId).into()].into());
+    assert_eq!(list_voters(&harness.ledger), [0, 1, 2]);
+}

@@ -1,0 +1,193 @@
+//! One test for each verdict on a submission.
+
+use std::sync::Arc;
+
+use moefed_ledger::{MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Operation, Outcome, SubmissionLookup};
+use moefed_protocol::admin::{AccountState, AdminAction};
+use moefed_protocol::{ErrorCode, ExpertIndex, Manifest, Receipt, RefusalReason, Verdict, Version};
+
+use crate::harness::{Harness, assert_error, create_node};
+
+#[track_caller]
+fn assert_refused(receipt: &Receipt, reason: RefusalReason) {
+    assert_eq!((receipt.status, receipt.reason, receipt.round), (Verdict::Refused, Some(reason), None));
+}
+
+#[test]
+fn current_base_is_accepted_into_the_open_round() {
+    let mut harness = Harness::new();
+    let (manifest, receipt) = harness.submit(0, 0);
+    assert_eq!((receipt.status, receipt.round), (Verdict::Accepted, Some(Version(1))));
+    assert_eq!(harness.ledger.get_round(Version(1)).unwrap().submissions, [manifest.compute_id()]);
+}
+
+#[test]
+fn decided_id_gets_its_original_receipt_however_much_later() {
+    let mut harness = Harness::new();
+    let (manifest, receipt) = harness.submit(0, 0);
+    for _ in 0..10 {
+        assert_eq!(harness.begin(&manifest), Ok(Some(receipt.clone())));
+        assert_eq!(harness.commit(&manifest), Some(receipt.clone()));
+        harness.run_rounds(1);
+    }
+    assert!(harness.ledger.get_submission(&receipt.submission_id).is_none());
+}
+
+#[test]
+fn second_submission_for_a_base_is_a_duplicate_even_when_the_base_is_stale() {
+    let mut harness = Harness::new();
+    let (_, original) = harness.submit(0, 0);
+    for _ in 0..4 {
+        let (_, receipt) = harness.submit(0, 0);
+        assert_refused(&receipt, RefusalReason::Duplicate);
+        assert_eq!(receipt.original.as_deref(), Some(&original));
+        harness.run_rounds(1);
+    }
+}
+
+#[test]
+fn commit_refuses_the_other_pending_submission_for_its_base_and_releases_its_chunks() {
+    let mut harness = Harness::new();
+    let (first, second) = (harness.begin_pending(0, 0), harness.begin_pending(0, 0));
+    assert_eq!(harness.commit(&second).unwrap().status, Verdict::Accepted);
+    assert!(harness.ledger.get_submission(&first.compute_id()).is_none());
+    assert_refused(&harness.commit(&first).unwrap(), RefusalReason::Duplicate);
+}
+
+#[test]
+fn unpublished_base_is_refused_and_stays_refused_once_published() {
+    let mut harness = Harness::new();
+    harness.submit(1, 0);
+    harness.close_round().unwrap();
+    let (manifest, receipt) = harness.submit(0, 1);
+    assert_refused(&receipt, RefusalReason::UnknownBase);
+    harness.publish_round();
+    assert_eq!(harness.begin(&manifest), Ok(Some(receipt)));
+    assert_eq!(harness.submit(0, 1).1.status, Verdict::Accepted);
+}
+
+#[test]
+fn base_before_a_revert_is_stale() {
+    let mut harness = Harness::new();
+    harness.run_rounds(1);
+    let pending = harness.begin_pending(0, 1);
+    harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+    assert_refused(&harness.commit(&pending).unwrap(), RefusalReason::StaleBase);
+    assert_refused(&harness.submit(1, 1).1, RefusalReason::StaleBase);
+    assert_eq!(harness.submit(1, 2).1.status, Verdict::Accepted);
+}
+
+#[test]
+fn commit_after_the_close_is_deferred_beside_the_fresh_submission_of_the_same_site() {
+    let mut harness = Harness::new();
+    let late = harness.begin_pending(0, 0);
+    harness.submit(1, 0);
+    harness.close_round().unwrap();
+    let receipt = harness.commit(&late).unwrap();
+    assert_eq!((receipt.status, receipt.round), (Verdict::Deferred, Some(Version(2))));
+    harness.publish_round();
+    let (fresh, _) = harness.submit(0, 1);
+    assert_eq!(harness.read_round_record(1).contributions.len(), 1);
+    assert_eq!(harness.ledger.get_round(Version(2)).unwrap().submissions, [late.compute_id(), fresh.compute_id()]);
+}
+
+#[test]
+fn base_older_than_max_staleness_is_stale_even_if_the_limit_is_raised_later() {
+    let mut harness = Harness::new();
+    harness.run_rounds(2);
+    assert_refused(&harness.submit(0, 0).1, RefusalReason::StaleBase);
+    assert_eq!(harness.submit(0, 1).1.status, Verdict::Deferred);
+    harness.update_settings(|settings| settings.max_staleness = 5);
+    harness.run_rounds(2);
+    assert_refused(&harness.submit(1, 0).1, RefusalReason::StaleBase);
+    assert_eq!(harness.submit(1, 1).1.status, Verdict::Deferred);
+}
+
+#[test]
+fn third_pending_submission_supersedes_the_oldest() {
+    let mut harness = Harness::new();
+    let manifests = [(); 3].map(|()| harness.begin_pending(0, 0));
+    assert_eq!(harness.ledger.get_pending_count(), 2);
+    assert_refused(&harness.commit(&manifests[0]).unwrap(), RefusalReason::Superseded);
+    assert_eq!(harness.commit(&manifests[1]).unwrap().status, Verdict::Accepted);
+}
+
+#[test]
+fn pending_submission_expires_with_its_base() {
+    let mut harness = Harness::new();
+    let manifest = harness.begin_pending(0, 0);
+    harness.run_rounds(1);
+    assert_eq!(harness.ledger.get_pending_count(), 1);
+    harness.run_rounds(1);
+    assert_eq!(harness.ledger.get_pending_count(), 0);
+    assert_refused(&harness.commit(&manifest).unwrap(), RefusalReason::Expired);
+}
+
+#[test]
+fn commit_checked_under_an_older_placement_is_not_acknowledged() {
+    let mut harness = Harness::new();
+    let manifest = harness.begin_pending(0, 0);
+    let commit = harness.create_commit(&manifest);
+    harness.execute(AdminAction::DrainNode { name: "node-0".into() }).unwrap();
+    harness.begin_moves(&[]);
+    assert_eq!(harness.apply(commit), Ok(Outcome::PlacementChanged));
+    let commit = harness.create_commit(&manifest);
+    harness.complete_moves();
+    assert_eq!(harness.apply(commit), Ok(Outcome::PlacementChanged));
+    let commit = harness.create_commit(&manifest);
+    harness.execute(AdminAction::AddNode { node: create_node(9, None) }).unwrap();
+    assert!(matches!(harness.apply(commit), Ok(Outcome::Submission(SubmissionLookup::Decided(_)))));
+}
+
+#[test]
+fn site_cannot_see_or_commit_the_submission_of_another() {
+    let mut harness = Harness::new();
+    let id = harness.begin_pending(0, 0).compute_id();
+    let commit =
+        Operation::CommitSubmission { site: "site-1".into(), id, base_version: Version(0), placement_epoch: 0 };
+    assert_eq!(harness.apply(commit), Ok(Outcome::Submission(SubmissionLookup::Unknown)));
+}
+
+#[test]
+fn suspended_site_can_commit_only_after_it_is_reinstated() {
+    let mut harness = Harness::new();
+    let manifest = harness.begin_pending(0, 0);
+    harness.execute(AdminAction::SetAccountState { name: "site-0".into(), state: AccountState::Suspended }).unwrap();
+    assert_error(harness.apply(harness.create_commit(&manifest)), ErrorCode::Forbidden, "suspended");
+    harness.execute(AdminAction::SetAccountState { name: "site-0".into(), state: AccountState::Active }).unwrap();
+    assert_eq!(harness.commit(&manifest).unwrap().status, Verdict::Accepted);
+}
+
+#[test]
+fn invalid_manifest_is_an_error_and_a_submission_keeps_the_limits_of_its_begin() {
+    let mut harness = Harness::new();
+    let pending = harness.begin_pending(0, 0);
+    harness.update_settings(|settings| (settings.max_token_count, settings.max_abs_delta) = (9, 0.5));
+    let mut manifest = Manifest::clone(&harness.create_manifest(1, 0));
+    assert_error(harness.begin(&Arc::new(manifest.clone())), ErrorCode::InvalidInput, "expected 1 to 9");
+    manifest.tokens.0.insert(ExpertIndex(0), 9);
+    let foreign_manifest = Manifest { cluster_id: "other".into(), ..manifest.clone() };
+    assert_error(harness.begin(&Arc::new(foreign_manifest)), ErrorCode::InvalidInput, "\"other\"");
+    assert_eq!(harness.begin(&Arc::new(manifest.clone())), Ok(None));
+    let get_limit = |manifest: &Manifest| harness.ledger.get_submission(&manifest.compute_id()).unwrap().max_abs_delta;
+    assert_eq!((get_limit(&pending), get_limit(&manifest)), (1024.0, 0.5));
+    assert_eq!(harness.commit(&pending).unwrap().status, Verdict::Accepted);
+}
+
+#[test]
+fn flooding_site_adds_bounded_state_and_can_still_commit() {
+    let mut harness = Harness::new();
+    let mut pending = Vec::new();
+    for index in 0..200 {
+        let (current, future) = (harness.create_manifest(0, 0), harness.create_manifest(0, 10 + index));
+        pending.extend(harness.begin(&current).is_ok().then_some(current));
+        let _ = harness.begin(&future);
+        harness.submit(1, 0);
+    }
+    let count_receipts = |site| {
+        harness.ledger.iterate_histories(site).map(|(_, history)| history.iterate_receipts().count()).sum::<usize>()
+    };
+    assert_eq!(count_receipts("site-0"), MAX_REFUSALS_PER_BASE + MAX_UNKNOWN_BASE_COUNT);
+    assert!(count_receipts("site-1") <= MAX_REFUSALS_PER_BASE);
+    assert_eq!(harness.commit(pending.last().unwrap()).unwrap().status, Verdict::Accepted);
+}
