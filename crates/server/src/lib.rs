@@ -18,5 +18,5 @@ mod runtime;
 mod status;
 
 pub use api::build_openapi;
-pub use node::{Node, NodeError};
+pub use node::{Node, NodeError, NodeTuning};
 pub use runtime::run_node;

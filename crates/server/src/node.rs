@@ -33,6 +33,13 @@ pub enum NodeError {
     Https(#[from] HttpsSetupError),
 }
 
+/// Internal sizes and intervals. Tests shrink them, so that a short run takes snapshots and fills segments.
+#[derive(Clone, Debug, Default)]
+pub struct NodeTuning {
+    pub consensus: Tuning,
+    pub store: StoreOptions,
+}
+
 /// A running node. Its background tasks run until the process ends.
 #[derive(Clone)]
 pub struct Node {
@@ -78,6 +85,15 @@ impl Node {
         file_system: Arc<dyn FileSystem>,
         transport: Arc<dyn Transport>,
     ) -> Result<Self, NodeError> {
+        Self::start_with_tuning(config, NodeTuning::default(), file_system, transport).await
+    }
+
+    pub async fn start_with_tuning(
+        config: NodeConfig,
+        tuning: NodeTuning,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, NodeError> {
         let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
         let own_spec = own_spec
             .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
@@ -89,11 +105,11 @@ impl Node {
             seed_addresses: config.nodes.iter().map(|spec| spec.peer_address.clone()).collect(),
             directory: config.data_directory.join("ledger"),
             assume_no_disk_rollback: config.assume_no_disk_rollback,
-            tuning: Tuning::default(),
+            tuning: tuning.consensus,
         };
         // The store opens first, because its lock keeps a second process out of the data directory.
         let store_directory = config.data_directory.join("store");
-        let store = Store::open(file_system.clone(), store_directory, StoreOptions::default()).await?;
+        let store = Store::open(file_system.clone(), store_directory, tuning.store).await?;
         let ledger =
             ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
         let shard_config = ShardConfig { node_id: config.node_id, resources: config.resources.clone() };

@@ -34,7 +34,7 @@ use tokio::time::Instant;
 
 pub use disk::{DiskSnapshot, SimulatedDisk};
 pub use network::{NetworkFaults, SimulatedNetwork};
-pub use process::{ProcessExit, SimulatedProcess, get_current_process};
+pub use process::{ProcessExit, SimulatedProcess, describe_panic, get_current_process};
 
 /// What `process::get_core_count` returns in a simulation.
 pub const CORE_COUNT: usize = 2;

@@ -78,7 +78,7 @@ impl SimulatedProcess {
 
     /// Spawns a task of this process. It is cancelled when the process ends.
     pub fn spawn<F: Future<Output: Send + 'static> + Send + 'static>(&self, future: F) -> JoinHandle<F::Output> {
-        let (process, future) = (self.clone(), Box::pin(future));
+        let (process, future) = (self.clone(), futures::FutureExt::boxed(future));
         let task = tokio::spawn(async move {
             match process.enter(future).await {
                 Some(output) => output,
@@ -244,7 +244,8 @@ impl<F> Drop for OwnedFuture<'_, F> {
     }
 }
 
-fn describe_panic(payload: &(dyn Any + Send)) -> String {
+/// Returns the message in the payload of a panic.
+pub fn describe_panic(payload: &(dyn Any + Send)) -> String {
     let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
     message.unwrap_or("no message").into()
 }

@@ -1,0 +1,45 @@
+//! What the clients sent and received. It outlives their crashes.
+
+use std::collections::BTreeMap;
+
+use moefed_protocol::{Encoding, Hash, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
+
+use crate::Coverage;
+use crate::model::Parameters;
+
+/// The result of one training run. Its random token counts tell it apart from the site's other inputs.
+#[derive(Clone)]
+pub struct Input {
+    pub site: String,
+    pub base_version: Version,
+    pub tokens: TokenCounts,
+    pub encoding: Encoding,
+    pub deltas: Parameters,
+}
+
+/// The stripes that a site read after a sync.
+pub struct SyncRecord {
+    pub site: String,
+    pub version: Version,
+    pub hashes: BTreeMap<StripeIndex, Hash>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub inputs: Vec<Input>,
+    /// The first receipt that any client saw for each id.
+    pub receipts: BTreeMap<SubmissionId, Receipt>,
+    pub syncs: Vec<SyncRecord>,
+    /// The versions that the operator's reverts published, with their targets.
+    pub reverts: BTreeMap<Version, Version>,
+    /// The highest version that any client has received.
+    pub highest_version: Version,
+    pub violations: Vec<String>,
+    pub coverage: Coverage,
+}
+
+impl History {
+    pub fn get_last_acknowledged_round(&self) -> Version {
+        self.receipts.values().filter_map(|receipt| receipt.round).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,109 @@
+//! Runs the real node and the real clients in the deterministic simulation, under seeded faults.
+//!
+//! A seed chooses a [`scenario`]. The [`world`] runs its nodes, [`site`]s and [`operator`] while [`faults`] are
+//! injected. Then the faults stop, the cluster must make progress, and [`checker`] compares the recorded [`history`]
+//! with an independent recomputation of the [`model`]. docs/testing.md describes the fault model.
+
+#![recursion_limit = "256"]
+
+mod checker;
+mod faults;
+mod history;
+mod machine;
+mod model;
+mod operator;
+mod scenario;
+mod site;
+mod wiretap;
+mod world;
+
+use std::collections::BTreeMap;
+use std::panic::catch_unwind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_platform::simulation::{describe_panic, run_simulation};
+use tokio::time::{sleep, timeout};
+
+use world::World;
+
+/// Simulated time within which the cluster must have recovered once the faults have stopped.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How often each kind of event happened, to show that the runs reach what they are meant to test.
+pub type Coverage = BTreeMap<String, u64>;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// One entry per broken promise, with the evidence.
+    pub violations: Vec<String>,
+    pub coverage: Coverage,
+    /// Equal for two runs only if they made the same scheduling decisions.
+    pub fingerprint: u64,
+    pub simulated_time: Duration,
+}
+
+/// Runs one seed. A panic in any simulated process is a violation.
+pub fn run_seed(seed: u64) -> Outcome {
+    let run = || {
+        run_simulation(seed, async |simulation| {
+            let world = World::create(simulation.clone());
+            run_world(&world).await;
+            let history = std::mem::take(&mut *world.history.lock());
+            Outcome {
+                violations: history.violations,
+                coverage: history.coverage,
+                fingerprint: simulation.get_fingerprint(),
+                simulated_time: simulation.get_elapsed_time(),
+            }
+        })
+    };
+    catch_unwind(run)
+        .unwrap_or_else(|payload| Outcome { violations: vec![describe_panic(&*payload)], ..Outcome::default() })
+}
+
+async fn run_world(world: &Arc<World>) {
+    tracing::info!(scenario = ?world.scenario, "starting");
+    world.start_nodes();
+    let creation = moefed_platform::process::spawn(operator::create_cluster(world.clone()));
+    if !world.scenario.has_faults_during_creation {
+        let _ = timeout(RECOVERY_TIMEOUT, world.wait_until_created()).await;
+    }
+    let sites: Vec<_> = (0..world.sites.len()).map(|index| site::start_site(world, index)).collect();
+
+    let injector = world.simulation.start_process("faults");
+    injector.spawn(faults::inject_faults(world.clone()));
+    injector.spawn(operator::run_actions(world.clone()));
+    sleep(world.scenario.fault_duration).await;
+    injector.crash();
+    faults::stop_faults(world);
+
+    let admin = world.open_admin();
+    let recover = async {
+        let _ = creation.await;
+        operator::restore_service(world, &admin).await?;
+        futures::future::join_all(sites).await;
+        let last_round = world.history.lock().get_last_acknowledged_round();
+        admin.wait_for_version(last_round).await?;
+        operator::wait_until_settled(world, &admin).await?;
+        checker::check_history(world, &admin).await
+    };
+    let result = timeout(RECOVERY_TIMEOUT, recover).await;
+    let cause = match result {
+        Ok(Ok(())) => return,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no recovery within {RECOVERY_TIMEOUT:?}"),
+    };
+    world.report_violation(format!("progress: {cause}; {}", operator::describe_cluster(&admin).await));
+}
+
+/// Runs `seeds` on `thread_count` threads, and passes each outcome to `report` as soon as it is known.
+pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, report: impl Fn(u64, Outcome) + Sync) {
+    let seeds = parking_lot::Mutex::new(seeds);
+    let take_seed = || seeds.lock().next();
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| std::iter::from_fn(take_seed).for_each(|seed| report(seed, run_seed(seed))));
+        }
+    });
+}

@@ -1,0 +1,75 @@
+//! A simulated machine: a host name, a disk, and a process that is restarted whenever it ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use moefed_platform::simulation::{ProcessExit, SimulatedDisk, SimulatedProcess, Simulation};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::world::World;
+
+const MAX_SHORT_DOWNTIME: Duration = Duration::from_millis(300);
+const MAX_LONG_DOWNTIME: Duration = Duration::from_secs(4);
+
+pub struct Machine {
+    pub host: String,
+    pub disk: Arc<SimulatedDisk>,
+    pub state: Mutex<MachineState>,
+}
+
+#[derive(Default)]
+pub struct MachineState {
+    /// The current or most recent process.
+    pub process: Option<SimulatedProcess>,
+    pub clock_offset_millis: i64,
+    /// Power losses and wipes so far.
+    pub data_loss_count: u64,
+    /// Wipes, rollbacks and corruptions so far.
+    pub damage_count: u64,
+    pub is_destroyed: bool,
+    pub is_sync_error_injected: bool,
+}
+
+impl Machine {
+    pub fn new(simulation: &Simulation, host: String) -> Self {
+        Self { host, disk: simulation.create_disk(), state: Mutex::default() }
+    }
+
+    pub fn get_process(&self) -> Option<SimulatedProcess> {
+        self.state.lock().process.clone()
+    }
+
+    pub fn crash_process(&self) {
+        self.get_process().inspect(SimulatedProcess::crash);
+    }
+
+    /// Runs the future from `create_main` in a new process after every crash, until it completes. Half of the crashes
+    /// are power losses.
+    pub async fn supervise(&self, world: &World, create_main: impl Fn() -> BoxFuture<'static, ()>) {
+        while !self.state.lock().is_destroyed {
+            let process = world.simulation.start_process(&self.host);
+            process.set_clock_offset_millis(self.state.lock().clock_offset_millis);
+            self.state.lock().process = Some(process.clone());
+            if process.run(create_main()).await.is_some() {
+                return;
+            }
+            match process.wait_for_exit().await {
+                ProcessExit::Aborted(reason) if !self.state.lock().is_sync_error_injected => {
+                    world.report_violation(format!("{} stopped without an fsync error: {reason}", self.host));
+                }
+                ProcessExit::Aborted(_) => world.count_event("stop after an fsync error"),
+                ProcessExit::Crashed => {}
+                ProcessExit::Panicked(_) => return,
+            }
+            if world.simulation.choose_bool(0.5) {
+                world.count_event("power loss");
+                self.disk.lose_power();
+                self.state.lock().data_loss_count += 1;
+            }
+            let max_downtime = if world.simulation.choose_bool(0.7) { MAX_SHORT_DOWNTIME } else { MAX_LONG_DOWNTIME };
+            sleep(world.simulation.choose_duration(max_downtime) + Duration::from_millis(1)).await;
+        }
+    }
+}

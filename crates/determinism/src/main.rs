@@ -1,0 +1,68 @@
+//! Runs a range of seeds, or replays one with logs.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use moefed_determinism::{Coverage, run_seeds};
+use moefed_platform::simulation::get_current_process;
+use parking_lot::Mutex;
+use tracing_subscriber::fmt::format::Writer;
+
+/// Runs the moefed node and client under seeded faults. The exit status is 1 if any seed breaks a promise.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+    #[arg(long, default_value_t = moefed_platform::process::get_core_count())]
+    thread_count: usize,
+    /// A tracing filter, such as `info,openraft=off` or, for every request, `moefed=trace`.
+    #[arg(long)]
+    log: Option<tracing_subscriber::filter::Targets>,
+}
+
+#[derive(Default)]
+struct Summary {
+    failed_seed_count: u64,
+    simulated_time: Duration,
+    coverage: Coverage,
+}
+
+fn write_log_prefix(writer: &mut Writer<'_>) -> std::fmt::Result {
+    let Some(process) = get_current_process() else { return Ok(()) };
+    write!(writer, "{:8.3} {:8}", process.get_simulation().get_elapsed_time().as_secs_f64(), process.get_name())
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, seed_count, thread_count, log } = Arguments::parse();
+    if let Some(filter) = log {
+        use tracing_subscriber::prelude::*;
+        let timer: fn(&mut Writer<'_>) -> std::fmt::Result = write_log_prefix;
+        let layer = tracing_subscriber::fmt::layer().with_timer(timer).with_ansi(false);
+        tracing_subscriber::registry().with(layer).with(filter).init();
+    }
+    let (start, summary) = (Instant::now(), Mutex::new(Summary::default()));
+    run_seeds(first_seed..first_seed.saturating_add(seed_count), thread_count.max(1), |seed, outcome| {
+        let mut summary = summary.lock();
+        for violation in &outcome.violations {
+            println!("seed {seed}: {violation}");
+        }
+        summary.failed_seed_count += u64::from(!outcome.violations.is_empty());
+        summary.simulated_time += outcome.simulated_time;
+        for (name, count) in outcome.coverage {
+            *summary.coverage.entry(name).or_default() += count;
+        }
+    });
+    let Summary { failed_seed_count, simulated_time, coverage } = summary.into_inner();
+    for (name, count) in coverage {
+        println!("{count:>10}  {name}");
+    }
+    println!(
+        "{failed_seed_count} of {seed_count} seeds failed; {:.1} simulated hours in {:.0} s",
+        simulated_time.as_secs_f64() / 3600.0,
+        start.elapsed().as_secs_f64()
+    );
+    if failed_seed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

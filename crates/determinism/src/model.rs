@@ -1,0 +1,118 @@
+//! A tiny model, and the merge rule written out for it. It shares no arithmetic with the product.
+//!
+//! The model is one flat vector: the concatenation of its stripes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use moefed_client::StripeSource;
+use moefed_platform::simulation::Simulation;
+use moefed_protocol::layout::Striping;
+use moefed_protocol::round::compute_version_hash;
+use moefed_protocol::{
+    Dtype, ExpertIndex, GateWeighting, Hash, MergePolicy, ModelLayout, StripeIndex, TensorInfo, TensorRole, TokenCounts,
+};
+
+pub const EXPERT_COUNT: usize = 3;
+const SHARED_LENGTH: usize = 4;
+const ROUTER_ROW_LENGTH: usize = 4;
+const GATE_LENGTH: usize = SHARED_LENGTH + EXPERT_COUNT * ROUTER_ROW_LENGTH;
+const STRIPE_LENGTH: usize = 16;
+const EXPERT_LENGTH: usize = 2 * STRIPE_LENGTH;
+const MODEL_LENGTH: usize = GATE_LENGTH + EXPERT_COUNT * EXPERT_LENGTH;
+const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
+
+pub fn build_layout() -> ModelLayout {
+    let build_tensor = |name: &str, shape: &[usize], role| TensorInfo {
+        name: name.into(),
+        dtype: Dtype::F32,
+        shape: shape.iter().map(|extent| *extent as u64).collect(),
+        role,
+    };
+    let first_expert = ExpertIndex(0);
+    let tensors = vec![
+        build_tensor("gate.norm", &[SHARED_LENGTH], TensorRole::Shared),
+        build_tensor("gate.weight", &[EXPERT_COUNT, ROUTER_ROW_LENGTH], TensorRole::Router { first_expert }),
+        build_tensor("experts.weight", &[EXPERT_COUNT, EXPERT_LENGTH], TensorRole::FusedExperts { first_expert }),
+    ];
+    let striping =
+        Striping { max_stripe_bytes: 4 * STRIPE_LENGTH as u32, stripe_count_multiple: 1, min_stripe_bytes: 4 };
+    ModelLayout::new(EXPERT_COUNT as u32, tensors, striping).expect("the layout is valid")
+}
+
+/// Weights or deltas of the whole model.
+#[derive(Clone, Debug)]
+pub struct Parameters(Arc<[f32]>);
+
+impl Parameters {
+    /// With `is_bf16`, every value survives the bf16 encoding unchanged.
+    pub fn generate(simulation: &Simulation, scale: f32, is_bf16: bool) -> Self {
+        let mask = if is_bf16 { 0xffff_0000 } else { u32::MAX };
+        let generate_value = |_| {
+            let value = simulation.generate_random_u64() as i32 as f32 / i32::MAX as f32 * scale;
+            f32::from_bits(value.to_bits() & mask)
+        };
+        Self((0..MODEL_LENGTH).map(generate_value).collect())
+    }
+
+    pub fn compute_stripe_hash(&self, stripe: StripeIndex) -> Hash {
+        compute_values_hash(&self.0[get_stripe_range(stripe)])
+    }
+
+    pub fn compute_version_hash(&self) -> Hash {
+        compute_version_hash(&self.0.chunks(STRIPE_LENGTH).map(compute_values_hash).collect::<Vec<_>>())
+    }
+
+    /// Returns the version that follows this one by merging `contributions`.
+    pub fn merge_round(&self, contributions: &[(&TokenCounts, &Parameters)], policy: MergePolicy) -> Self {
+        let merge_parameter = |(position, base): (usize, &f32)| {
+            let (mut sum, mut token_sum) = (0i128, 0i128);
+            for (tokens, deltas) in contributions {
+                let counts = cap_counts(tokens, policy);
+                let count = match find_weighting_expert(position, policy) {
+                    Some(expert) => counts.get(&expert).copied().unwrap_or(0),
+                    None => counts.values().sum(),
+                };
+                sum += count * (f64::from(deltas.0[position]) * FIXED_POINT_SCALE).round_ties_even() as i128;
+                token_sum += count;
+            }
+            match token_sum {
+                0 => *base,
+                _ => (f64::from(*base) + sum as f64 / (token_sum as f64 * FIXED_POINT_SCALE)) as f32,
+            }
+        };
+        Self(self.0.iter().enumerate().map(merge_parameter).collect())
+    }
+}
+
+impl StripeSource for Parameters {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        output.copy_from_slice(&self.0[get_stripe_range(stripe)]);
+        Ok(())
+    }
+}
+
+pub fn compute_values_hash(values: &[f32]) -> Hash {
+    Hash::compute(&values.iter().flat_map(|value| value.to_le_bytes()).collect::<Vec<u8>>())
+}
+
+fn get_stripe_range(stripe: StripeIndex) -> Range<usize> {
+    stripe.to_usize() * STRIPE_LENGTH..(stripe.to_usize() + 1) * STRIPE_LENGTH
+}
+
+/// Returns the expert whose token count weights `position`, or `None` if the total does.
+fn find_weighting_expert(position: usize, policy: MergePolicy) -> Option<usize> {
+    match position {
+        ..SHARED_LENGTH => None,
+        SHARED_LENGTH..GATE_LENGTH if policy.gate_weighting == GateWeighting::Total => None,
+        SHARED_LENGTH..GATE_LENGTH => Some((position - SHARED_LENGTH) / ROUTER_ROW_LENGTH),
+        _ => Some((position - GATE_LENGTH) / EXPERT_LENGTH),
+    }
+}
+
+fn cap_counts(tokens: &TokenCounts, policy: MergePolicy) -> BTreeMap<usize, i128> {
+    let total: i128 = tokens.0.values().copied().map(i128::from).sum();
+    let cap = policy.site_token_cap.map_or(total, i128::from).min(total);
+    tokens.0.iter().map(|(expert, count)| (expert.0 as usize, (i128::from(*count) * cap / total).max(1))).collect()
+}

@@ -1,0 +1,175 @@
+//! The operator: creates the cluster, acts at random during the faults, and afterwards does only what the manual asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_client::{Admin, ClientError, ClusterSpec};
+use moefed_platform::process::spawn;
+use moefed_protocol::admin::{AccountSpec, AdminAction, Role};
+use moefed_protocol::status::{ClusterStatus, NodeStatus};
+use moefed_protocol::{ErrorCode, Settings, Version};
+use tokio::time::{sleep, timeout};
+
+use crate::model::build_layout;
+use crate::scenario::choose_policy;
+use crate::world::{AUDITOR, OPERATOR, World, build_token};
+
+const MAX_ACTION_INTERVAL: Duration = Duration::from_millis(2000);
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// How long the operator waits for a quorum before concluding that a destroyed voter prevents it.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    CloseRound,
+    PauseRounds,
+    ChangePolicy,
+    PinVersion,
+    Revert,
+    AddNode,
+    DrainNode,
+    RemoveNode,
+    Audit,
+}
+
+impl Action {
+    pub const ALL: &[Self] = &[
+        Self::CloseRound,
+        Self::PauseRounds,
+        Self::ChangePolicy,
+        Self::PinVersion,
+        Self::Revert,
+        Self::AddNode,
+        Self::DrainNode,
+        Self::RemoveNode,
+        Self::Audit,
+    ];
+}
+
+pub async fn create_cluster(world: Arc<World>) {
+    let site_accounts = world.sites.iter().map(|site| (&*site.host, Role::Site));
+    let accounts = site_accounts
+        .chain([(OPERATOR, Role::Operator), (AUDITOR, Role::Auditor)])
+        .map(|(name, role)| AccountSpec { name: name.into(), role, token_hash: build_token(name).compute_hash() });
+    let spec = ClusterSpec {
+        layout: build_layout(),
+        nodes: world.list_initial_nodes(),
+        accounts: accounts.collect(),
+        settings: world.scenario.settings.clone(),
+    };
+    match world.open_admin().create_cluster(spec, Arc::new(world.initial_weights.clone())).await {
+        Ok(()) => drop(world.is_created.send_replace(true)),
+        Err(error) => world.report_violation(format!("progress: cannot create the cluster: {error}")),
+    }
+}
+
+pub async fn run_actions(world: Arc<World>) {
+    world.wait_until_created().await;
+    while !world.scenario.actions.is_empty() {
+        sleep(world.simulation.choose_duration(MAX_ACTION_INTERVAL)).await;
+        let (world, action) = (world.clone(), world.choose_item(&world.scenario.actions));
+        spawn(async move {
+            match perform_action(&world, action).await {
+                Ok(()) => world.count_event(&format!("action {action:?}")),
+                // The cluster's state may rule out an action that was chosen at random.
+                Err(ClientError::Api(error))
+                    if matches!(error.code, ErrorCode::Conflict | ErrorCode::NotFound | ErrorCode::Released) => {}
+                Err(error) => world.report_violation(format!("{action:?} failed: {error}")),
+            }
+        });
+    }
+}
+
+async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), ClientError> {
+    let (admin, minimum) = (world.open_admin(), world.history.lock().highest_version);
+    let round = admin.get_round().await?;
+    world.record_latest_version(OPERATOR, round.version, minimum);
+    let version = Version(round.version.0.saturating_sub(world.choose_item(&[0, 1, 1, 2])));
+    let name = world.nodes[world.choose_node()].host.clone();
+    let request = match action {
+        Action::CloseRound => AdminAction::CloseRound { round: round.open_round },
+        Action::PauseRounds => world.choose_item(&[AdminAction::PauseRounds, AdminAction::ResumeRounds]),
+        Action::ChangePolicy => AdminAction::UpdateSettings {
+            settings: Settings { policy: choose_policy(&world.simulation), ..round.settings },
+        },
+        Action::PinVersion => {
+            world.choose_item(&[AdminAction::PinVersion { version }, AdminAction::UnpinVersion { version }])
+        }
+        Action::Revert => AdminAction::RevertModel { version },
+        Action::AddNode => {
+            // Without a spare, this returns a drained node to service.
+            let started_count = world.count_started_nodes();
+            let index = if started_count < world.nodes.len() { started_count } else { world.choose_node() };
+            if index == started_count {
+                world.start_node(index);
+            }
+            AdminAction::AddNode { node: world.build_node_spec(index) }
+        }
+        Action::DrainNode => AdminAction::DrainNode { name },
+        Action::RemoveNode => AdminAction::RemoveNode { name },
+        Action::Audit if version == Version(0) => return Ok(()),
+        Action::Audit => return audit_version(world, &admin, version).await,
+    };
+    tracing::info!(?request, "operator action");
+    let record = admin.execute(request).await?;
+    if action == Action::Revert {
+        world.history.lock().reverts.extend(record.version.map(|published| (published, version)));
+    }
+    Ok(())
+}
+
+pub async fn audit_version(world: &World, admin: &Admin, version: Version) -> Result<(), ClientError> {
+    let report = admin.audit(version).await?;
+    if !report.matches {
+        world.report_violation(format!("P3: the audit of version {version} failed: {:?}", report.mismatches));
+    }
+    Ok(())
+}
+
+/// Resumes the rounds. Only if a node has been destroyed may the quorum need the operator's confirmation.
+pub async fn restore_service(world: &World, admin: &Admin) -> Result<(), ClientError> {
+    let resume_rounds = admin.execute(AdminAction::ResumeRounds);
+    tokio::pin!(resume_rounds);
+    loop {
+        if let Ok(result) = timeout(QUORUM_TIMEOUT, &mut resume_rounds).await {
+            return result.map(drop);
+        }
+        if world.nodes.iter().any(|node| node.state.lock().is_destroyed) {
+            world.count_event("resumed on a majority");
+            admin.resume_consensus().await?;
+        }
+    }
+}
+
+/// Waits until every surviving node is ready and, where enough other nodes exist, all others have lost their stripes.
+pub async fn wait_until_settled(world: &World, admin: &Admin) -> Result<(), ClientError> {
+    let is_destroyed = |node: &NodeStatus| world.nodes[node.id.0 as usize].state.lock().is_destroyed;
+    let is_settled = |status: &ClusterStatus| {
+        let (in_service, leaving): (Vec<_>, Vec<_>) =
+            status.nodes.iter().partition(|node| !node.is_draining && !is_destroyed(node));
+        status.ledger_leader.is_some()
+            && status.nodes.iter().all(|node| node.ready || is_destroyed(node))
+            && (in_service.len() < 3 || leaving.iter().all(|node| node.stripe_count == 0))
+    };
+    loop {
+        let status = admin.get_status().await?;
+        if is_settled(&status) {
+            let reports = status.nodes.iter().filter_map(|node| node.shard.as_ref());
+            if reports.map(|report| report.hash_mismatch_count).sum::<u64>() > 0 {
+                world.report_violation("P3: replicas computed different weights".into());
+            }
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Summarizes the status for the report of a run that made no progress.
+pub async fn describe_cluster(admin: &Admin) -> String {
+    let Ok(Ok(status)) = timeout(QUORUM_TIMEOUT, admin.get_status()).await else { return "no status".into() };
+    let unready_nodes: Vec<_> = status.nodes.iter().filter(|node| !node.ready).map(|node| &node.name).collect();
+    format!(
+        "version {}, open round {}, leader {:?}, not ready {unready_nodes:?}, problems {:?}",
+        status.version, status.open_round, status.ledger_leader, status.problems
+    )
+}

@@ -1,0 +1,182 @@
+//! A site's training loop on the real client: sync, train, submit. It checks P4 and P6 as it goes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use moefed_client::{ClientError, ClientOptions, Event, Observer, Site, SubmissionInput, list_model_stripes};
+use moefed_protocol::config::SiteConfig;
+use moefed_protocol::{Encoding, ExpertIndex, Hash, Receipt, StripeIndex, TokenCounts, Version};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::history::{Input, SyncRecord};
+use crate::model::{EXPERT_COUNT, Parameters, compute_values_hash};
+use crate::wiretap::{check_durability, create_transport};
+use crate::world::{CLUSTER_ID, World, build_token};
+
+/// Runs site `index` until a submission that it began after the faults stopped is acknowledged.
+pub fn start_site(world: &Arc<World>, index: usize) -> JoinHandle<()> {
+    let trainer = Arc::new(Trainer { world: world.clone(), index, state: Mutex::default() });
+    world.main_process.spawn(async move {
+        trainer.world.wait_until_created().await;
+        trainer.world.sites[index].supervise(&trainer.world, || trainer.clone().run_process().boxed()).await;
+    })
+}
+
+struct Trainer {
+    world: Arc<World>,
+    index: usize,
+    state: Mutex<TrainerState>,
+}
+
+/// What the test remembers across the site's crashes.
+#[derive(Default)]
+struct TrainerState {
+    inputs: Vec<Input>,
+    /// Whether the last input lacks a receipt.
+    is_interrupted: bool,
+    /// The stripes of the sync in progress.
+    selected_stripes: Vec<StripeIndex>,
+    /// What completed syncs have left in the cache, since the machine's loss number `data_loss_count`.
+    cached_hashes: BTreeMap<StripeIndex, Hash>,
+    data_loss_count: u64,
+}
+
+impl Observer for Trainer {
+    fn observe(&self, event: &Event<'_>) {
+        match event {
+            Event::StripeDownloaded { stripe, hash, .. } => {
+                let mut state = self.state.lock();
+                if state.cached_hashes.remove(stripe) == Some(*hash) || !state.selected_stripes.contains(stripe) {
+                    self.world.report_violation(format!("P6: {} had no need for stripe {stripe}", self.get_name()));
+                }
+            }
+            Event::SubmissionDecided { receipt } => {
+                self.world.record_receipt(receipt);
+                check_durability(&self.world, receipt);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Trainer {
+    fn get_name(&self) -> &str {
+        &self.world.sites[self.index].host
+    }
+
+    async fn run_process(self: Arc<Self>) {
+        let (world, machine) = (&self.world, &self.world.sites[self.index]);
+        let data_loss_count = machine.state.lock().data_loss_count;
+        if std::mem::replace(&mut self.state.lock().data_loss_count, data_loss_count) != data_loss_count {
+            self.state.lock().cached_hashes.clear();
+        }
+        let config = SiteConfig {
+            format: Default::default(),
+            cluster_id: CLUSTER_ID.into(),
+            site: machine.host.clone(),
+            token: build_token(&machine.host),
+            state_directory: "/state".into(),
+            connection: world.build_connection_config(),
+        };
+        let timeout = Duration::from_secs(world.choose_item(&[3, 600]));
+        let options = ClientOptions { timeout, observer: Some(self.clone()), ..ClientOptions::default() };
+        let run = async {
+            let site =
+                Site::open(config, options, machine.disk.clone(), create_transport(world, &machine.host)).await?;
+            loop {
+                match self.run_rounds(&site).await {
+                    Err(ClientError::Unavailable { .. }) => world.count_event("site timeout"),
+                    result => return result,
+                }
+            }
+        };
+        if let Err(error) = run.await {
+            world.report_violation(format!("{} failed: {error}", machine.host));
+        }
+    }
+
+    async fn run_rounds(&self, site: &Site) -> Result<(), ClientError> {
+        let (world, simulation) = (&self.world, &self.world.simulation);
+        let interrupted_input =
+            Some(self.state.lock()).and_then(|state| state.inputs.last().filter(|_| state.is_interrupted).cloned());
+        // After a crash a site runs the same command again, resumes its spool, or just trains again.
+        match (simulation.choose_index(3), interrupted_input) {
+            (0, Some(input)) => drop(self.submit_input(site, input).await?),
+            (1, _) => drop(site.resume_submissions().await?),
+            _ => {}
+        }
+        let mut minimum = Version(0);
+        loop {
+            let experts: BTreeSet<_> =
+                (0..2).map(|_| ExpertIndex(simulation.choose_index(EXPERT_COUNT) as u32)).collect();
+            let version = self.sync_experts(site, minimum, &experts).await?;
+            let have_faults_stopped = *world.have_faults_stopped.borrow();
+            let mut base_version = version;
+            if !have_faults_stopped {
+                let round_count = world.choose_item(&[0, 1, 1, 1, 3]);
+                sleep(simulation.choose_duration(world.scenario.settings.round_duration * round_count)).await;
+                if simulation.choose_bool(0.05) {
+                    base_version = version.get_next();
+                }
+            }
+            let receipt = self.submit_input(site, self.create_input(base_version, experts)).await?;
+            if have_faults_stopped && receipt.round.is_some() {
+                return Ok(());
+            }
+            if receipt.round.is_some() || receipt.original.is_some() {
+                minimum = base_version.get_next();
+            }
+            if simulation.choose_bool(0.15) {
+                let earlier_input = world.choose_item(&self.state.lock().inputs);
+                self.submit_input(site, earlier_input).await?;
+            }
+        }
+    }
+
+    async fn sync_experts(
+        &self,
+        site: &Site,
+        minimum: Version,
+        experts: &BTreeSet<ExpertIndex>,
+    ) -> Result<Version, ClientError> {
+        let stripes = list_model_stripes(&*site.get_layout().await?, Some(experts));
+        self.state.lock().selected_stripes = stripes.clone();
+        let highest_version = self.world.history.lock().highest_version;
+        let version = site.wait_and_sync(minimum, Some(experts)).await?.version;
+        self.world.record_latest_version(self.get_name(), version, highest_version.max(minimum));
+        let mut hashes = BTreeMap::new();
+        for stripe in stripes {
+            hashes.insert(stripe, compute_values_hash(&site.read_stripe(version, stripe).await?));
+        }
+        self.state.lock().cached_hashes.extend(&hashes);
+        self.world.history.lock().syncs.push(SyncRecord { site: self.get_name().into(), version, hashes });
+        Ok(version)
+    }
+
+    fn create_input(&self, base_version: Version, experts: BTreeSet<ExpertIndex>) -> Input {
+        let (world, simulation) = (&self.world, &self.world.simulation);
+        let encoding = world.choose_item(&[Encoding::Lossless, Encoding::Lossless, Encoding::Raw, Encoding::Bf16]);
+        let mut state = self.state.lock();
+        // The low bits number the site's inputs.
+        let choose_count = || (simulation.choose_index(1 << 10) << 12 | (state.inputs.len() + 1)) as u32;
+        let tokens = TokenCounts(experts.into_iter().map(|expert| (expert, choose_count())).collect());
+        let deltas = Parameters::generate(simulation, 0.001, encoding == Encoding::Bf16);
+        let input = Input { site: self.get_name().into(), base_version, tokens, encoding, deltas };
+        state.inputs.push(input.clone());
+        state.is_interrupted = true;
+        world.history.lock().inputs.push(input.clone());
+        input
+    }
+
+    async fn submit_input(&self, site: &Site, input: Input) -> Result<Receipt, ClientError> {
+        let Input { base_version, tokens, encoding, deltas, .. } = input;
+        let receipt = site.submit(SubmissionInput { base_version, tokens, encoding, deltas: Arc::new(deltas) }).await?;
+        self.state.lock().is_interrupted = false;
+        self.world.record_receipt(&receipt);
+        Ok(receipt)
+    }
+}

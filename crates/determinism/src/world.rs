@@ -1,0 +1,199 @@
+//! The machines of one run, their configuration, and the state that the test drivers share.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use moefed_client::{Admin, ClientOptions};
+use moefed_platform::simulation::{SimulatedNetwork, SimulatedProcess, Simulation, get_current_process};
+use moefed_protocol::config::{AdminConfig, CertificateFiles, ConnectionConfig, NodeConfig, Token};
+use moefed_protocol::{NodeId, NodeSpec, Receipt, Version};
+use moefed_server::Node;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::RECOVERY_TIMEOUT;
+use crate::history::History;
+use crate::machine::Machine;
+use crate::model::Parameters;
+use crate::scenario::{Scenario, choose_item};
+use crate::wiretap::{self, Wiretap};
+
+pub const CLUSTER_ID: &str = "simulated";
+pub const OPERATOR: &str = "operator";
+pub const AUDITOR: &str = "auditor";
+
+pub struct World {
+    pub simulation: Simulation,
+    pub network: SimulatedNetwork,
+    pub scenario: Scenario,
+    /// The initial nodes, then the spares. The index is the node id.
+    pub nodes: Vec<Machine>,
+    pub sites: Vec<Machine>,
+    pub initial_weights: Parameters,
+    pub history: Mutex<History>,
+    pub wiretap: Wiretap,
+    pub is_created: watch::Sender<bool>,
+    pub have_faults_stopped: watch::Sender<bool>,
+    /// Owns the drivers' tasks that must outlive the process that starts them.
+    pub main_process: SimulatedProcess,
+}
+
+pub fn build_token(account: &str) -> Token {
+    Token(format!("token-of-{account}"))
+}
+
+impl World {
+    pub fn create(simulation: Simulation) -> Arc<Self> {
+        let scenario = Scenario::choose(&simulation);
+        let create_machines = |kind: &str, count: usize| {
+            (0..count).map(|index| Machine::new(&simulation, format!("{kind}-{index}"))).collect()
+        };
+        Arc::new(Self {
+            network: simulation.create_network(),
+            nodes: create_machines("node", scenario.initial_node_count + scenario.spare_node_count),
+            sites: create_machines("site", scenario.site_count),
+            initial_weights: Parameters::generate(&simulation, 0.05, false),
+            history: Mutex::default(),
+            wiretap: Wiretap::default(),
+            is_created: watch::Sender::new(false),
+            have_faults_stopped: watch::Sender::new(false),
+            main_process: get_current_process().expect("the world is created inside the simulation"),
+            scenario,
+            simulation,
+        })
+    }
+
+    pub fn report_violation(&self, description: String) {
+        tracing::error!(description, "violation");
+        self.history.lock().violations.push(description);
+    }
+
+    pub fn count_event(&self, name: &str) {
+        *self.history.lock().coverage.entry(name.into()).or_default() += 1;
+    }
+
+    pub fn record_receipt(&self, receipt: &Receipt) {
+        let first = self.history.lock().receipts.entry(receipt.submission_id).or_insert(receipt.clone()).clone();
+        if first != *receipt {
+            self.report_violation(format!("P2: the receipt changed from {first:?} to {receipt:?}"));
+        }
+    }
+
+    /// Records the latest `version` as read by a call that began when some client had already seen `minimum`.
+    pub fn record_latest_version(&self, reader: &str, version: Version, minimum: Version) {
+        if version < minimum {
+            self.report_violation(format!("P4: {reader} read version {version} after version {minimum} was seen"));
+        }
+        let mut history = self.history.lock();
+        history.highest_version = history.highest_version.max(version);
+    }
+
+    pub fn choose_item<T: Clone>(&self, items: &[T]) -> T {
+        choose_item(&self.simulation, items)
+    }
+
+    /// Returns the index of a node that has been started.
+    pub fn choose_node(&self) -> usize {
+        self.simulation.choose_index(self.count_started_nodes())
+    }
+
+    /// Spares start in order, so the started nodes are a prefix of `nodes`.
+    pub fn count_started_nodes(&self) -> usize {
+        let spares = &self.nodes[self.scenario.initial_node_count..];
+        self.scenario.initial_node_count + spares.iter().filter(|spare| spare.get_process().is_some()).count()
+    }
+
+    pub async fn wait_until_created(&self) {
+        let _ = self.is_created.subscribe().wait_for(|is_created| *is_created).await;
+    }
+
+    pub fn build_node_spec(&self, index: usize) -> NodeSpec {
+        let host = &self.nodes[index].host;
+        NodeSpec {
+            id: NodeId(index as u32),
+            name: host.clone(),
+            zone: self.scenario.has_zones.then(|| format!("zone-{}", index % 3)),
+            api_address: format!("{host}:1"),
+            peer_address: format!("{host}:2"),
+        }
+    }
+
+    pub fn list_initial_nodes(&self) -> Vec<NodeSpec> {
+        (0..self.scenario.initial_node_count).map(|index| self.build_node_spec(index)).collect()
+    }
+
+    /// Lists the spares too, as a load balancer's configuration would, so some addresses refuse connections.
+    pub fn build_connection_config(&self) -> ConnectionConfig {
+        let addresses = (0..self.nodes.len()).map(|index| self.build_node_spec(index).api_address).collect();
+        ConnectionConfig { addresses, ca_file: None, connect_to_nodes: self.simulation.choose_bool(0.6) }
+    }
+
+    /// Returns a new client, which has seen no log index yet.
+    pub fn open_admin(self: &Arc<Self>) -> Admin {
+        let config = AdminConfig {
+            format: Default::default(),
+            cluster_id: CLUSTER_ID.into(),
+            operator_token: Some(build_token(OPERATOR)),
+            auditor_token: Some(build_token(AUDITOR)),
+            connection: self.build_connection_config(),
+        };
+        let options = ClientOptions { timeout: RECOVERY_TIMEOUT, ..ClientOptions::default() };
+        Admin::open(config, options, wiretap::create_transport(self, OPERATOR)).expect("the configuration is valid")
+    }
+
+    pub fn start_nodes(self: &Arc<Self>) {
+        (0..self.scenario.initial_node_count).for_each(|index| self.start_node(index));
+    }
+
+    pub fn start_node(self: &Arc<Self>, index: usize) {
+        let world = self.clone();
+        self.main_process.spawn(async move {
+            world.nodes[index].supervise(&world, || world.clone().run_node(index).boxed()).await;
+        });
+    }
+
+    async fn run_node(self: Arc<Self>, index: usize) {
+        let (machine, spec) = (&self.nodes[index], self.build_node_spec(index));
+        let process = get_current_process().expect("a node runs in a simulated process");
+        let (config, tuning) = (self.build_node_config(index), self.scenario.tuning.clone());
+        let transport = wiretap::create_transport(&self, &machine.host);
+        let _node = match Node::start_with_tuning(config, tuning, machine.disk.clone(), transport).await {
+            Ok(node) => {
+                self.network.serve_router(&spec.api_address, &process, node.get_api_router());
+                self.network.serve_router(&spec.peer_address, &process, node.get_peer_router());
+                Some(node)
+            }
+            // A full disk or an fsync error may fail a start. One that keeps failing is a lack of progress.
+            Err(error) => {
+                tracing::warn!(%error, "the node did not start");
+                self.count_event("failed node start");
+                process.crash();
+                None
+            }
+        };
+        pending().await
+    }
+
+    fn build_node_config(&self, index: usize) -> NodeConfig {
+        let unused_address = ([127, 0, 0, 1], 0).into();
+        let unused_files = CertificateFiles { certificate_file: "/unused".into(), key_file: "/unused".into() };
+        NodeConfig {
+            format: Default::default(),
+            cluster_id: CLUSTER_ID.into(),
+            node_id: NodeId(index as u32),
+            data_directory: "/data".into(),
+            api_listen_address: unused_address,
+            peer_listen_address: unused_address,
+            ca_file: "/unused".into(),
+            bootstrap_token_hash: build_token(OPERATOR).compute_hash(),
+            assume_no_disk_rollback: self.scenario.assume_no_disk_rollback,
+            api_certificate: unused_files.clone(),
+            peer_certificate: unused_files,
+            resources: self.scenario.resources.clone(),
+            nodes: (0..self.scenario.initial_node_count.max(index + 1))
+                .map(|index| self.build_node_spec(index))
+                .collect(),
+        }
+    }
+}
