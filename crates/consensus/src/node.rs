@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use moefed_platform::{FileSystem, Transport, process};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Raft, SnapshotPolicy, StorageHelper};
@@ -53,6 +54,7 @@ impl<M: StateMachine> Node<M> {
         let stored_state = StorageHelper::new(&mut storage.log.clone(), &mut storage.state.clone())
             .with_id(config.node_id)
             .get_initial_state()
+            .boxed()
             .await
             .map_err(|error| ConsensusError::Io {
                 path: config.directory.clone(),
@@ -78,19 +80,21 @@ impl<M: StateMachine> Node<M> {
     async fn run_tasks(self: Arc<Self>, raft_config: openraft::Config) {
         self.recover_promises().await;
         let (log, state) = (self.storage.log.clone(), self.storage.state.clone());
-        let raft = match Raft::new(self.config.node_id, Arc::new(raft_config), self.network.clone(), log, state).await {
+        // Boxed, because the nesting of openraft's futures would exceed the compiler's default recursion limit.
+        let start = Raft::new(self.config.node_id, Arc::new(raft_config), self.network.clone(), log, state).boxed();
+        let raft = match start.await {
             Ok(raft) => self.raft.get_or_init(|| raft),
             Err(error) => process::abort_process(&format!("cannot start Raft: {error}")),
         };
-        tokio::join!(
-            biased;
-            self.monitor_leadership(raft),
-            self.catch_up(),
-            self.converge_membership(raft),
-            self.compact_log(raft),
-            self.repair_archive(),
-            self.scrub_archive(),
-        );
+        futures::future::join_all([
+            self.monitor_leadership(raft).boxed(),
+            self.catch_up().boxed(),
+            self.converge_membership(raft).boxed(),
+            self.compact_log(raft).boxed(),
+            self.repair_archive().boxed(),
+            self.scrub_archive().boxed(),
+        ])
+        .await;
     }
 
     async fn catch_up(&self) {

@@ -38,7 +38,7 @@ impl Cluster {
     async fn start(node_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
         node::write_identity(directory.path());
-        let transport = node::create_transport(directory.path());
+        let transport = node::create_transport(directory.path(), None);
         let mut cluster = Self { processes: (0..node_count).map(|_| None).collect(), transport, directory };
         cluster.start_stopped_nodes();
         while cluster.call_node(0, "create", &node_count).await != Some(true) {
@@ -81,14 +81,16 @@ impl Cluster {
         started_at.elapsed()
     }
 
-    /// Loads `node_id`, and prints the latencies, the leader's CPU use and the number of elections.
+    /// Loads `node_id`, and prints the latencies, the leader's CPU use and traffic, and the number of elections.
     async fn measure_load(&self, name: &str, node_id: u32, load: Load) {
         let leader_id = self.get_leader().await;
         let before = self.get_status(leader_id).await.unwrap();
         print_latencies(name, self.call_node(node_id, "load", &load).await.unwrap());
         let after = self.get_status(leader_id).await.unwrap();
         let core_count = (after.cpu_seconds - before.cpu_seconds) / f64::from(load.seconds);
-        println!("    leader: {core_count:.2} cores; new terms: {}", after.consensus.term - before.consensus.term);
+        let megabytes_per_second = (after.sent_bytes - before.sent_bytes) / u64::from(load.seconds) / 1_000_000;
+        let term_count = after.consensus.term - before.consensus.term;
+        println!("    leader: {core_count:.2} cores, sends {megabytes_per_second} MB/s; {term_count} new terms");
     }
 }
 
@@ -120,13 +122,13 @@ async fn measure_failover() {
         print_latencies(name, latencies.unwrap());
         cluster.processes[leader_id as usize] = None;
         cluster.start_stopped_nodes();
-        println!("    seat after restart: {:.0?}", cluster.wait_for_seats().await);
+        println!("    seat after restart: {:.2?}", cluster.wait_for_seats().await);
     }
     for restart_count in [1, 2, 3, 5].repeat(3) {
         let leader_id = cluster.get_leader().await as usize;
         (1..=restart_count).for_each(|offset| cluster.processes[(leader_id + offset) % 5] = None);
         cluster.start_stopped_nodes();
-        println!("{restart_count} of 5 restarted, followers first: seats after {:.0?}", cluster.wait_for_seats().await);
+        println!("{restart_count} of 5 restarted, followers first: seats after {:.2?}", cluster.wait_for_seats().await);
     }
 }
 

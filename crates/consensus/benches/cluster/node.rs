@@ -11,7 +11,7 @@ use bytes::Bytes;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusStatus, MAX_PEER_BODY_BYTES, Member, StateMachine};
 use moefed_platform::process::generate_random_u64;
 use moefed_platform::record::{decode_message, encode_message};
-use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem, ServerTls, serve_https};
+use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem, ServerTls, serve_https};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -62,6 +62,8 @@ pub struct Latencies {
 pub struct NodeStatus {
     pub consensus: ConsensusStatus,
     pub cpu_seconds: f64,
+    /// The bytes of the node's requests.
+    pub sent_bytes: u64,
 }
 
 pub fn get_address(node_id: u32) -> String {
@@ -79,10 +81,10 @@ pub fn write_identity(directory: &Path) {
     std::fs::write(key_file, identity.signing_key.serialize_pem()).unwrap();
 }
 
-pub fn create_transport(directory: &Path) -> HttpsTransport {
+pub fn create_transport(directory: &Path, link: Option<Arc<Link>>) -> HttpsTransport {
     let identity = get_identity_files(directory);
     let options =
-        HttpsOptions { ca_file: Some(identity.0.clone()), client_identity: Some(identity), ..Default::default() };
+        HttpsOptions { ca_file: Some(identity.0.clone()), client_identity: Some(identity), link, ..Default::default() };
     HttpsTransport::new(options).unwrap()
 }
 
@@ -115,7 +117,12 @@ async fn run_load(consensus: Consensus<MemberList>, load: Load) -> Latencies {
     latencies
 }
 
-async fn handle_request(consensus: Consensus<MemberList>, path: HashMap<String, String>, body: Bytes) -> Bytes {
+async fn handle_request(
+    consensus: Consensus<MemberList>,
+    link: Arc<Link>,
+    path: HashMap<String, String>,
+    body: Bytes,
+) -> Bytes {
     match path["operation"].as_str() {
         "create" => {
             let create_member =
@@ -126,7 +133,12 @@ async fn handle_request(consensus: Consensus<MemberList>, path: HashMap<String, 
         "status" => {
             let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
             let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
-            encode_message(&NodeStatus { consensus: consensus.get_status(), cpu_seconds }).into()
+            encode_message(&NodeStatus {
+                consensus: consensus.get_status(),
+                cpu_seconds,
+                sent_bytes: link.get_sent_bytes(),
+            })
+            .into()
         }
         "load" => encode_message(&run_load(consensus, decode_message(&body).unwrap()).await).into(),
         operation => consensus.handle_peer_request(operation, body).await.unwrap(),
@@ -143,9 +155,10 @@ pub async fn run_node(directory: PathBuf, node_id: u32) {
         assume_no_disk_rollback: false,
         tuning: Default::default(),
     };
-    let transport = Arc::new(create_transport(&directory));
+    let link = Link::new(LinkShape::default());
+    let transport = Arc::new(create_transport(&directory, Some(link.clone())));
     let consensus = Consensus::start(config, Arc::new(OsFileSystem), transport).await.unwrap();
-    let handler = move |extract::Path(path), body| handle_request(consensus.clone(), path, body);
+    let handler = move |extract::Path(path), body| handle_request(consensus.clone(), link.clone(), path, body);
     let router = axum::Router::new().route("/peer/consensus/{operation}", post(handler));
     let (certificate_file, key_file) = get_identity_files(&directory);
     let tls = ServerTls { client_ca_file: Some(certificate_file.clone()), certificate_file, key_file };

@@ -169,8 +169,8 @@ impl<M: StateMachine> Node<M> {
         rule::compute_bounds(&second_reports.map(|report| (report.node_id, report)).collect())
     }
 
-    /// Asks the seeds and every electable node that a report names. Returns early once a leader has answered, or the
-    /// reports suffice, so that a paused node delays nothing.
+    /// Asks the seeds and every electable node that a report names. Returns as soon as a leader has answered, so
+    /// that a paused node does not delay a fence.
     async fn collect_reports(&self) -> Reports {
         let mut addresses = self.config.seed_addresses.clone();
         addresses.push(self.config.peer_address.clone());
@@ -189,7 +189,7 @@ impl<M: StateMachine> Node<M> {
                     let is_leader = report.is_leader;
                     addresses.extend(report.log.electable_nodes.values().cloned());
                     reports.insert(report.node_id, report);
-                    if is_leader || rule::compute_bounds(&reports).is_some() {
+                    if is_leader {
                         return reports;
                     }
                 }

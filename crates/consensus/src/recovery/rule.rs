@@ -16,6 +16,7 @@ use crate::raft_types::{Ballot, LogId, Types, list_electable_nodes};
 pub(crate) struct LogSummary {
     pub ballot: Ballot,
     pub last_log_id: Option<LogId>,
+    pub committed_membership_log_id: Option<LogId>,
     /// The addresses of the electable nodes in the log's latest membership and in its latest committed one.
     pub electable_nodes: BTreeMap<u32, String>,
     /// The voters of the latest membership: two sets during a change.
@@ -30,6 +31,7 @@ impl LogSummary {
         Self {
             ballot: state.vote_ref().leader_id,
             last_log_id: state.log_ids.last().copied(),
+            committed_membership_log_id: *state.membership_state.committed().log_id(),
             electable_nodes,
             voter_sets: effective.get_joint_config().clone(),
         }
@@ -62,14 +64,17 @@ pub(crate) struct PromiseBounds {
 /// Returns the bounds if some log is the most recent among all the electable nodes that it names.
 ///
 /// Every such log gives a safe floor. The lowest is taken, because a learner or a removed node can hold an
-/// uncommitted entry that no candidate has.
+/// uncommitted entry that no candidate has. A log that lacks a membership known to be committed is ignored: its
+/// voters may have been wiped or restored since, which the fault model excludes for the current voters only.
 pub(crate) fn compute_bounds(reports: &Reports) -> Option<PromiseBounds> {
     let is_most_recent = |log: &&LogSummary| {
         let is_not_ahead = |node_id| reports.get(node_id).is_some_and(|peer| peer.log.last_log_id <= log.last_log_id);
         log.electable_nodes.keys().all(is_not_ahead)
     };
     let logs = reports.values().map(|report| &report.log);
-    let floor = logs.clone().filter(is_most_recent).filter_map(|log| log.last_log_id).min()?;
+    let committed_log_id = logs.clone().filter_map(|log| log.committed_membership_log_id).max();
+    let current_logs = logs.clone().filter(|log| log.last_log_id >= committed_log_id);
+    let floor = current_logs.filter(is_most_recent).filter_map(|log| log.last_log_id).min()?;
     Some(PromiseBounds { ballot: logs.map(|log| log.ballot).max()?, floor })
 }
 

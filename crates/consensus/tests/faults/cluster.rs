@@ -238,6 +238,11 @@ impl Cluster {
         Command::SetMembers { version: self.allocate_number(), members: node_ids.map(create_member).collect() }
     }
 
+    pub async fn set_members(&self, node_ids: &[usize], voter_ids: &[usize]) {
+        let command = self.build_members_command(node_ids.iter().copied(), &voter_ids.iter().copied().collect());
+        self.call_node(self.get_leader(), |node| async move { node.propose(command).await }).await.unwrap().unwrap();
+    }
+
     /// Proposes a new value through `node_id`, and returns whether it was acknowledged.
     pub async fn try_add_value(&self, node_id: usize) -> bool {
         let value = self.allocate_number();

@@ -15,12 +15,6 @@ fn build_creation_command(cluster: &Cluster) -> Command {
     cluster.build_members_command(0..cluster.disks.len(), &BTreeSet::from([0, 1, 2]))
 }
 
-async fn set_members(cluster: &Cluster, node_ids: &[usize], voter_ids: &[usize]) {
-    let command = cluster.build_members_command(node_ids.iter().copied(), &voter_ids.iter().copied().collect());
-    let node_id = cluster.get_leader();
-    cluster.call_node(node_id, |node| async move { node.propose(command).await }).await.unwrap().unwrap();
-}
-
 #[test]
 fn creation_is_explicit_and_needs_every_seed() {
     run_seeds(5, async |simulation| {
@@ -78,7 +72,7 @@ fn all_voters_are_replaced_and_the_old_ones_are_never_waited_for() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 6).create(3).await;
         cluster.add_values(0, 100).await;
-        set_members(&cluster, &[3, 4, 5], &[3, 4, 5]).await;
+        cluster.set_members(&[3, 4, 5], &[3, 4, 5]).await;
         wait_until("a new voter leads", || (3..6).any(|node_id| cluster.get_status(node_id).is_leader)).await;
         cluster.cut_power(0..3);
         cluster.check_running_nodes().await;
@@ -99,7 +93,7 @@ fn a_dead_voter_is_replaced_once_the_spare_has_caught_up() {
         cluster.disks[3].wipe();
         cluster.crash_node(0);
         cluster.add_values(1, 100).await;
-        set_members(&cluster, &[1, 2, 3], &[1, 2, 3]).await;
+        cluster.set_members(&[1, 2, 3], &[1, 2, 3]).await;
         sleep(Duration::from_secs(5)).await;
         assert_eq!(cluster.get_status(1).voters, [0, 1, 2]);
         // The spare knows no running seed, and learns of the cluster from the leader's messages.

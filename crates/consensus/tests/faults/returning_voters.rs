@@ -213,3 +213,21 @@ fn a_voter_that_forgot_its_vote_does_not_follow_the_deposed_leader() {
         cluster.check_running_nodes().await;
     });
 }
+
+#[test]
+fn a_node_restored_to_when_it_was_the_only_voter_does_not_lead_alone() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation.clone(), 3).create(1).await;
+        let image = cluster.disks[0].take_snapshot();
+        cluster.set_members(&[0, 1, 2], &[0, 1, 2]).await;
+        wait_until("there are three voters", || cluster.get_status(0).voters.len() == 3).await;
+        cluster.check_running_nodes().await;
+        cluster.cut_power(0..if simulation.choose_bool(0.5) { 3 } else { 1 });
+        cluster.disks[0].restore_snapshot(&image);
+        for node_id in [1, 2].into_iter().filter(|node_id| cluster.get_node(*node_id).is_none()) {
+            cluster.start_node(node_id).await;
+        }
+        cluster.start_node(0).await;
+        cluster.check_running_nodes().await;
+    });
+}
