@@ -1,0 +1,18 @@
+//! `moefed._native`: blocking wrappers of [`moefed_client::Site`] for the Python package in python/moefed.
+//!
+//! Tensors cross the boundary as buffers, without a copy, and everything else as JSON text.
+//! python/moefed/_native.pyi declares this module's interface.
+
+mod buffer;
+mod error;
+mod layout;
+mod site;
+mod task;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::site::{Site, Submission};
+    #[pymodule_export]
+    use crate::task::Task;
+}

@@ -1,0 +1,206 @@
+//! The site client. Each site owns its runtime, so closing it cancels its calls and releases its state directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_checkpoint::{Checkpoint, StoredTensor};
+use moefed_client::{ClientError, ClientOptions, PreparedSubmission, SubmissionInput};
+use moefed_platform::LinkShape;
+use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TokenCounts, Version};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+
+use crate::buffer::ArrayBuffer;
+use crate::error::{InvalidInputError, create_closed_error};
+use crate::layout::describe_layout;
+use crate::task::{Call, RetryLog, Task};
+
+/// The async workers only move bytes; encoding and file access run on the blocking pool.
+const WORKER_THREAD_COUNT: usize = 4;
+
+/// The name, the safetensors dtype, the shape and the bytes of a tensor.
+type TensorArgument<'py> = (String, String, Vec<u64>, Bound<'py, PyAny>);
+
+#[pyclass(frozen, module = "moefed._native")]
+pub struct Site {
+    /// `None` once closed. The lock is never held while waiting.
+    state: Mutex<Option<(Runtime, moefed_client::Site)>>,
+    retry_log: Arc<RetryLog>,
+}
+
+/// A spooled submission, which one upload consumes.
+#[pyclass(frozen, module = "moefed._native")]
+pub struct Submission {
+    prepared: Mutex<Option<PreparedSubmission>>,
+    #[pyo3(get)]
+    encoded_bytes: u64,
+}
+
+fn encode_json(value: impl Serialize) -> String {
+    serde_json::to_string(&value).expect("wire types serialize as JSON")
+}
+
+fn parse_variant<T: DeserializeOwned>(parameter: &str, text: &str) -> PyResult<T> {
+    serde_json::from_value(text.into()).map_err(|error| InvalidInputError::new_err(format!("{parameter}: {error}")))
+}
+
+fn collect_experts(experts: Vec<u32>) -> BTreeSet<ExpertIndex> {
+    experts.into_iter().map(ExpertIndex).collect()
+}
+
+fn export_tensor((name, dtype, shape, array): TensorArgument<'_>) -> PyResult<(String, StoredTensor)> {
+    let dtype: Dtype = parse_variant(&name, &dtype)?;
+    let byte_count = shape.iter().fold(dtype.get_element_bytes(), |count, extent| count.saturating_mul(*extent));
+    Ok((name, StoredTensor { dtype, shape, storage: Arc::new(ArrayBuffer::export(&array, byte_count)?), offset: 0 }))
+}
+
+impl Site {
+    fn start_call<T: Send + 'static, F: Future<Output = Result<T, ClientError>> + Send + 'static>(
+        &self,
+        create_future: impl FnOnce(moefed_client::Site) -> F,
+    ) -> PyResult<Call<T>> {
+        let state = self.state.lock();
+        let (runtime, site) = state.as_ref().ok_or_else(create_closed_error)?;
+        Ok(Call::start(runtime, self.retry_log.clone(), create_future(site.clone())))
+    }
+
+    fn fetch_layout(&self, py: Python<'_>) -> PyResult<Arc<ModelLayout>> {
+        self.start_call(|site| async move { site.get_layout().await })?.wait(py)
+    }
+
+    fn build_input(
+        &self,
+        py: Python<'_>,
+        (base_version, tensors, tokens, encoding): InputArgument<'_>,
+    ) -> PyResult<SubmissionInput> {
+        let layout = self.fetch_layout(py)?;
+        let tokens = TokenCounts(tokens.into_iter().map(|(expert, count)| (ExpertIndex(expert), count)).collect());
+        let deltas = Checkpoint::from_tensors(tensors.into_iter().map(export_tensor).collect::<PyResult<_>>()?);
+        deltas.check_deltas(&layout, &tokens).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
+        let read_stripe = move |stripe: StripeIndex, output: &mut [f32]| {
+            deltas.read_stripe(&layout, stripe, output).map_err(|error| error.to_string())
+        };
+        let encoding = parse_variant("encoding", &encoding)?;
+        Ok(SubmissionInput { base_version: Version(base_version), tokens, encoding, deltas: Arc::new(read_stripe) })
+    }
+}
+
+/// The base version, the deltas, the token counts and the encoding.
+type InputArgument<'py> = (u64, Vec<TensorArgument<'py>>, BTreeMap<u32, u32>, String);
+
+#[pymethods]
+impl Site {
+    #[new]
+    fn connect(
+        py: Python<'_>,
+        config_path: PathBuf,
+        timeout: Duration,
+        weights_format: &str,
+        uplink_mbps: Option<f64>,
+    ) -> PyResult<Self> {
+        let retry_log = Arc::new(RetryLog::default());
+        let options = ClientOptions {
+            timeout,
+            observer: Some(retry_log.clone()),
+            weights_format: parse_variant("weights_format", weights_format)?,
+            ..ClientOptions::default()
+        };
+        let link_shape = LinkShape { uplink_mbps, ..LinkShape::default() };
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+        let connect = async move { moefed_client::Site::connect(&config_path, options, link_shape).await };
+        let site = Call::start(&runtime, retry_log.clone(), connect).wait(py)?;
+        Ok(Self { state: Mutex::new(Some((runtime, site))), retry_log })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        let state = self.state.lock().take();
+        // The runtime waits for its threads, and a thread needs the GIL to release a buffer.
+        py.detach(|| drop(state));
+    }
+
+    fn get_layout(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(encode_json(describe_layout(&*self.fetch_layout(py)?)))
+    }
+
+    fn get_uplink_rate(&self) -> PyResult<Option<f64>> {
+        Ok(self.state.lock().as_ref().ok_or_else(create_closed_error)?.1.get_link_rates().uplink_bytes_per_second)
+    }
+
+    fn start_round_query(&self, min_version: u64) -> PyResult<Task> {
+        let query = |site: moefed_client::Site| async move {
+            site.wait_for_version(Version(min_version)).await.map(encode_json)
+        };
+        self.start_call(query).map(Task)
+    }
+
+    fn sync(&self, py: Python<'_>, min_version: u64, experts: Option<Vec<u32>>) -> PyResult<String> {
+        let experts = experts.map(collect_experts);
+        let call =
+            self.start_call(|site| async move { site.wait_and_sync(Version(min_version), experts.as_ref()).await });
+        call?.wait(py).map(encode_json)
+    }
+
+    fn fetch_experts(&self, py: Python<'_>, version: u64, experts: Vec<u32>) -> PyResult<String> {
+        let experts = collect_experts(experts);
+        let call = self.start_call(|site| async move { site.fetch_experts(Version(version), &experts).await });
+        call?.wait(py).map(encode_json)
+    }
+
+    /// Fills `output` with the concatenation of `stripes`.
+    fn read_stripes(&self, py: Python<'_>, version: u64, stripes: Vec<u32>, output: &Bound<'_, PyAny>) -> PyResult<()> {
+        let layout = self.fetch_layout(py)?;
+        let (mut offsets, mut byte_count) = (BTreeMap::new(), 0);
+        for stripe in stripes.into_iter().map(StripeIndex) {
+            offsets.insert(stripe, byte_count);
+            byte_count += 4 * layout.get_stripe(stripe).parameter_count;
+        }
+        let (output, stripes) = (ArrayBuffer::export(output, byte_count as u64)?, offsets.keys().copied().collect());
+        let write_stripe = move |stripe: StripeIndex, weights: &[f32]| {
+            output.write_bytes(offsets[&stripe], bytemuck::cast_slice(weights));
+            Ok(())
+        };
+        self.start_call(|site| async move { site.export(Version(version), stripes, Arc::new(write_stripe)).await })?
+            .wait(py)
+    }
+
+    fn submit(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<String> {
+        let input = self.build_input(py, input)?;
+        self.start_call(|site| async move { site.submit(input).await })?.wait(py).map(encode_json)
+    }
+
+    fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Submission> {
+        let input = self.build_input(py, input)?;
+        let prepared = self.start_call(|site| async move { site.prepare(input).await })?.wait(py)?;
+        Ok(Submission { encoded_bytes: prepared.get_encoded_bytes(), prepared: Mutex::new(Some(prepared)) })
+    }
+
+    fn start_upload(&self, submission: &Submission) -> PyResult<Task> {
+        let prepared = submission.prepared.lock().take();
+        let prepared =
+            prepared.ok_or_else(|| InvalidInputError::new_err("the submission's upload has already started"))?;
+        self.start_call(|site| async move { site.upload_and_commit(prepared).await.map(encode_json) }).map(Task)
+    }
+
+    fn resume_submissions(&self, py: Python<'_>) -> PyResult<String> {
+        self.start_call(|site| async move { site.resume_submissions().await })?.wait(py).map(encode_json)
+    }
+
+    fn list_receipts(&self, py: Python<'_>) -> PyResult<String> {
+        self.start_call(|site| async move { site.list_receipts().await })?.wait(py).map(encode_json)
+    }
+}
+
+impl Drop for Site {
+    /// The garbage collector holds the GIL, so this must not wait for the runtime's threads.
+    fn drop(&mut self) {
+        if let Some((runtime, _)) = self.state.get_mut().take() {
+            runtime.shutdown_background();
+        }
+    }
+}

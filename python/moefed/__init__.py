@@ -1,0 +1,41 @@
+"""The site client of moefed: a NumPy API here, and a PyTorch training loop in `moefed.torch`."""
+
+from moefed.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    ModelMismatchError,
+    MoefedError,
+    StateLockedError,
+    StorageError,
+    UnavailableError,
+    VersionReleasedError,
+)
+from moefed.layout import Group, Layout, TensorPart
+from moefed.privacy import Privacy
+from moefed.receipts import Receipt, RefusalReason, Status
+from moefed.rounds import RoundInfo
+from moefed.site import Site
+from moefed.snapshot import Snapshot
+from moefed.upload import Upload
+
+__all__ = [
+    "AuthenticationError",
+    "Group",
+    "InvalidInputError",
+    "Layout",
+    "ModelMismatchError",
+    "MoefedError",
+    "Privacy",
+    "Receipt",
+    "RefusalReason",
+    "RoundInfo",
+    "Site",
+    "Snapshot",
+    "StateLockedError",
+    "Status",
+    "StorageError",
+    "TensorPart",
+    "UnavailableError",
+    "Upload",
+    "VersionReleasedError",
+]

@@ -1,0 +1,55 @@
+"""Checks the caller's arguments and converts them to the types of the extension module."""
+
+import math
+import numbers
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from moefed.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from moefed._native import TensorArgument
+
+Encoding: TypeAlias = Literal["lossless", "raw", "bf16", "int8"]
+WeightsFormat: TypeAlias = Literal["f32", "bf16"]
+
+MAX_UINT32 = 2**32 - 1
+MAX_VERSION = 2**63 - 1
+DELTA_DTYPES: dict[np.dtype[Any], str] = {np.dtype("<f4"): "F32", np.dtype("<f2"): "F16"}
+
+
+def check_integer(description: str, value: object, minimum: int, maximum: int = MAX_UINT32) -> int:
+    if isinstance(value, bool) or not isinstance(value, numbers.Integral) or not minimum <= int(value) <= maximum:
+        raise InvalidInputError(f"{description} is {value!r}, expected an integer from {minimum} to {maximum}")
+    return int(value)
+
+
+def check_positive(description: str, value: float | None) -> None:
+    if value is not None and not 0 < value < math.inf:
+        raise InvalidInputError(f"{description} is {value!r}, expected a positive, finite number")
+
+
+def convert_tokens(tokens: Mapping[int, int]) -> dict[int, int]:
+    if not tokens:
+        raise InvalidInputError("tokens names no expert")
+    return {
+        check_integer("an expert index in tokens", expert, 0): check_integer(
+            f"the token count of expert {expert}", count, 1
+        )
+        for expert, count in tokens.items()
+    }
+
+
+def convert_delta(name: str, delta: object) -> NDArray[Any]:
+    """Return a C-contiguous array, which shares the memory of `delta` if that is one."""
+    array = np.asarray(delta, order="C")
+    if array.dtype not in DELTA_DTYPES:
+        raise InvalidInputError(f"tensor {name} has dtype {array.dtype}, expected float32 or float16")
+    return array
+
+
+def describe_array(name: str, array: NDArray[Any]) -> "TensorArgument":
+    return name, DELTA_DTYPES[array.dtype], array.shape, array.reshape(-1).view(np.uint8)

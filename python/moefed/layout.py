@@ -1,0 +1,60 @@
+"""The model's tensors, by the group that they are downloaded and merged with."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, Self, TypeAlias
+
+from moefed._arguments import check_integer
+
+Role: TypeAlias = Literal["expert", "fused_experts", "router", "shared", "frozen", "local"]
+
+
+@dataclass(frozen=True)
+class TensorPart:
+    """A whole tensor, or one expert's index on axis 0 of a fused tensor, which is named `NAME[row]`."""
+
+    name: str
+    tensor_name: str
+    row: int | None
+    shape: tuple[int, ...]
+    dtype: str
+    """The safetensors dtype in the imported checkpoint, such as "BF16"."""
+    role: Role
+    word_offset: int
+    """The position in the group, in 32-bit words."""
+    word_count: int
+
+
+@dataclass(frozen=True)
+class Group:
+    """The gate, one expert, or the frozen and local tensors."""
+
+    parts: tuple[TensorPart, ...]
+    stripes: tuple[int, ...]
+    word_count: int
+
+    @classmethod
+    def from_json(cls, value: dict[str, Any]) -> Self:
+        parts, word_offset = [], 0
+        for part in value["parts"]:
+            converted = {"shape": tuple(part["shape"]), "role": part["role"]["kind"], "word_offset": word_offset}
+            parts.append(TensorPart(**(part | converted)))
+            word_offset += part["word_count"]
+        return cls(tuple(parts), tuple(value["stripes"]), word_offset)
+
+
+@dataclass(frozen=True, repr=False)
+class Layout:
+    """Experts are numbered consecutively across MoE layers, as `moefed model inspect` shows."""
+
+    gate: Group
+    """The routers and every shared tensor."""
+    experts: tuple[Group, ...]
+    frozen: Group
+
+    @classmethod
+    def from_json(cls, value: dict[str, Any]) -> Self:
+        experts = tuple(Group.from_json(expert) for expert in value["experts"])
+        return cls(Group.from_json(value["gate"]), experts, Group.from_json(value["frozen"]))
+
+    def check_expert(self, expert: object) -> int:
+        return check_integer("the expert index", expert, 0, len(self.experts) - 1)

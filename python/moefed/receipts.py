@@ -1,0 +1,64 @@
+"""The cluster's final decision on a submission."""
+
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Any
+
+
+class Status(StrEnum):
+    ACCEPTED = "accepted"
+    DEFERRED = "deferred"
+    """The site missed its round. The submission counts in a later one, at full weight."""
+    REFUSED = "refused"
+
+
+class RefusalReason(StrEnum):
+    DUPLICATE = "duplicate"
+    UNKNOWN_BASE = "unknown_base"
+    STALE_BASE = "stale_base"
+    SUPERSEDED = "superseded"
+    EXPIRED = "expired"
+
+
+NEXT_STEPS = {
+    None: "Wait for the next version and train on it.",
+    RefusalReason.DUPLICATE: "An earlier submission for this base counts (see `original`). Train on the next version.",
+    RefusalReason.UNKNOWN_BASE: "Sync, and pass the version of that snapshot as base_version.",
+    RefusalReason.STALE_BASE: "Sync and train again. If this repeats, train for less time or upload fewer experts.",
+    RefusalReason.SUPERSEDED: "A later submission for this base replaced this one. Use that submission's receipt.",
+    RefusalReason.EXPIRED: "The upload outlasted its base. Sync, train again, and upload fewer experts.",
+}
+
+
+@dataclass(frozen=True)
+class Receipt:
+    status: Status
+    submission_id: str
+    site: str
+    base_version: int
+    round: int | None
+    """The round that counts the submission, which is also the version that includes it; None if refused."""
+    reason: RefusalReason | None
+    original: "Receipt | None"
+    """For a duplicate, the receipt of the submission that counts."""
+
+    @property
+    def is_acknowledged(self) -> bool:
+        """Whether the submission is durable and will be merged exactly once."""
+        return self.status != Status.REFUSED
+
+    @property
+    def next_step(self) -> str:
+        return NEXT_STEPS[self.reason]
+
+
+def parse_receipt(value: dict[str, Any]) -> Receipt:
+    return Receipt(
+        status=Status(value["status"]),
+        submission_id=value["submission_id"],
+        site=value["site"],
+        base_version=value["base_version"],
+        round=value["round"],
+        reason=RefusalReason(value["reason"]) if value["reason"] else None,
+        original=parse_receipt(value["original"]) if value.get("original") else None,
+    )

@@ -1,0 +1,78 @@
+"""One published version, read from the site's cache. A snapshot never mixes versions."""
+
+import json
+import math
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from moefed import _native
+from moefed.layout import Group, Layout, TensorPart
+
+STORED_DTYPES = {
+    **{f"F{bits}": f"float{bits}" for bits in (16, 32, 64)},
+    **{f"I{bits}": f"int{bits}" for bits in (8, 16, 32, 64)},
+    **{f"U{bits}": f"uint{bits}" for bits in (8, 16, 32, 64)},
+    "BF16": "uint16",
+    "BOOL": "bool",
+}
+
+
+class Snapshot:
+    """The result of `Site.sync`. It is readable until the site syncs to a later version.
+
+    Every read returns new, writable arrays. Merged tensors are float32 master weights. Frozen and local tensors keep
+    their dtype, except that bfloat16 is widened to float32.
+    """
+
+    def __init__(self, native_site: _native.Site, layout: Layout, outcome_json: str) -> None:
+        outcome = json.loads(outcome_json)
+        self._native_site = native_site
+        self._layout = layout
+        self.version: int = outcome["version"]
+        self.downloaded_experts: list[int] = outcome["downloaded_experts"]
+        """The experts of which anything was downloaded, by the sync or by a later read."""
+        self.downloaded_bytes: int = outcome["downloaded_bytes"]
+
+    def fetch_experts(self, experts: Iterable[int]) -> None:
+        """Download this version of `experts` into the cache, even if later versions are published."""
+        indexes = [self._layout.check_expert(expert) for expert in experts]
+        outcome = json.loads(self._native_site.fetch_experts(self.version, indexes))
+        self.downloaded_experts = sorted({*self.downloaded_experts, *outcome["downloaded_experts"]})
+        self.downloaded_bytes += outcome["downloaded_bytes"]
+
+    def read_gate(self) -> dict[str, NDArray[np.float32]]:
+        """Return the routers and every shared tensor."""
+        return self._read_group(self._layout.gate)
+
+    def read_expert(self, expert: int) -> dict[str, NDArray[np.float32]]:
+        """Return the tensors of `expert`, and download them first if the cache lacks them."""
+        self.fetch_experts([expert])
+        return self._read_group(self._layout.experts[expert])
+
+    def read_frozen(self) -> dict[str, NDArray[Any]]:
+        """Return the frozen tensors, and the imported values of the local ones."""
+        return self._read_group(self._layout.frozen)
+
+    def read_weights(self, experts: Iterable[int]) -> dict[str, NDArray[np.float32]]:
+        """Return the gate and `experts`: the tensors that a submission for those experts has deltas of."""
+        experts = list(experts)
+        self.fetch_experts(experts)
+        groups = [self._layout.gate, *(self._layout.experts[expert] for expert in experts)]
+        return {name: array for group in groups for name, array in self._read_group(group).items()}
+
+    def _read_group(self, group: Group) -> dict[str, NDArray[Any]]:
+        words = np.empty(group.word_count, np.float32)
+        self._native_site.read_stripes(self.version, list(group.stripes), words.view(np.uint8))
+        return {part.name: _decode_part(part, words[part.word_offset :][: part.word_count]) for part in group.parts}
+
+
+def _decode_part(part: TensorPart, words: NDArray[np.float32]) -> NDArray[Any]:
+    if part.role not in ("frozen", "local"):
+        return words.reshape(part.shape)
+    array = np.frombuffer(words.data, STORED_DTYPES[part.dtype], math.prod(part.shape))
+    if part.dtype == "BF16":
+        array = np.left_shift(array, 16, dtype=np.uint32).view(np.float32)
+    return np.require(array, requirements="A").reshape(part.shape)
