@@ -7,6 +7,7 @@ mod cluster_start;
 mod completions;
 mod demo;
 mod model;
+mod model_inspect;
 mod node;
 mod records;
 mod round;

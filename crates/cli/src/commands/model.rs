@@ -8,6 +8,7 @@ use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
 use serde_json::json;
 
+use super::model_inspect::InspectCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -15,6 +16,7 @@ use crate::model_file::write_model;
 
 #[derive(clap::Subcommand)]
 pub enum ModelCommand {
+    Inspect(InspectCommand),
     Export(ExportCommand),
     /// Keep a version's weights beyond the retention period
     #[command(after_help = "Example:\n  moefed model pin --version 5 --config admin.toml")]
@@ -54,6 +56,7 @@ pub struct VersionArguments {
 impl ModelCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Inspect(command) => command.run(context),
             Self::Export(command) => command.run(context).await,
             Self::Pin(VersionArguments { admin, version }) => {
                 admin.execute_action(context, AdminAction::PinVersion { version }).await

@@ -1,0 +1,98 @@
+"""Token counts and lazy loading with a plain module."""
+
+import copy
+
+import pytest
+import torch
+from torch.utils.checkpoint import checkpoint
+
+import moefed
+import moefed.torch
+from plain_model import create_batch, create_plain_model, run_training_step
+
+CHOICES = [0, 0, 0, 2, 5, 5]
+EXPECTED_COUNTS = {0: 3, 2: 1, 5: 2}
+
+
+@pytest.fixture
+def training_round(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        yield next(site.iterate_rounds())
+
+
+def test_only_routed_experts_are_downloaded_and_they_are_current(model, training_round):
+    assert training_round.snapshot.downloaded_experts == []
+    batch = create_batch(CHOICES)
+    assert torch.equal(model(*batch), create_plain_model(seed=0)(*batch))
+    assert training_round.snapshot.downloaded_experts == [0, 2, 5]
+
+
+def test_evaluation_passes_are_not_counted(model, training_round):
+    with torch.no_grad():
+        model(*create_batch([1]))
+    with torch.inference_mode():
+        model(*create_batch([2]))
+    model(*create_batch([3]))
+    run_training_step(model, CHOICES)
+    assert training_round.get_token_counts() == EXPECTED_COUNTS
+
+
+def test_padding_that_is_masked_from_the_loss_is_not_counted(model, training_round):
+    model(*create_batch([*CHOICES, 0, 4]))[: len(CHOICES)].sum().backward()
+    assert training_round.get_token_counts() == EXPECTED_COUNTS
+
+
+@pytest.mark.parametrize("use_reentrant", [False, True])
+def test_checkpointed_pass_is_counted_once(model, training_round, use_reentrant):
+    tokens, choices = create_batch(CHOICES)
+    checkpoint(model, tokens.requires_grad_(), choices, use_reentrant=use_reentrant).sum().backward()
+    assert training_round.get_token_counts() == EXPECTED_COUNTS
+
+
+def test_two_backward_passes_through_one_forward_pass_count_once(model, training_round):
+    output = model(*create_batch(CHOICES))
+    output.sum().backward(retain_graph=True)
+    output.square().sum().backward()
+    assert training_round.get_token_counts() == EXPECTED_COUNTS
+
+
+def test_sequences_count_each_token_when_the_output_is_scaled_in_place(model, training_round):
+    model.experts[1](torch.randn(2, 5, 8)).mul_(2).sum().backward()
+    assert training_round.get_token_counts() == {1: 10}
+
+
+def test_copy_of_the_model_is_not_observed(model, training_round):
+    run_training_step(copy.deepcopy(model), CHOICES)
+    assert (training_round.get_token_counts(), training_round.snapshot.downloaded_experts) == ({}, [])
+
+
+def test_training_an_expert_that_was_not_loaded_fails(model, training_round):
+    with pytest.raises(moefed.ModelMismatchError, match=r"experts\.4\.0\.weight received a gradient"):
+        torch.nn.functional.linear(torch.ones(8), model.experts[4][0].weight).sum().backward()
+
+
+def test_manual_routing_loads_all_and_counts_real_tokens(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model, routing="manual") as site:
+        training_round = next(site.iterate_rounds())
+        site.record_routing(torch.tensor([[0, 2], [0, 5], [1, 1]]), is_training=True, mask=torch.tensor([1, 1, 0]))
+        site.record_routing(torch.tensor([3]), is_training=False)
+        run_training_step(model, CHOICES)
+        assert training_round.get_token_counts() == {0: 2, 2: 1, 5: 1}
+        assert training_round.snapshot.downloaded_experts == [0, 1, 2, 3, 5]
+
+
+def test_model_that_differs_from_the_layout_is_refused(cluster):
+    larger_model, tied_model, container_model = (create_plain_model(seed=0) for _ in range(3))
+    larger_model.head = torch.nn.Linear(2, 2)
+    tied_model.experts[1][0].weight = tied_model.experts[0][0].weight
+    container_model.experts[3] = torch.nn.ModuleList(container_model.experts[3])
+    for model, expected_text in (
+        (create_plain_model(seed=0, hidden_width=5), r"experts\.0\.0\.bias has shape \[16\]"),
+        (torch.nn.Sequential(create_plain_model(seed=0)), r"no tensor gate\.bias"),
+        (create_plain_model(seed=0).to("meta"), "meta device"),
+        (larger_model, r"head\.weight is missing from the cluster's layout"),
+        (tied_model, "are tied"),
+        (container_model, 'routing="manual"'),
+    ):
+        with pytest.raises(moefed.ModelMismatchError, match=expected_text):
+            moefed.torch.Site(cluster.get_site_config(0), model)
