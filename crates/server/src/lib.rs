@@ -9,6 +9,7 @@ mod api;
 mod certificates;
 mod cluster_view;
 mod controller;
+mod dashboard;
 mod metrics;
 mod node;
 mod peer;

@@ -56,6 +56,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(records::list_accounts))
         .routes(routes!(records::list_receipts))
         .routes(routes!(records::get_round_record))
+        .routes(routes!(records::get_round_activity))
         .routes(routes!(records::get_manifest))
         .routes(routes!(monitoring::get_status))
         .routes(routes!(monitoring::get_metrics))
@@ -82,6 +83,7 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 
 pub(crate) fn build_router(context: NodeContext) -> Router {
     Router::from(collect_routes())
+        .merge(crate::dashboard::build_router())
         .fallback(refuse_unknown_endpoint)
         .method_not_allowed_fallback(refuse_unknown_endpoint)
         .layer(from_fn_with_state(context.clone(), finish_response))

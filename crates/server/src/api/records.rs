@@ -16,6 +16,7 @@ use utoipa::IntoParams;
 use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, load_stripe_response};
+use crate::dashboard::{RoundActivity, build_activity};
 use crate::node::NodeContext;
 
 /// The number of archive records that one request reads at most.
@@ -116,12 +117,30 @@ pub(super) async fn get_round_record(
     State(context): State<NodeContext>,
     Path(round): Path<Version>,
 ) -> HttpResult<Json<RoundRecord>> {
+    Ok(Json(load_round_record(&context, round).await?))
+}
+
+/// Get each site's state and largest delta, and each expert's contributors, in a round
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/activity", tag = "operator", responses((status = 200, body = RoundActivity))
+)]
+pub(super) async fn get_round_activity(
+    _: Caller<Operator>,
+    State(context): State<NodeContext>,
+    Path(round): Path<Version>,
+) -> HttpResult<Json<RoundActivity>> {
+    let record = load_round_record(&context, round).await?;
+    let magnitudes = context.shard.collect_magnitudes(round).await;
+    Ok(Json(context.ledger.read(|ledger| build_activity(ledger, &record, &magnitudes))))
+}
+
+async fn load_round_record(context: &NodeContext, round: Version) -> Result<RoundRecord, ApiError> {
     context.ledger.wait_for_barrier().await?;
     let record = match context.ledger.read(|ledger| ledger.build_round_record(round)) {
         None => context.ledger.read_archive(&format_round_key(round)).await?,
         record => record,
     };
-    Ok(Json(record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("there is no round {round}")))?))
+    record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("there is no round {round}")))
 }
 
 async fn find_manifest(context: &NodeContext, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {

@@ -1,0 +1,152 @@
+//! One round as the dashboard shows it: every site's state and delta size, and every expert's contributors.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use moefed_ledger::{Account, Ledger};
+use moefed_merge::apply_token_cap;
+use moefed_protocol::admin::{AccountState, Role};
+use moefed_protocol::round::{Contribution, RoundRecord};
+use moefed_protocol::{RefusalReason, SubmissionId, Version};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// A site is an outlier if its largest delta is over this many times above or below the round's median.
+const OUTLIER_FACTOR: f32 = 5.0;
+/// With fewer sites, the median does not tell which of them is unusual.
+const MIN_SITES_FOR_OUTLIERS: usize = 3;
+
+/// The first variant that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum SiteState {
+    Accepted,
+    Deferred,
+    Suspended,
+    Revoked,
+    Uploading,
+    Refused,
+    Absent,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SiteActivity {
+    name: String,
+    state: SiteState,
+    /// The refusals under this round's base version, until that base is stale.
+    refusal_reasons: Vec<RefusalReason>,
+    expert_count: usize,
+    token_count: u64,
+    encoded_bytes: u64,
+    /// The largest absolute delta. Absent once the round's chunks are released or their nodes have restarted.
+    largest_delta: Option<f32>,
+    is_outlier: bool,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+struct Share {
+    /// An index into `sites`.
+    site_index: usize,
+    /// The site's weight in the merge, after any token cap.
+    token_count: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct RoundActivity {
+    round: Version,
+    /// Absent once the round's chunks are released.
+    duration_ms: Option<u64>,
+    deadline_extension_ms: u64,
+    sites: Vec<SiteActivity>,
+    /// The contributors of each expert, largest first.
+    experts: Vec<Vec<Share>>,
+    median_delta: Option<f32>,
+    outlier_factor: f32,
+}
+
+pub(crate) fn build_activity(
+    ledger: &Ledger,
+    record: &RoundRecord,
+    magnitudes: &BTreeMap<SubmissionId, f32>,
+) -> RoundActivity {
+    let mut contributions_by_site = BTreeMap::<&str, Vec<&Contribution>>::new();
+    for contribution in &record.contributions {
+        contributions_by_site.entry(&contribution.site).or_default().push(contribution);
+    }
+    let expert_count = ledger.get_layout().map_or(0, |layout| layout.get_expert_count());
+    let (mut sites, mut experts) = (Vec::new(), vec![Vec::<Share>::new(); expert_count as usize]);
+    for (site_index, account) in ledger.iterate_accounts().filter(|account| account.spec.role == Role::Site).enumerate()
+    {
+        let contributions = contributions_by_site.remove(account.spec.name.as_str()).unwrap_or_default();
+        sites.push(summarize_site(ledger, record.round, account, &contributions, magnitudes));
+        for (expert, count) in contributions.iter().flat_map(|entry| apply_token_cap(&entry.tokens, &record.policy)) {
+            let shares = &mut experts[expert.0 as usize];
+            match shares.last_mut().filter(|share| share.site_index == site_index) {
+                Some(share) => share.token_count += u64::from(count),
+                None => shares.push(Share { site_index, token_count: count.into() }),
+            }
+        }
+    }
+    experts.iter_mut().for_each(|shares| shares.sort_by_key(|share| Reverse(share.token_count)));
+    RoundActivity {
+        round: record.round,
+        duration_ms: ledger.get_round(record.round).map(|round| round.duration_ms),
+        deadline_extension_ms: record.deadline_extension_ms,
+        median_delta: mark_outliers(&mut sites),
+        outlier_factor: OUTLIER_FACTOR,
+        sites,
+        experts,
+    }
+}
+
+fn summarize_site(
+    ledger: &Ledger,
+    round: Version,
+    account: &Account,
+    contributions: &[&Contribution],
+    magnitudes: &BTreeMap<SubmissionId, f32>,
+) -> SiteActivity {
+    let (name, is_open) = (&account.spec.name, round == ledger.get_open_round());
+    let is_current_base = |base: Version| base.get_next() == round || (is_open && base >= round);
+    let histories = ledger.iterate_histories(name).filter(|(base, _)| is_current_base(*base));
+    let refusal_reasons: Vec<_> =
+        histories.flat_map(|(_, history)| &history.refusals).filter_map(|receipt| receipt.reason).collect();
+    let is_uploading = is_open && ledger.iterate_histories(name).any(|(_, history)| !history.pending.is_empty());
+    let state = match account.state {
+        _ if contributions.iter().any(|entry| entry.base_version.get_next() == round) => SiteState::Accepted,
+        _ if !contributions.is_empty() => SiteState::Deferred,
+        AccountState::Suspended => SiteState::Suspended,
+        AccountState::Revoked => SiteState::Revoked,
+        AccountState::Active if is_uploading => SiteState::Uploading,
+        AccountState::Active if !refusal_reasons.is_empty() => SiteState::Refused,
+        AccountState::Active => SiteState::Absent,
+    };
+    let experts: BTreeSet<_> = contributions.iter().flat_map(|entry| entry.tokens.iterate_experts()).collect();
+    SiteActivity {
+        name: name.clone(),
+        state,
+        refusal_reasons,
+        expert_count: experts.len(),
+        token_count: contributions.iter().map(|entry| entry.tokens.get_total()).sum(),
+        encoded_bytes: contributions.iter().map(|entry| entry.encoded_bytes).sum(),
+        largest_delta: contributions
+            .iter()
+            .filter_map(|entry| magnitudes.get(&entry.submission_id).copied())
+            .reduce(f32::max),
+        is_outlier: false,
+    }
+}
+
+/// Returns the median of the sites' largest deltas.
+fn mark_outliers(sites: &mut [SiteActivity]) -> Option<f32> {
+    let mut magnitudes: Vec<_> = sites.iter().filter_map(|site| site.largest_delta).collect();
+    magnitudes.sort_by(f32::total_cmp);
+    let median = *magnitudes.get(magnitudes.len() / 2)?;
+    if magnitudes.len() >= MIN_SITES_FOR_OUTLIERS {
+        let usual_range = median / OUTLIER_FACTOR..=median * OUTLIER_FACTOR;
+        for site in sites {
+            site.is_outlier = site.largest_delta.is_some_and(|magnitude| !usual_range.contains(&magnitude));
+        }
+    }
+    Some(median)
+}

@@ -1,0 +1,68 @@
+// Each site's largest delta against its token count, on logarithmic axes, with the outliers named.
+
+import { createNote, createSvgElement, replaceContent } from "./dom.js";
+import { findMaximum, formatCount, formatMagnitude, formatPlural } from "./format.js";
+
+const AREA = { left: 44, right: 404, top: 8, bottom: 186 };
+const VIEW_BOX = "0 0 420 222";
+const MAX_TICK_COUNT = 6;
+const MAX_LABEL_COUNT = 8;
+
+/** Maps positive `values` to `start..end`. A value of zero is drawn at `start`. */
+function createLogAxis(values, start, end) {
+  const exponents = values.filter((value) => value > 0).map(Math.log10);
+  const low = exponents.length ? Math.floor(Math.min(...exponents)) : 0;
+  const decadeCount = Math.max(1, Math.ceil(findMaximum(exponents.map((exponent) => exponent - low))));
+  const step = Math.ceil(decadeCount / MAX_TICK_COUNT);
+  return {
+    ticks: Array.from({ length: Math.floor(decadeCount / step) + 1 }, (_, index) => 10 ** (low + index * step)),
+    project: (value) => start + ((end - start) * Math.max(0, Math.log10(value) - low)) / decadeCount,
+  };
+}
+
+const createText = (x, y, anchor, text, className = "") =>
+  createSvgElement("text", { x, y, "text-anchor": anchor, class: className }, text);
+
+const createRule = (y, className) =>
+  createSvgElement("line", { x1: AREA.left, x2: AREA.right, y1: y, y2: y, class: className });
+
+export function renderDeltaPlot(state) {
+  const { median_delta: median, outlier_factor: outlierFactor } = state.shownRound;
+  const sites = state.shownRound.sites.filter((site) => site.largest_delta !== null);
+  if (!sites.length) return replaceContent("delta-plot", createNote("No delta of this round has been measured."));
+  const xAxis = createLogAxis(sites.map((site) => site.token_count), AREA.left, AREA.right);
+  const yAxis = createLogAxis(sites.map((site) => site.largest_delta), AREA.bottom, AREA.top);
+  const createPoint = (site) => {
+    const isSelected = site.name === state.selection.site;
+    const attributes = {
+      cx: xAxis.project(site.token_count),
+      cy: yAxis.project(site.largest_delta),
+      r: site.is_outlier || isSelected ? 4.5 : 2.5,
+      class: `${site.is_outlier ? "outlier" : ""} ${isSelected ? "selected" : ""}`,
+      onSelect: () => state.select({ site: site.name }),
+    };
+    const title = createSvgElement("title", {}, `${site.name}: ${formatMagnitude(site.largest_delta)}`);
+    return createSvgElement("circle", attributes, title);
+  };
+  const createLabel = (site) => {
+    const [x, y] = [xAxis.project(site.token_count), yAxis.project(site.largest_delta) + 4];
+    const isOnLeftHalf = x < (AREA.left + AREA.right) / 2;
+    return createText(x + (isOnLeftHalf ? 8 : -8), y, isOnLeftHalf ? "start" : "end", site.name, "outlier");
+  };
+  const outliers = sites.filter((site) => site.is_outlier);
+  const plot = createSvgElement(
+    "svg",
+    { viewBox: VIEW_BOX, role: "img", "aria-label": "Each site's largest delta against its tokens" },
+    yAxis.ticks.map((tick) => createRule(yAxis.project(tick), "grid")),
+    yAxis.ticks.map((tick) => createText(AREA.left - 8, yAxis.project(tick) + 4, "end", tick.toExponential(0))),
+    xAxis.ticks.map((tick) => createText(xAxis.project(tick), AREA.bottom + 16, "middle", formatCount(tick))),
+    createText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "tokens"),
+    sites.map(createPoint),
+    createRule(yAxis.project(median), "median"),
+    outliers.slice(0, MAX_LABEL_COUNT).map(createLabel),
+  );
+  const caption =
+    `Largest absolute delta of each site. ${formatPlural(outliers.length, "outlier")}: ` +
+    `over ${outlierFactor} times above or below the median, ${formatMagnitude(median)}.`;
+  replaceContent("delta-plot", plot, createNote(caption));
+}

@@ -1,0 +1,31 @@
+// Quantities as text.
+
+export const ABSENT = "–";
+
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const formatCount = (count) => compactFormat.format(count);
+
+export const formatPlural = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+
+export const formatMagnitude = (magnitude) => (magnitude === null ? ABSENT : magnitude.toExponential(1));
+
+export const formatSeconds = (durationMs) => `${(durationMs / 1000).toFixed(1)} s`;
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+export function formatClock(durationMs) {
+  const seconds = Math.ceil(durationMs / 1000);
+  const fields = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];
+  return fields
+    .slice(fields[0] ? 0 : 1)
+    .map((field) => String(field).padStart(2, "0"))
+    .join(":");
+}
+
+export const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
+
+export const findMaximum = (values) => values.reduce((maximum, value) => Math.max(maximum, value), 0);

@@ -1,0 +1,33 @@
+// Each node's state, its role, the stripes that it leads and holds, and its load in the shown round.
+
+import { createBadge, createBar, createTable, replaceContent } from "./dom.js";
+import { ABSENT, findMaximum, formatBytes } from "./format.js";
+
+function createStateBadge(node) {
+  if (!node.is_reachable) return createBadge("failed", "down");
+  if (node.is_draining) return createBadge("deferred", "draining");
+  return node.ready ? createBadge("accepted", "ready") : createBadge("uploading", "catching up");
+}
+
+export function renderNodes({ status, shownRound }) {
+  const round = shownRound?.round ?? status.open_round;
+  const leaders = [...status.gate, ...status.experts.flatMap((expert) => expert.stripes)].map((stripe) => stripe.leader);
+  const stripesByLeader = Map.groupBy(leaders, (leader) => leader);
+  const getLoadBytes = (node) => new Map(node.shard?.round_chunk_bytes).get(round) ?? 0;
+  const maxLoadBytes = findMaximum(status.nodes.map(getLoadBytes));
+  const formatIfReported = (getBytes) => (node) => (node.shard ? formatBytes(getBytes(node)) : ABSENT);
+  const getLedgerRole = (node) => (node.name === status.ledger_leader ? "leader" : node.is_voter ? "voter" : "learner");
+  const columns = [
+    { title: "Node", getCell: (node) => node.name },
+    { title: "Zone", getCell: (node) => node.zone ?? ABSENT },
+    { title: "State", getCell: createStateBadge },
+    { title: "Ledger", getCell: getLedgerRole },
+    { title: "Stripes led", isNumeric: true, getCell: (node) => stripesByLeader.get(node.name)?.length ?? 0 },
+    { title: "Replicas", isNumeric: true, getCell: (node) => node.stripe_count },
+    { title: `Load, round ${round}`, isNumeric: true, getCell: formatIfReported(getLoadBytes) },
+    { title: "", getCell: (node) => createBar(getLoadBytes(node) / maxLoadBytes) },
+    { title: "Stored", isNumeric: true, getCell: formatIfReported((node) => node.shard.stored_bytes) },
+    { title: "Free", isNumeric: true, getCell: formatIfReported((node) => node.shard.available_bytes) },
+  ];
+  replaceContent("node-table", createTable(columns, status.nodes));
+}
