@@ -80,9 +80,16 @@ impl LocalCluster {
 
     /// Provisions the directory unless that has been done, and starts the node processes.
     pub fn start_nodes(options: LocalClusterOptions) -> Result<Self> {
+        let directory = &options.data_directory;
+        let ports =
+            if Deployment::is_provisioned(directory) { reserve_ports(directory)? } else { provision(&options)? };
+        Self::start_provisioned_nodes(options, ports)
+    }
+
+    /// Starts the node processes of a provisioned directory whose ports the caller has reserved.
+    pub fn start_provisioned_nodes(options: LocalClusterOptions, ports: Vec<PortReservation>) -> Result<Self> {
         let directory = std::path::absolute(&options.data_directory)?;
-        let (deployment, ports) =
-            if Deployment::is_provisioned(&directory) { reopen(&directory)? } else { provision(&directory, &options)? };
+        let deployment = Deployment::open(&directory)?;
         let mut nodes = Vec::new();
         for node in deployment.list_nodes() {
             let process = NodeProcess::new(options.binary.clone(), get_node_directory(&directory, &node.name));
@@ -200,7 +207,7 @@ pub fn format_site_name(index: usize) -> String {
     format!("site-{index:03}")
 }
 
-fn reopen(directory: &Path) -> Result<(Deployment, Vec<PortReservation>)> {
+fn reserve_ports(directory: &Path) -> Result<Vec<PortReservation>> {
     let deployment = Deployment::open(directory)?;
     let mut ports = Vec::new();
     for node in &deployment.get_description().nodes {
@@ -209,10 +216,10 @@ fn reopen(directory: &Path) -> Result<(Deployment, Vec<PortReservation>)> {
             ports.push(PortReservation::reserve(address).with_context(describe)?);
         }
     }
-    Ok((deployment, ports))
+    Ok(ports)
 }
 
-fn provision(directory: &Path, options: &LocalClusterOptions) -> Result<(Deployment, Vec<PortReservation>)> {
+fn provision(options: &LocalClusterOptions) -> Result<Vec<PortReservation>> {
     let advertise =
         |port: &PortReservation| options.advertise.as_ref().map_or(Ok(port.address), |map| map(port.address));
     let mut ports = Vec::new();
@@ -238,5 +245,6 @@ fn provision(directory: &Path, options: &LocalClusterOptions) -> Result<(Deploym
         ..Description::default()
     };
     let site_names: Vec<_> = (0..options.site_count).map(format_site_name).collect();
-    Ok((Deployment::provision(directory, description, &site_names)?.0, ports))
+    Deployment::provision(&options.data_directory, description, &site_names)?;
+    Ok(ports)
 }

@@ -1,8 +1,10 @@
 //! Loopback ports that stay free while their server is down.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+
+use tokio::net::TcpSocket;
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 10_000..32_768;
@@ -17,7 +19,10 @@ pub struct PortReservation {
 impl PortReservation {
     pub fn reserve(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
-        TcpListener::bind(address)?;
+        // The probe does not listen, so a copy that a concurrent fork holds cannot conflict with the real listener.
+        let probe = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        probe.set_reuseaddr(true)?;
+        probe.bind(address)?;
         Ok(Self { address, _socket: socket })
     }
 

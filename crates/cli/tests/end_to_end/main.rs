@@ -1,0 +1,10 @@
+//! Tests of the `moefed` binary against node processes with real sockets and disks.
+
+mod accounts;
+mod command_line;
+mod control;
+mod dashboard;
+mod deployment;
+mod faults;
+mod rounds;
+mod support;

@@ -1,0 +1,81 @@
+//! Headless Chromium, driven through `chromedriver` from `PATH`.
+
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+use fantoccini::{Client, ClientBuilder, Locator};
+use hyper_util::client::legacy::connect::HttpConnector;
+use moefed_provision::PortReservation;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use super::{Background, wait_until};
+
+pub struct Browser {
+    runtime: Runtime,
+    client: Client,
+    _driver: Background,
+}
+
+impl Browser {
+    pub fn start() -> Self {
+        let port = PortReservation::reserve_any().unwrap();
+        let driver =
+            Command::new("chromedriver").arg(format!("--port={}", port.address.port())).stdout(Stdio::null()).spawn();
+        let driver = Background(driver.expect("this test needs chromedriver, from Debian's chromium-driver"));
+        wait_until("chromedriver to listen", || TcpStream::connect(port.address).is_ok());
+        let flags = "--headless --disable-gpu --disable-quic --no-first-run --no-proxy-server --disable-sync \
+                     --disable-background-networking --disable-component-update --window-size=1500,1400";
+        let mut arguments = Vec::from_iter(flags.split_whitespace());
+        arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        let capabilities = json!({"acceptInsecureCerts": true, "goog:chromeOptions": {"args": arguments}});
+        let runtime = Runtime::new().unwrap();
+        let mut builder = ClientBuilder::new(HttpConnector::new());
+        builder.capabilities(capabilities.as_object().unwrap().clone());
+        let client = runtime.block_on(builder.connect(&format!("http://{}", port.address))).unwrap();
+        Self { runtime, client, _driver: driver }
+    }
+
+    pub fn open_url(&self, url: &str) {
+        self.runtime.block_on(self.client.goto(url)).unwrap();
+    }
+
+    pub fn run_script(&self, script: &str, arguments: Vec<Value>) -> Value {
+        self.runtime.block_on(self.client.execute(script, arguments)).unwrap()
+    }
+
+    /// Retries, because the page may replace the element between its lookup and the click.
+    pub fn click_element(&self, selector: &str) {
+        let click = async || self.client.find(Locator::Css(selector)).await?.click().await;
+        wait_until(&format!("a click on {selector}"), || self.runtime.block_on(click()).is_ok());
+    }
+
+    pub fn type_text(&self, selector: &str, text: &str) {
+        self.runtime.block_on(async { self.client.find(Locator::Css(selector)).await?.send_keys(text).await }).unwrap();
+    }
+
+    /// Returns the visible text of the element, with each run of whitespace as one space.
+    pub fn read_text(&self, selector: &str) -> String {
+        let script = "const element = document.querySelector(arguments[0]); \
+                      return element?.checkVisibility() ? element.innerText : '';";
+        let text = self.run_script(script, vec![selector.into()]);
+        Vec::from_iter(text.as_str().unwrap().split_whitespace()).join(" ")
+    }
+
+    #[track_caller]
+    pub fn wait_for_text(&self, selector: &str, expected_text: &str) {
+        wait_until(&format!("{expected_text:?} in {selector}"), || self.read_text(selector).contains(expected_text));
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!(
+                "--- page text\n{:?}",
+                self.runtime.block_on(self.client.execute("return document.body.innerText", vec![]))
+            );
+        }
+        self.runtime.block_on(self.client.clone().close()).ok();
+    }
+}

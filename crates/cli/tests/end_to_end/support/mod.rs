@@ -1,0 +1,11 @@
+//! Runs the binary, and tracks the model that a cluster must publish.
+
+mod browser;
+mod cluster;
+mod command;
+mod model;
+
+pub use browser::Browser;
+pub use cluster::{Submission, TestCluster};
+pub use command::{BINARY, Background, Moefed, wait_until};
+pub use model::{EXPERT_COUNT, Model};
