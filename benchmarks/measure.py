@@ -1,0 +1,124 @@
+"""Runs scenarios on moefed and its peers, alternating the systems, and appends one JSON line per run.
+
+A run whose result fails verification raises an error and is not recorded. docs/performance.md defines the figures.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from peers.workload import RUN_DIRECTORY_VARIABLE
+from scenarios import PEERS, SCENARIOS, Document, Scenario
+
+RUN_TIMEOUT_SECONDS = 1200
+# Two i64 limbs would take 16. The sums widen to that only if their deltas and counts require it, and these do not.
+SUM_BYTES_PER_PARAMETER = 8
+REPLICA_COUNT = 3
+
+
+def run_logged(command: list[str], directory: Path, environment: dict[str, str] | None = None) -> None:
+    with (directory / "run.log").open("w") as log:
+        completed = subprocess.run(command, stdout=log, stderr=log, env=environment, timeout=RUN_TIMEOUT_SECONDS)
+    if completed.returncode:
+        output = (directory / "run.log").read_text()[-1000:]
+        raise RuntimeError(f"the run in {directory} exited with status {completed.returncode}:\n{output}")
+
+
+def run_peer(peer: str, directory: Path) -> Document:
+    namespaces = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
+    script = 'ip link set lo up && ulimit -n "$(ulimit -Hn)" && exec "$@"'
+    environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+    environment |= dict.fromkeys([RUN_DIRECTORY_VARIABLE, "HOME", "TMPDIR"], str(directory))
+    environment |= {"PYTHONPATH": str(Path(__file__).resolve().parent), "PYTHONUNBUFFERED": "1", "OMP_NUM_THREADS": "1"}
+    run_logged([*namespaces, "sh", "-c", script, "sh", sys.executable, "-m", f"peers.{peer}"], directory, environment)
+    result: Document = json.loads((directory / "result.json").read_text())
+    return result
+
+
+def compute_sum_bytes(workload: Document, node_count: int) -> float:
+    """Returns the mean size of a node's running sums in the round that uses the most experts."""
+    expert_count = max(
+        len({expert for submission in plan["submissions"] for expert in submission["tokens"]})
+        for plan in workload["rounds"]
+    )
+    model_bytes: int = expert_count * workload["model"]["expert_bytes"] + workload["model"]["gate_bytes"]
+    return model_bytes / 4 * SUM_BYTES_PER_PARAMETER * REPLICA_COUNT / node_count
+
+
+def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Document, directory: Path) -> Document:
+    command = [str(binary), "simulate", "--workload", str(directory / "workload.json"), "--encoding", encoding]
+    command += ["--nodes", str(scenario.node_count), "--data-dir", str(directory / "cluster")]
+    command += ["--site-data-dir", "/dev/shm", "--report", str(directory / "report.json")]
+    run_logged(command + ["--close-early"] * scenario.closes_early, directory)
+    report = json.loads((directory / "report.json").read_text())
+    rounds = report["rounds"][: scenario.round_count]
+    result = {
+        "cpu_seconds_per_gb": report["server_cpu_seconds_per_gb"],
+        "peak_rss_mb": report["node_peak_rss_bytes"] / 1e6,
+        "sums_mb": compute_sum_bytes(workload, scenario.node_count) / 1e6,
+        "load_ratio": report["node_load_max_over_mean"],
+    }
+    if scenario.closes_early:
+        return result | {
+            "round_seconds": [entry["wall_seconds"] for entry in rounds],
+            "floor_seconds": [entry["link_floor_seconds"] for entry in rounds],
+            "generation_seconds": report["generation_seconds"]["max"],
+            "upload_bits": report["upload_bits_per_parameter"],
+            "download_bits": report["download_bits_per_parameter"],
+        }
+    return result | {
+        "p99_seconds": report["overhead_seconds"]["p99"],
+        "round_p99_seconds": [entry["p99_overhead_seconds"] for entry in rounds],
+        "on_time_fraction": report["on_time_fraction"],
+    }
+
+
+def measure_run(scenario: Scenario, system: str, binary: Path, work_directory: Path) -> Document:
+    """Keeps the run's directory only if the run fails."""
+    directory = Path(tempfile.mkdtemp(prefix=f"{system}-", dir=work_directory)).resolve()
+    workload = scenario.create_workload(binary)
+    (directory / "workload.json").write_text(json.dumps(workload))
+    if system in PEERS:
+        result = run_peer(system, directory)
+    else:
+        result = run_moefed(binary, "bf16" if system == "moefed-bf16" else "lossless", scenario, workload, directory)
+    shutil.rmtree(directory)
+    # The next run must not pay for this one's writeback and discards.
+    os.sync()
+    return {
+        name: [round(item, 2) for item in value] if isinstance(value, list) else round(value, 3)
+        for name, value in result.items()
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, required=True, help="a release build of moefed")
+    parser.add_argument("--baseline-binary", type=Path, help="another build, measured as the system 'baseline'")
+    parser.add_argument("--work-directory", type=Path, required=True, help="on a real disk, with 45 GB free")
+    parser.add_argument("--results", type=Path, required=True, help="the JSON Lines file to append to")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    systems = ["moefed", "moefed-bf16", "baseline", *PEERS]
+    parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    for _ in range(arguments.repeats):
+        for name in arguments.scenarios:
+            binaries = dict.fromkeys(SCENARIOS[name].systems, arguments.binary)
+            if arguments.baseline_binary:
+                binaries["baseline"] = arguments.baseline_binary
+            for system in filter(binaries.__contains__, arguments.systems):
+                result = measure_run(SCENARIOS[name], system, binaries[system], arguments.work_directory)
+                line = json.dumps({"scenario": name, "system": system, **result}, separators=(",", ":"))
+                print(line, flush=True)
+                with arguments.results.open("a") as file:
+                    print(line, file=file)
+
+
+if __name__ == "__main__":
+    main()

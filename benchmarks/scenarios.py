@@ -1,0 +1,58 @@
+"""The scenarios. Each is one workload file, derived from a built-in workload, and the systems that run it."""
+
+import json
+import subprocess
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Document = dict[str, Any]
+
+PEERS = ("flower", "flare")
+# Rounds 2 to 5 of the `failover` scenario.
+FAILOVER_FAULTS = [("shard", "kill"), ("shard", "pause"), ("ledger", "kill"), ("ledger", "pause")]
+
+
+def add_failover_faults(workload: Document) -> None:
+    """Each fault fires at the round's first acknowledgement, when nearly all other sites are still uploading."""
+    for plan, (leader, action) in zip(workload["rounds"][1:], FAILOVER_FAULTS, strict=True):
+        use_counts = Counter(expert for submission in plan["submissions"] for expert in submission["tokens"])
+        target = f"shard_leader:{use_counts.most_common(1)[0][0]}" if leader == "shard" else "control_leader"
+        plan["faults"] = [{"after_acks": 1, "action": action, "target": target, "duration_seconds": 5}]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    builtin_name: str
+    site_count: int
+    systems: tuple[str, ...] = ("moefed",)
+    # Sites do not train, and a round closes once its submissions are decided.
+    closes_early: bool = False
+    is_throttled: bool = True
+    has_faults: bool = False
+    round_count: int = 3
+    node_count: int = 5
+
+    def create_workload(self, binary: Path) -> Document:
+        command = [str(binary), "simulate", "--print-workload", "--workload", self.builtin_name]
+        command += ["--sites", str(self.site_count), "--rounds", str(self.round_count)]
+        command += ["--no-training", "--round-duration", "10m"] if self.closes_early else []
+        command += [] if self.is_throttled else ["--unthrottled"]
+        workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        if self.has_faults:
+            add_failover_faults(workload)
+        return workload
+
+
+THROTTLED_SYSTEMS = ("moefed", "moefed-bf16", *PEERS)
+SCENARIOS = {
+    "throttled-40": Scenario("meridale", 40, THROTTLED_SYSTEMS, closes_early=True),
+    "throttled-100": Scenario("meridale", 100, THROTTLED_SYSTEMS, closes_early=True),
+    "unthrottled-100": Scenario("meridale", 100, ("moefed", *PEERS), closes_early=True, is_throttled=False),
+    "meridale": Scenario("meridale", 100),
+    "deadline-burst": Scenario("deadline-burst", 100),
+    "failover": Scenario("deadline-burst", 100, has_faults=True, round_count=5),
+    "memory-400": Scenario("meridale", 400, closes_early=True, round_count=2),
+    "hot-experts": Scenario("hot-experts", 400, closes_early=True, node_count=12),
+}
