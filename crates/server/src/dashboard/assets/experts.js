@@ -12,8 +12,8 @@ export function renderExperts(state) {
   const maxTokenCount = findMaximum(tokenCounts);
   const minTokenCount = tokenCounts.reduce((minimum, count) => Math.min(minimum, count || minimum), maxTokenCount);
   const selectedExpert = selection.expert ?? tokenCounts.indexOf(maxTokenCount);
+  const logRange = Math.log(maxTokenCount / minTokenCount);
   const createCell = (tokenCount, expert) => {
-    const logRange = Math.log(maxTokenCount / minTokenCount);
     const heat = tokenCount && (logRange ? Math.log(tokenCount / minTokenCount) / logRange : 1);
     const attributes = {
       id: `expert-${expert}`,
@@ -26,8 +26,9 @@ export function renderExperts(state) {
     return createElement("button", attributes, expert);
   };
   replaceContent("heat-map", tokenCounts.map(createCell));
-  const scale = [formatCount(minTokenCount), createElement("span", { class: "scale" }), formatCount(maxTokenCount)];
-  replaceContent("heat-legend", maxTokenCount ? [...scale, "tokens, logarithmic"] : "No expert has been used");
+  const scale = createElement("span", { class: "scale" });
+  const legend = [formatCount(minTokenCount), scale, `${formatCount(maxTokenCount)} tokens, logarithmic`];
+  replaceContent("heat-legend", maxTokenCount ? legend : "No expert has been used");
   renderExpertDetail(state, selectedExpert, tokenCounts[selectedExpert]);
 }
 

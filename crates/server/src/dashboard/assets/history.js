@@ -18,7 +18,7 @@ export function summarizeRound(record) {
 
 export function renderHistory(state) {
   const { status, summaries, selection } = state;
-  const rows = [{ round: status.open_round, published: "open", siteCount: status.acknowledged_count }];
+  const rows = [{ round: status.open_round, published: "open" }];
   if (status.closing_round !== null) rows.push({ round: status.closing_round, published: "publishing" });
   rows.push(...summaries.values());
   const createRoundLink = ({ round }) =>

@@ -125,8 +125,6 @@ findElement("sign-out").addEventListener("click", () => signOut(""));
 findElement("site-filter").addEventListener("input", renderViews);
 setInterval(() => state.status && renderCountdown(state), COUNTDOWN_INTERVAL_MS);
 
-// A link may carry the token in its fragment, which a browser never sends to a server.
-const initialToken = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem(TOKEN_KEY);
-history.replaceState(null, "", location.pathname);
-if (initialToken) signIn(initialToken);
+const storedToken = sessionStorage.getItem(TOKEN_KEY);
+if (storedToken) signIn(storedToken);
 else signOut("");
