@@ -3,11 +3,11 @@
 use std::fs;
 use std::path::Path;
 
-use moefed_platform::{HttpsOptions, HttpsTransport, Transport, TransportError};
+use moefed_platform::{HttpsOptions, TransportError};
 use moefed_provision::{NodeProcess, PortReservation};
 use tempfile::TempDir;
 
-use crate::support::{BINARY, Moefed, TestCluster, wait_until};
+use crate::support::{BINARY, Moefed, TestCluster, send_request, wait_until};
 
 /// Returns the reservations, and the API address and the peer address of each node.
 fn reserve_ports(node_count: usize) -> (Vec<PortReservation>, Vec<[String; 2]>) {
@@ -39,10 +39,8 @@ fn start_three_nodes(header: &str) -> (TestCluster, Vec<[String; 2]>) {
     (TestCluster::start_provisioned(directory, ports), addresses)
 }
 
-fn send_request(address: &str, options: HttpsOptions) -> Result<(), TransportError> {
-    let request = http::Request::get(format!("https://{address}/")).body(Default::default()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(async { HttpsTransport::new(options).unwrap().send(request).await.map(drop) })
+fn connect_to(address: &str, options: HttpsOptions) -> Result<String, TransportError> {
+    send_request(http::Request::get(format!("https://{address}/healthz")), options)
 }
 
 #[test]
@@ -52,7 +50,7 @@ fn peer_port_accepts_only_peer_certificates_of_its_own_cluster() {
     let connect_as = |identity: Option<&Path>| {
         let client_identity = identity.map(|stem| (stem.with_extension("pem"), stem.with_extension("key")));
         let ca_file = Some(cluster.get_path("nodes/node-1/peer-ca.pem"));
-        send_request(&addresses[0][1], HttpsOptions { ca_file, client_identity, ..HttpsOptions::default() })
+        connect_to(&addresses[0][1], HttpsOptions { ca_file, client_identity, ..HttpsOptions::default() })
     };
     connect_as(Some(&cluster.get_path("nodes/node-1/peer"))).unwrap();
     connect_as(Some(&cluster.get_path("nodes/node-1/api"))).unwrap_err();
@@ -66,9 +64,9 @@ fn running_node_presents_its_renewed_certificate() {
     let public_address = addresses[0][0].replace("127.0.0.1", "localhost");
     provision(cluster.directory.path(), &format!("public_address = '{public_address}'"), &addresses);
     let options = || HttpsOptions { ca_file: Some(cluster.get_path("ca.pem")), ..HttpsOptions::default() };
-    assert!(matches!(send_request(&public_address, options()), Err(TransportError::Tls(_))));
+    assert!(matches!(connect_to(&public_address, options()), Err(TransportError::Tls(_))));
     cluster.run_admin_command("cluster renew-certificates");
-    send_request(&public_address, options()).unwrap();
+    connect_to(&public_address, options()).unwrap();
 
     cluster.run_admin_command("account add east");
     assert!(fs::read_to_string(cluster.get_path("sites/east.toml")).unwrap().contains(&public_address));
@@ -84,7 +82,7 @@ fn cluster_serves_an_external_api_certificate() {
         ["nodes/node-0/api.pem", "nodes/node-0/api.key", "ca.pem"].map(|name| issuer_directory.path().join(name));
     let header = format!("[api_certificate]\ncertificate_file = {certificate:?}\nkey_file = {key:?}\nca = {ca:?}");
     let (mut cluster, addresses) = start_three_nodes(&header);
-    send_request(&addresses[2][0], HttpsOptions { ca_file: Some(ca), ..HttpsOptions::default() }).unwrap();
+    connect_to(&addresses[2][0], HttpsOptions { ca_file: Some(ca), ..HttpsOptions::default() }).unwrap();
     cluster.submit_accepted("north", &[(1, 1)]);
     cluster.close_round();
 }

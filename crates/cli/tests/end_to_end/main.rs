@@ -6,5 +6,6 @@ mod control;
 mod dashboard;
 mod deployment;
 mod faults;
+mod monitoring;
 mod rounds;
 mod support;
