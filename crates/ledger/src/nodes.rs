@@ -126,9 +126,13 @@ impl Ledger {
     }
 
     /// Prefers nodes that have not failed, then zones with the fewest voters, then the current voters.
+    ///
+    /// Five voters need five nodes that have not failed: the group cannot promote a failed node, so with one among the
+    /// desired voters it would never finish changing.
     pub(crate) fn choose_voters(&mut self) {
         let mut candidates: Vec<_> = self.nodes.values().filter(|record| record.state == NodeState::Active).collect();
-        let voter_count = if candidates.len() >= 5 { 5 } else { candidates.len().min(3) };
+        let eligible_count = candidates.iter().filter(|record| record.is_eligible()).count();
+        let voter_count = if eligible_count >= 5 { 5 } else { candidates.len().min(3) };
         let mut voters = Vec::<&NodeSpec>::new();
         while voters.len() < voter_count {
             let ranks = candidates.iter().enumerate().map(|(index, record)| {

@@ -144,6 +144,16 @@ fn failed_voter_is_replaced_in_its_zone_and_gets_stripes_back_when_it_returns() 
 }
 
 #[test]
+fn failed_node_is_not_chosen_as_one_of_five_voters() {
+    let mut harness = create_harness(4, 0);
+    set_failed(&mut harness, &[2], true);
+    harness.execute(AdminAction::AddNode { node: create_node(4, None) }).unwrap();
+    assert_eq!(list_voters(&harness.ledger), [0, 1, 3]);
+    set_failed(&mut harness, &[2], false);
+    assert_eq!(list_voters(&harness.ledger), [0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn lost_zone_is_replaced_from_the_others_and_restored_when_it_returns() {
     let mut harness = create_harness(6, 3);
     set_failed(&mut harness, &[0, 3], true);
