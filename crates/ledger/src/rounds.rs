@@ -198,6 +198,18 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
+    /// Records the hash of the imported model as round 0, so that a revert to it can be audited after its release.
+    pub(crate) fn archive_import(&self, time_ms: u64, archive: &mut ArchiveRecords) {
+        let Some(hashes) = self.versions.get(&Version(0)) else { return };
+        let record = RoundRecord {
+            opened_at_ms: time_ms,
+            published_at_ms: Some(time_ms),
+            version_hash: Some(compute_version_hash(hashes)),
+            ..RoundRecord::default()
+        };
+        archive.push((format_round_key(Version(0)), encode_value(&record)));
+    }
+
     fn record_version(
         &mut self,
         round: Version,

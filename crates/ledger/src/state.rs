@@ -58,7 +58,7 @@ impl Ledger {
         }
         match operation {
             Operation::CreateCluster(genesis) => self.create_cluster(&genesis),
-            Operation::OpenCluster => self.open_cluster(time_ms),
+            Operation::OpenCluster => self.open_cluster(time_ms, archive),
             Operation::BeginSubmission(manifest) => self.begin_submission(manifest),
             Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, time_ms)
@@ -120,11 +120,12 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
-    fn open_cluster(&mut self, time_ms: u64) -> Response {
+    fn open_cluster(&mut self, time_ms: u64, archive: &mut ArchiveRecords) -> Response {
         if self.layout.is_none() {
             return Err(create_conflict("the cluster has not been created"));
         }
         if !self.is_open() {
+            self.archive_import(time_ms, archive);
             self.start_round(self.open_round, time_ms, time_ms);
         }
         Ok(Outcome::Applied)

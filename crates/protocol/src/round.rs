@@ -16,7 +16,7 @@ pub struct Contribution {
 }
 
 /// Times are Unix milliseconds on the clock of the node that proposed the entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RoundRecord {
     pub round: Version,
     pub policy: MergePolicy,

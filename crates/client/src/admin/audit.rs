@@ -98,11 +98,7 @@ impl Admin {
         let RoundReader { layout, record, .. } = &reader;
         let mut mismatches = reader.check_record();
         if let Some(reverted_to) = record.reverted_to {
-            let expected_hash = match reverted_to {
-                Version(0) => Some(compute_version_hash(&self.get_stripe_hashes(reverted_to).await?)),
-                _ => self.get_round_record(reverted_to).await?.version_hash,
-            };
-            if record.version_hash != expected_hash {
+            if record.version_hash != self.get_round_record(reverted_to).await?.version_hash {
                 mismatches.push(format!("the weights differ from those of version {reverted_to}"));
             }
         } else {
