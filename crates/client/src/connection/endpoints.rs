@@ -33,6 +33,8 @@ struct Endpoint {
     carries_stripes: bool,
     /// The time of the last failure, unless a response followed it.
     failed_at: Option<Instant>,
+    /// When a request last had to move on from here. A node outside the quorum answers probes but serves nothing.
+    stalled_at: Option<Instant>,
     answered_at: Option<Instant>,
     bulk_used_at: Option<Instant>,
     is_probing: bool,
@@ -137,7 +139,9 @@ impl Endpoints {
             let forwarders = (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
             replicas.chain(forwarders).find(is_eligible)
         });
-        let index = preferred.or_else(|| self.iterate_current().find(is_eligible)).unwrap_or_else(|| {
+        let find_any =
+            || self.iterate_current().filter(is_eligible).min_by_key(|index| self.entries[*index].stalled_at);
+        let index = preferred.or_else(find_any).unwrap_or_else(|| {
             let get_rank = |index: &EndpointIndex| {
                 (tried.iter().rposition(|other| other == index), self.entries[*index].failed_at)
             };
@@ -166,6 +170,11 @@ impl Endpoints {
 
     pub fn has_answered_since(&self, index: EndpointIndex, time: Instant) -> bool {
         self.entries[index].answered_at >= Some(time)
+    }
+
+    /// Makes the endpoint the last choice for requests that any node can serve.
+    pub fn mark_stalled(&mut self, index: EndpointIndex) {
+        self.entries[index].stalled_at = Some(Instant::now());
     }
 
     pub fn mark_unreachable(&mut self, index: EndpointIndex) {
@@ -249,6 +258,14 @@ mod tests {
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 4);
         endpoints.record_response(2, Lane::Control, Duration::ZERO);
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+    }
+
+    #[test]
+    fn node_that_stalled_a_request_is_not_the_first_choice_of_the_next() {
+        let mut endpoints = create_endpoints(3, true);
+        endpoints.mark_stalled(0);
+        endpoints.mark_stalled(1);
+        assert_eq!(endpoints.select_endpoint(None, &[]), 2);
     }
 
     #[test]

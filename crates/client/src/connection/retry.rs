@@ -129,6 +129,9 @@ impl RequestDriver<'_> {
             self.attempts.remove(0);
         }
         let mut endpoints = self.connection.endpoints.lock();
+        if let Some(previous) = self.tried.last().filter(|_| self.request.stripe.is_none()) {
+            endpoints.mark_stalled(*previous);
+        }
         let endpoint = endpoints.select_endpoint(self.request.stripe, &self.tried);
         let was_up = endpoints.is_up(endpoint);
         drop(endpoints);
