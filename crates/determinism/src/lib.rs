@@ -22,6 +22,7 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use moefed_platform::process::spawn;
 use moefed_platform::simulation::{describe_panic, run_simulation};
 use tokio::time::{sleep, timeout};
 
@@ -65,7 +66,7 @@ pub fn run_seed(seed: u64) -> Outcome {
 async fn run_world(world: &Arc<World>) {
     tracing::info!(scenario = ?world.scenario, "starting");
     world.start_nodes();
-    let creation = moefed_platform::process::spawn(operator::create_cluster(world.clone()));
+    let creation = spawn(operator::create_cluster(world.clone()));
     if !world.scenario.has_faults_during_creation {
         let _ = timeout(RECOVERY_TIMEOUT, world.wait_until_created()).await;
     }
@@ -82,6 +83,7 @@ async fn run_world(world: &Arc<World>) {
     let recover = async {
         let _ = creation.await;
         operator::restore_service(world, &admin).await?;
+        spawn(operator::keep_rounds_running(admin.clone()));
         futures::future::join_all(sites).await;
         let last_round = world.history.lock().get_last_acknowledged_round();
         admin.wait_for_version(last_round).await?;

@@ -141,15 +141,26 @@ pub async fn restore_service(world: &World, admin: &Admin) -> Result<(), ClientE
     }
 }
 
-/// Waits until every surviving node is ready and, where enough other nodes exist, all others have lost their stripes.
+/// Undoes a pause that was still in transit when the faults stopped. Never returns unless a request fails.
+pub async fn keep_rounds_running(admin: Admin) -> Result<(), ClientError> {
+    loop {
+        sleep(QUORUM_TIMEOUT).await;
+        if admin.get_round().await?.remaining_ms.is_none() {
+            admin.execute(AdminAction::ResumeRounds).await?;
+        }
+    }
+}
+
+/// Waits until every surviving node is ready, and the drained and destroyed ones have lost their stripes. With fewer
+/// than three nodes in service neither is possible, and a leader suffices.
 pub async fn wait_until_settled(world: &World, admin: &Admin) -> Result<(), ClientError> {
     let is_destroyed = |node: &NodeStatus| world.nodes[node.id.0 as usize].state.lock().is_destroyed;
     let is_settled = |status: &ClusterStatus| {
         let (in_service, leaving): (Vec<_>, Vec<_>) =
             status.nodes.iter().partition(|node| !node.is_draining && !is_destroyed(node));
+        let has_left = |node: &&NodeStatus| node.stripe_count == 0 && (node.ready || is_destroyed(node));
         status.ledger_leader.is_some()
-            && status.nodes.iter().all(|node| node.ready || is_destroyed(node))
-            && (in_service.len() < 3 || leaving.iter().all(|node| node.stripe_count == 0))
+            && (in_service.len() < 3 || in_service.iter().all(|node| node.ready) && leaving.iter().all(has_left))
     };
     loop {
         let status = admin.get_status().await?;
