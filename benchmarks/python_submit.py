@@ -2,7 +2,7 @@
 
 Each trial is a new process and a new site that has synced the base version. The CLI's time is that of its process;
 Python's is that of the submit call, with the deltas or the trained model already in memory. Extra memory is the growth
-of peak RSS during that time. Every submission has the same deltas, which the last step verifies in the merged model.
+of peak RSS during that time. Every submission has the same deltas, which each repeat verifies in the merged model.
 
     MOEFED_BINARY=target/release/moefed python benchmarks/python_submit.py --directory /var/tmp
 """
@@ -17,6 +17,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -119,22 +120,25 @@ def verify_merge(cluster: LocalCluster, directory: Path) -> None:
 
 
 def run_trials(arguments: argparse.Namespace, directory: Path) -> dict[str, list[Measurement]]:
-    methods = {"cli": measure_cli, "numpy": measure_numpy, "torch": measure_torch}
-    results: dict[str, list[Measurement]] = {name: [] for name in methods}
-    row_count, site_count = arguments.expert_bytes // (4 * WIDTH), arguments.repeats * len(methods)
+    methods = deque([("cli", measure_cli), ("numpy", measure_numpy), ("torch", measure_torch)])
+    results: dict[str, list[Measurement]] = {name: [] for name, _ in methods}
+    row_count = arguments.expert_bytes // (4 * WIDTH)
     write_inputs(directory, arguments.experts, row_count)
     model_path = directory / "model.safetensors"
-    with (
-        LocalCluster(directory / "cluster", model_path, site_count=site_count, round_duration="1day") as cluster,
-        ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
-    ):
-        for site in range(site_count):
-            name = list(methods)[(site + site // len(methods)) % len(methods)]  # Each repeat rotates the order.
-            trial = Trial(directory, cluster.get_site_config(site), arguments.experts, row_count, arguments.uplink_mbps)
-            results[name].append(executor.submit(methods[name], trial).result())
-            print(name, results[name][-1], flush=True)
-            shutil.rmtree(trial.site_config.parent / tomllib.loads(trial.site_config.read_text())["state_directory"])
-        verify_merge(cluster, directory)
+    for _ in range(arguments.repeats):
+        with (
+            LocalCluster(directory / "cluster", model_path, site_count=len(methods), round_duration="1day") as cluster,
+            ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
+        ):
+            for site, (name, measure) in enumerate(methods):
+                config = cluster.get_site_config(site)
+                trial = Trial(directory, config, arguments.experts, row_count, arguments.uplink_mbps)
+                results[name].append(executor.submit(measure, trial).result())
+                print(name, results[name][-1], flush=True)
+                shutil.rmtree(config.parent / tomllib.loads(config.read_text())["state_directory"])
+            verify_merge(cluster, directory)
+        shutil.rmtree(cluster.directory)
+        methods.rotate()
     return results
 
 
@@ -144,7 +148,7 @@ def main() -> None:
     parser.add_argument("--expert-bytes", type=int, default=40_000_000)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--uplink-mbps", type=float, help="default: unthrottled")
-    parser.add_argument("--directory", type=Path, help="needs 45 GB at the default sizes")
+    parser.add_argument("--directory", type=Path, help="needs 30 GB at the default sizes")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         results = run_trials(arguments, Path(directory))

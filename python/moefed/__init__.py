@@ -1,5 +1,8 @@
 """The site client of moefed: a NumPy API here, and a PyTorch training loop in `moefed.torch`."""
 
+import importlib
+from types import ModuleType
+
 from moefed.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -39,3 +42,10 @@ __all__ = [
     "Upload",
     "VersionReleasedError",
 ]
+
+
+def __getattr__(name: str) -> ModuleType:
+    """Import `moefed.torch` on first use, because PyTorch is optional."""
+    if name != "torch":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return importlib.import_module("moefed.torch")

@@ -160,6 +160,6 @@ def test_close_from_another_thread_ends_a_wait(site):
         site.sync(min_version=1)
 
 
-def test_package_imports_without_torch():
-    program = "import sys, moefed, moefed.testing; assert 'torch' not in sys.modules"
+def test_torch_is_imported_only_on_use():
+    program = "import sys, moefed, moefed.testing; assert 'torch' not in sys.modules; moefed.torch.Site"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_SECONDS)

@@ -71,6 +71,29 @@ def test_training_an_expert_that_was_not_loaded_fails(model, training_round):
         torch.nn.functional.linear(torch.ones(8), model.experts[4][0].weight).sum().backward()
 
 
+def test_explicit_load_permits_a_penalty_on_all_parameters(model, training_round):
+    training_round.load_experts()
+    torch.testing.assert_close(model.state_dict(), create_plain_model(seed=0).state_dict(), rtol=0, atol=0)
+    sum(parameter.square().sum() for parameter in model.parameters()).backward()
+    assert training_round.get_token_counts() == {}
+
+
+def test_training_a_fused_row_that_was_not_loaded_fails(start_cluster, tmp_path):
+    model = torch.nn.Module()
+    model.gate, model.bank = torch.nn.Linear(2, 3), torch.nn.Parameter(torch.ones(3, 2, 2))
+    layout_path = tmp_path / "layout.toml"
+    layout_path.write_text(
+        "format = 1\nrule = [{pattern = 'bank', role = 'fused_experts'}, {pattern = 'gate.*', role = 'router'}]"
+    )
+    cluster = start_cluster(model, f"--layout={layout_path}")
+    with moefed.torch.Site(cluster.get_site_config(0), model, routing="manual") as site:
+        next(site.iterate_rounds())
+        site.record_routing(torch.tensor([1]), is_training=True)
+        model.bank[1].sum().backward()
+        with pytest.raises(moefed.ModelMismatchError, match="bank received a gradient for expert 2"):
+            model.bank[1:].sum().backward()
+
+
 def test_manual_routing_loads_all_and_counts_real_tokens(cluster, model):
     with moefed.torch.Site(cluster.get_site_config(0), model, routing="manual") as site:
         training_round = next(site.iterate_rounds())

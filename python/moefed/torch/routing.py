@@ -61,20 +61,31 @@ class RoutingObserver:
 
     def guard_parameters(self) -> None:
         """Make the backward pass fail if it reaches an expert that was used without being loaded."""
+        experts_by_path: dict[str, dict[int, int | None]] = defaultdict(dict)
         for expert, group in enumerate(self._binding.layout.experts):
             for location in (self._binding.locations[part.name] for part in group.parts):
-                if location.row is None and location.get_tensor().requires_grad:
-                    self._guard_parameter(expert, location.path, location.get_tensor())
+                if location.get_tensor().requires_grad:
+                    experts_by_path[location.path][expert] = location.row
+        for path, rows in experts_by_path.items():
+            self._guard_parameter(path, rows)
 
-    def _guard_parameter(self, expert: int, path: str, parameter: Tensor) -> None:
+    def _guard_parameter(self, path: str, rows: Mapping[int, int | None]) -> None:
+        """`rows` maps each expert to its index on axis 0 of the parameter, or to None if it owns all of it."""
+
         def check_gradient(gradient: Tensor | None) -> None:
-            is_outdated = self._working_copy.snapshot is not None and expert not in self._working_copy.loaded_experts
-            if is_outdated and gradient is not None and gradient.any():
-                raise ModelMismatchError(
-                    f"parameter {path} received a gradient, but expert {expert} was not loaded for this version "
-                    f"because its module was not called; {MANUAL_ADVICE}"
-                )
+            outdated_experts = rows.keys() - self._working_copy.loaded_experts
+            if gradient is None or self._working_copy.snapshot is None or not outdated_experts:
+                return
+            is_trained = gradient.reshape(len(rows), -1).any(1).tolist()
+            for expert in outdated_experts:
+                if is_trained[rows[expert] or 0]:
+                    raise ModelMismatchError(
+                        f"parameter {path} received a gradient for expert {expert}, which was not loaded for this "
+                        f"version because no token was seen to reach it; call TrainingRound.load_experts, or "
+                        f"{MANUAL_ADVICE}"
+                    )
 
+        parameter = self._binding.model.get_parameter(path)
         self._handles.append(parameter.register_hook(check_gradient))  # type: ignore[no-untyped-call]
 
     def observe_modules(self) -> None:
@@ -90,7 +101,7 @@ class RoutingObserver:
                 continue
             path = self._find_expert_module(expert, [location.path for location in locations], owners)
             parent_path, _, name = path.rpartition(".")
-            if type(self._binding.model.get_submodule(parent_path)).__name__ == "SwitchTransformersExperts":
+            if _is_switch_dispatcher(self._binding.model.get_submodule(parent_path)):
                 dispatchers[parent_path][int(name.removeprefix("expert_"))] = expert
             else:
                 self._observe_expert(expert, self._binding.model.get_submodule(path))
@@ -176,7 +187,7 @@ class RoutingObserver:
             return self._count_in_backward(output, count_tokens)
 
         module = self._binding.model.get_submodule(path)
-        is_one_hot = type(module).__name__ == "SwitchTransformersExperts"
+        is_one_hot = _is_switch_dispatcher(module)
         self._add_hooks(module, load_experts, schedule_count)
 
     def _track_mask(self, path: str) -> MaskTracker | None:
@@ -214,6 +225,11 @@ class RoutingObserver:
 
 def _has_forward(module: Module) -> bool:
     return type(module).forward is not Module.forward
+
+
+def _is_switch_dispatcher(module: Module) -> bool:
+    """Switch keeps a module per expert, below one that receives a one-hot selection without the dropped tokens."""
+    return type(module).__name__ == "SwitchTransformersExperts"
 
 
 def _list_ancestors(path: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from moefed.errors import InvalidInputError
@@ -50,6 +51,15 @@ class TrainingRound:
         self._checked_at: float | None = None
         self._step_seconds = 0.0
 
+    def load_experts(self, experts: Iterable[int] | None = None) -> None:
+        """Load `experts`, by default all, now. Code that reads their weights before they run needs this."""
+        self._check_is_current()
+        self._working_copy.load_experts(range(len(self._site.layout.experts)) if experts is None else experts)
+
+    def _check_is_current(self) -> None:
+        if self._working_copy.snapshot is not self.snapshot:
+            raise InvalidInputError(f"the training on version {self.base_version} was replaced by a later load")
+
     def get_token_counts(self) -> dict[int, int]:
         """Return the tokens that have trained each expert in this round."""
         return dict(sorted((+self._token_counts).items()))
@@ -90,8 +100,7 @@ class TrainingRound:
         """
         if self.upload is not None:
             return self.upload
-        if self._working_copy.snapshot is not self.snapshot:
-            raise InvalidInputError(f"the training on version {self.base_version} was replaced by a later load")
+        self._check_is_current()
         selection = self.get_selection()
         if not selection.tokens:
             raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
