@@ -9,6 +9,10 @@ use moefed_platform::simulation::get_current_process;
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::format::Writer;
 
+/// The system allocator takes an eighth of a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the moefed node and client under seeded faults. The exit status is 1 if any seed breaks a promise.
 #[derive(Parser)]
 struct Arguments {

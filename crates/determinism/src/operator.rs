@@ -17,7 +17,7 @@ use crate::world::{AUDITOR, OPERATOR, World, build_token};
 const MAX_ACTION_INTERVAL: Duration = Duration::from_millis(2000);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// How long the operator waits for a quorum before concluding that a destroyed voter prevents it.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {

@@ -73,6 +73,8 @@ impl Scenario {
             },
             tuning: NodeTuning {
                 consensus: Tuning {
+                    // Heartbeats at the default interval are half of all messages.
+                    heartbeat_interval: choose_millis(&[100, 200, 200]),
                     snapshot_entry_count: choose_item(simulation, &[8, 30, 2048]),
                     retained_entry_count: choose_item(simulation, &[1, 10]),
                     segment_bytes: choose_item(simulation, &[4 << 10, 4 << 20]),
