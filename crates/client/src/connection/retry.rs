@@ -124,7 +124,10 @@ impl RequestDriver<'_> {
     }
 
     fn start_attempt(&mut self) {
-        self.hedge_count += u32::from(!self.attempts.is_empty());
+        if !self.attempts.is_empty() {
+            tracing::debug!(request = self.request.description, delay = ?self.get_hedge_delay(), "hedging");
+            self.hedge_count += 1;
+        }
         if self.attempts.len() == MAX_CONCURRENT_ATTEMPTS {
             self.attempts.remove(0);
         }
