@@ -33,7 +33,7 @@ fn provision_other_cluster() -> TempDir {
     directory
 }
 
-fn start_three_nodes(header: &str) -> (TestCluster, Vec<[String; 2]>) {
+pub fn start_three_nodes(header: &str) -> (TestCluster, Vec<[String; 2]>) {
     let (directory, (ports, addresses)) = (tempfile::tempdir().unwrap(), reserve_ports(3));
     provision(directory.path(), header, &addresses);
     (TestCluster::start_provisioned(directory, ports), addresses)

@@ -1,11 +1,13 @@
 //! Tests of the `moefed` binary against node processes with real sockets and disks.
 
 mod accounts;
+mod audit_script;
 mod command_line;
 mod control;
 mod dashboard;
 mod deployment;
 mod faults;
 mod monitoring;
+mod proxies;
 mod rounds;
 mod support;
