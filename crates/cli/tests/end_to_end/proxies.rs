@@ -15,7 +15,8 @@ use crate::support::{Background, Moefed, TestCluster, wait_until};
 const NGINX_EXAMPLE: &str = include_str!("../../../../deploy/nginx.conf");
 
 fn start_proxy(port: &PortReservation, command: &mut Command) -> Background {
-    let process = Background(command.stdout(Stdio::null()).spawn().expect("this test needs nginx and tinyproxy in PATH"));
+    let process =
+        Background(command.stdout(Stdio::null()).spawn().expect("this test needs nginx and tinyproxy in PATH"));
     wait_until("the proxy to listen", || TcpStream::connect(port.address).is_ok());
     process
 }

@@ -92,6 +92,7 @@ fn build_input_key(input: &SubmissionInput, raw_hashes: &[Hash]) -> InputKey {
 
 impl Site {
     /// Validates and encodes `input` into the spool. An input that was prepared before keeps its submission id.
+    /// The spool survives a crash of the process from now on, and a power loss once its upload has started.
     pub async fn prepare(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
         self.prepare_input(&input, false).await.map(PreparedSubmission)
     }

@@ -162,8 +162,15 @@ impl Spool {
         self.directory.access_path(SPOOL_DIRECTORY, |file_system, path| file_system.sync_directory(path))
     }
 
+    /// Makes the receipt durable first, because nothing asks the cluster for it once the spool is gone.
     pub fn remove_submission(&self, submission: &Arc<SpooledSubmission>) {
         let _file_guard = self.file_lock.lock();
+        let receipt = submission.receipt.lock().clone();
+        if let Some(receipt) = receipt
+            && let Err(error) = self.directory.write_receipt(submission.entry.key, &receipt, Durability::Durable)
+        {
+            tracing::warn!(%error, "cannot save the receipt");
+        }
         let nonce = submission.entry.record.nonce;
         let mut submissions = self.submissions.lock();
         if submissions.get(&nonce).is_some_and(|current| Arc::ptr_eq(current, submission)) {

@@ -1,7 +1,7 @@
 //! The permanent record of a site's submissions: which id each input got, and its receipt.
 //!
-//! The id is durable before the commit is sent, so the same input is never counted under a second id. A receipt needs
-//! no fsync, because the cluster repeats it for the id at any later time.
+//! The id is durable before the commit is sent, so the same input is never counted under a second id. A receipt is
+//! synced only when its spool is removed: until then, a lost one is fetched again.
 
 use std::sync::Arc;
 
@@ -59,9 +59,9 @@ impl StateDirectory {
         self.read_record(&key.get_file_name("receipt"))
     }
 
-    pub(super) fn write_receipt(&self, key: InputKey, receipt: &Receipt) -> Result<()> {
+    pub(super) fn write_receipt(&self, key: InputKey, receipt: &Receipt, durability: Durability) -> Result<()> {
         self.create_directory(&get_base_directory(key.base_version))?;
-        self.write_record(&key.get_file_name("receipt"), receipt, Durability::Recomputable)
+        self.write_record(&key.get_file_name("receipt"), receipt, durability)
     }
 
     pub(super) fn list_receipts(&self) -> Result<Vec<Receipt>> {

@@ -62,7 +62,7 @@ impl Site {
         minimum: Version,
         experts: Option<&BTreeSet<ExpertIndex>>,
     ) -> Result<SyncOutcome> {
-        let tally = Tally::default();
+        let (tally, mut released_version) = (Tally::default(), None);
         loop {
             let (layout, manifest) =
                 tokio::try_join!(biased; self.prepare_download(experts), self.poll_manifest(minimum, experts))?;
@@ -79,7 +79,8 @@ impl Site {
             match tokio::join!(biased; download, self.maintain_spool_quietly(&manifest.round)).0 {
                 Ok(true) => return Ok(tally.into_outcome(version)),
                 Ok(false) => {}
-                Err(error) if error.get_api_code() == Some(ErrorCode::Released) => {
+                Err(error) if error.get_api_code() == Some(ErrorCode::Released) && released_version < Some(version) => {
+                    released_version = Some(version);
                     tracing::info!(%version, "the version was released during its download; continuing at the latest");
                 }
                 Err(error) => return Err(error),

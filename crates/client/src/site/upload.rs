@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::prepare::Prepared;
 use super::spool::SpooledSubmission;
+use super::state_directory::Durability;
 use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::connection::{Direction, Request};
 use crate::{ClientError, Event, Result};
@@ -204,7 +205,8 @@ impl Site {
         self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
         let (directory, key, stored) = (self.directory.clone(), submission.entry.key, receipt.clone());
         // The cluster has decided, so a failed write must not hide the verdict from the caller.
-        if let Err(error) = run_blocking(move || directory.write_receipt(key, &stored)).await {
+        if let Err(error) = run_blocking(move || directory.write_receipt(key, &stored, Durability::Recomputable)).await
+        {
             tracing::warn!(%error, "cannot save the receipt");
         }
         *submission.receipt.lock() = Some(receipt.clone());

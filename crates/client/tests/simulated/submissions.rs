@@ -111,6 +111,7 @@ fn receipt_outlives_the_spool_and_other_deltas_for_its_base_are_a_duplicate() {
         cluster.verify_round(&receipt).await;
         site.wait_for_version(Version(1)).await.unwrap();
         assert_eq!(north.list_files("spool").len(), 0);
+        north.disk.lose_power();
         let site = north.reopen(site).await;
         assert_eq!(site.submit(create_input(0, [3], 1)).await.unwrap(), receipt);
         assert_eq!(north.link.take_request_count("/submissions"), 0);
