@@ -163,7 +163,7 @@ impl<'a> FaultInjector<'a> {
             FaultAction::Kill | FaultAction::Wipe | FaultAction::Rollback => node.kill()?,
         }
         let downtime = sleep(Duration::from_secs_f64(duration_seconds));
-        eprintln!("round {round}: {action} {} for {duration_seconds} s", node.name);
+        eprintln!("round {round}: {action} {} for {duration_seconds:.2} s", node.name);
         let name = node.name.clone();
         self.history.append(&Event::Fault(InjectedFault {
             round,

@@ -3,13 +3,15 @@
 //! Dropping a [`SiteGroup`], or the future that runs it, kills its processes and waits for them.
 
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use moefed_protocol::Encoding;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{ChildStdin, ChildStdout};
 
@@ -28,41 +30,51 @@ pub struct SiteOptions {
     pub timeout: Duration,
 }
 
-struct KillOnDrop(Child);
+/// Owns the child processes, by site.
+struct Launcher {
+    binary: PathBuf,
+    children: Mutex<BTreeMap<usize, Child>>,
+}
 
-impl Drop for KillOnDrop {
+impl Drop for Launcher {
+    /// Signals all processes before it waits for any, because the running ones would delay each exit.
     fn drop(&mut self) {
-        // Both fail only if the process has already been waited for.
-        _ = self.0.kill();
-        _ = self.0.wait();
+        // Both calls fail only if the process has already been waited for.
+        self.children.get_mut().values_mut().for_each(|child| _ = child.kill());
+        self.children.get_mut().values_mut().for_each(|child| _ = child.wait());
     }
 }
 
-struct SiteProcess {
-    child: KillOnDrop,
+struct SitePipes {
     input: ChildStdin,
     output: Lines<BufReader<ChildStdout>>,
 }
 
-impl SiteProcess {
+impl Launcher {
     /// Returns once the site has reached the cluster.
-    async fn start(binary: &Path, plan: &SitePlan) -> anyhow::Result<Self> {
-        let mut command = Command::new(binary);
+    async fn start_site(&self, site: usize, plan: &SitePlan) -> anyhow::Result<SitePipes> {
+        let mut command = Command::new(&self.binary);
         // In its own process group, a site does not receive the terminal's SIGINT before the supervisor does.
         command.args(["simulate", "site-process"]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
-        let mut child = KillOnDrop(command.spawn().with_context(|| format!("cannot run {}", binary.display()))?);
-        let mut input = ChildStdin::from_std(child.0.stdin.take().expect("stdin is piped"))?;
-        let mut output =
-            BufReader::new(ChildStdout::from_std(child.0.stdout.take().expect("stdout is piped"))?).lines();
+        let mut child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("stdin and stdout are piped");
+        self.children.lock().insert(site, child);
+        let mut input = ChildStdin::from_std(input)?;
+        let mut output = BufReader::new(ChildStdout::from_std(output)?).lines();
         input.write_all((serde_json::to_string(plan)? + "\n").as_bytes()).await?;
         ensure!(output.next_line().await?.is_some(), "the process of {} failed to start", plan.config_path.display());
-        Ok(Self { child, input, output })
+        Ok(SitePipes { input, output })
+    }
+
+    async fn wait_for_exit(&self, site: usize) -> anyhow::Result<ExitStatus> {
+        let mut child = self.children.lock().remove(&site).expect("the site was started");
+        Ok(tokio::task::spawn_blocking(move || child.wait()).await??)
     }
 }
 
 pub(crate) struct SiteGroup {
-    binary: PathBuf,
-    sites: Vec<(SitePlan, SiteProcess)>,
+    launcher: Launcher,
+    sites: Vec<(SitePlan, SitePipes)>,
 }
 
 impl SiteGroup {
@@ -73,12 +85,13 @@ impl SiteGroup {
         options: &SiteOptions,
         get_config_path: impl Fn(usize) -> PathBuf,
     ) -> anyhow::Result<Self> {
+        let launcher = Launcher { binary: options.binary.clone(), children: Mutex::default() };
         let mut submissions = vec![Vec::new(); workload.sites.len()];
         for (round, submission) in workload.iterate_submissions().filter(|(_, entry)| share.contains(entry.site)) {
             submissions[submission.site].push((round, submission.clone()));
         }
         let sites = submissions.into_iter().enumerate().filter(|(_, submissions)| !submissions.is_empty());
-        let sites = sites.map(|(site, submissions)| {
+        let sites = sites.map(async |(site, submissions)| {
             let plan = SitePlan {
                 config_path: get_config_path(site),
                 seed: workload.seed,
@@ -89,30 +102,31 @@ impl SiteGroup {
                 submissions,
                 is_resuming: false,
             };
-            async move { SiteProcess::start(&options.binary, &plan).await.map(|process| (plan, process)) }
+            launcher.start_site(site, &plan).await.map(|pipes| (plan, pipes))
         });
-        Ok(Self { binary: options.binary.clone(), sites: try_join_all(sites).await? })
+        let sites = try_join_all(sites).await?;
+        Ok(Self { launcher, sites })
     }
 
     /// Runs every site's submissions. It fails as soon as one site fails.
     pub async fn run(self, record_event: impl Fn(&Event) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let sites =
-            self.sites.into_iter().map(|(plan, process)| supervise_site(&self.binary, plan, process, &record_event));
+            self.sites.into_iter().map(|(plan, pipes)| supervise_site(&self.launcher, plan, pipes, &record_event));
         try_join_all(sites).await.map(drop)
     }
 }
 
 async fn supervise_site(
-    binary: &Path,
+    launcher: &Launcher,
     mut plan: SitePlan,
-    mut process: SiteProcess,
+    mut pipes: SitePipes,
     record_event: &impl Fn(&Event) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    process.input.write_all(b"\n").await?;
+    pipes.input.write_all(b"\n").await?;
     while let Some((round, submission)) = plan.submissions.first_mut() {
         let site = submission.site;
-        let Some(line) = process.output.next_line().await? else {
-            bail!("the process of site {site} ended in round {round}: {}", process.child.0.wait()?);
+        let Some(line) = pipes.output.next_line().await? else {
+            bail!("the process of site {site} ended in round {round}: {}", launcher.wait_for_exit(site).await?);
         };
         let event = serde_json::from_str(&line).with_context(|| format!("invalid event from site {site}"))?;
         record_event(&event)?;
@@ -123,17 +137,16 @@ async fn supervise_site(
                 let crash = submission.crash.take().context("a site crashed without a scripted crash")?;
                 (submission.train_seconds, submission.finish_before_close_seconds) = (None, None);
                 plan.is_resuming = !crash.lose_state;
-                drop(process);
+                launcher.wait_for_exit(site).await?;
                 if crash.lose_state {
                     tokio::fs::remove_dir_all(load_site_config(&plan.config_path)?.state_directory).await?;
                 }
                 tokio::time::sleep(Duration::from_secs_f64(crash.restart_seconds)).await;
-                process = SiteProcess::start(binary, &plan).await?;
-                process.input.write_all(b"\n").await?;
+                pipes = launcher.start_site(site, &plan).await?;
+                pipes.input.write_all(b"\n").await?;
             }
             _ => {}
         }
     }
-    // Waiting for a process blocks, and the other sites' events must not wait for it.
-    Ok(tokio::task::spawn_blocking(move || drop(process)).await?)
+    Ok(())
 }
