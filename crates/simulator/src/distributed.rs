@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use moefed_client::{Admin, ClientOptions, ClusterSpec};
-use moefed_protocol::{Settings, Version};
+use moefed_protocol::{NodeSpec, Settings, Version};
 use moefed_provision::deployment::{get_admin_config_path, get_node_directory, get_site_config_path};
 use moefed_provision::local_cluster::format_site_name;
 use moefed_provision::{Deployment, InputError, NodeProcess};
@@ -31,7 +31,8 @@ const LONG_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub struct DistributedRun {
     workload: Workload,
     directory: PathBuf,
-    deployment: Deployment,
+    cluster_id: String,
+    nodes: Vec<NodeSpec>,
     admin: Admin,
     timeout: Duration,
 }
@@ -39,32 +40,33 @@ pub struct DistributedRun {
 impl DistributedRun {
     /// `directory` is the output of provisioning. Its sites must be named `site-000`, `site-001` and so on.
     pub fn open(workload: Workload, directory: &Path, timeout: Duration) -> anyhow::Result<Self> {
+        // An open deployment locks its directory against the other roles on this machine, so it is not kept.
         let deployment = Deployment::open(directory)?;
-        workload.validate_node_count(deployment.list_nodes().len()).map_err(|error| InputError(error.to_string()))?;
+        let (cluster_id, nodes) = (deployment.get_cluster_id().to_owned(), deployment.list_nodes());
+        workload.validate_node_count(nodes.len()).map_err(|error| InputError(error.to_string()))?;
         ensure!(
             !workload.uses_action(FaultAction::Isolate),
             InputError("isolate works on one machine only; partition the network itself instead".into())
         );
         let options = ClientOptions { timeout, ..ClientOptions::default() };
         let admin = Admin::connect(&get_admin_config_path(directory), options)?;
-        Ok(Self { workload, directory: std::path::absolute(directory)?, deployment, admin, timeout })
+        Ok(Self { workload, directory: std::path::absolute(directory)?, cluster_id, nodes, admin, timeout })
     }
 
     fn create_history(&self, path: &Path) -> anyhow::Result<HistoryWriter> {
-        HistoryWriter::create(path, self.deployment.get_cluster_id(), &self.workload)
+        HistoryWriter::create(path, &self.cluster_id, &self.workload)
     }
 
     /// Creates the cluster with the workload's synthetic model, which is generated stripe by stripe as it is imported.
     pub async fn create_cluster(&self) -> anyhow::Result<()> {
+        let deployment = Deployment::open(&self.directory)?;
         let spec = ClusterSpec {
             layout: build_layout(&self.workload.model)?,
-            nodes: self.deployment.list_nodes(),
-            accounts: self.deployment.list_accounts(),
-            settings: Settings {
-                round_duration: IDLE_ROUND_DURATION,
-                ..self.deployment.get_description().settings.clone()
-            },
+            nodes: deployment.list_nodes(),
+            accounts: deployment.list_accounts(),
+            settings: Settings { round_duration: IDLE_ROUND_DURATION, ..deployment.get_description().settings.clone() },
         };
+        drop(deployment);
         Ok(self.admin.create_cluster(spec, Arc::new(Recipe { seed: self.workload.seed })).await?)
     }
 
@@ -139,7 +141,7 @@ impl DistributedRun {
 
     async fn follow_run(&self, nodes: &[SupervisedNode<'_>], history: &HistoryWriter) -> anyhow::Result<Infallible> {
         let (admin, workload, progress) = (&self.admin, &self.workload, &ProgressTracker::new(&self.workload));
-        let node_names = self.deployment.list_nodes().into_iter().map(|node| node.name).collect();
+        let node_names = self.nodes.iter().map(|node| node.name.clone()).collect();
         let injector =
             FaultInjector { admin, nodes, node_names, relays: None, progress, history, timeout: self.timeout };
         let inject_faults = async {

@@ -10,4 +10,5 @@ mod faults;
 mod monitoring;
 mod proxies;
 mod rounds;
+mod simulation;
 mod support;

@@ -2,8 +2,8 @@
 //!
 //! Dropping a [`SiteGroup`], or the future that runs it, kills its processes and waits for them.
 
-use std::os::unix::process::CommandExt;
 use std::collections::BTreeMap;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;

@@ -30,7 +30,8 @@ pub struct RunOptions {
 
 impl RunOptions {
     fn open_run(&self, context: &Context) -> Result<DistributedRun> {
-        let workload = self.workload.load_workload(Deployment::open(&self.deployment)?.list_nodes().len())?;
+        let node_count = Deployment::open(&self.deployment)?.list_nodes().len();
+        let workload = self.workload.load_workload(node_count)?;
         DistributedRun::open(workload, &self.deployment, get_timeout(context))
     }
 }
