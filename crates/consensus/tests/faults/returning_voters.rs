@@ -195,7 +195,8 @@ fn a_voter_that_forgot_its_vote_does_not_follow_the_deposed_leader() {
         let images: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
         cluster.isolate_node(old_leader_id);
         cluster.add_values((old_leader_id + 1) % 3, 3).await;
-        wait_until("the old leader has lost its quorum", || !cluster.get_status(old_leader_id).is_leader).await;
+        // The vote requests that the partition delays must expire, or they would depose the old leader.
+        sleep(Duration::from_secs(15)).await;
         let leader_id = cluster.get_leader();
         let voter_id = 3 - leader_id - old_leader_id;
         cluster.crash_node(voter_id);
