@@ -134,7 +134,7 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Resumes without the voters in [`ConsensusStatus::waiting_for`]. The caller confirms that no disk was restored
     /// from an older image. Nodes whose directory was empty or corrupt do not count toward the majority. Does nothing
-    /// if the cluster runs or can resume unaided.
+    /// if there is a leader.
     pub async fn resume_on_majority(&self) -> Result<(), ConsensusError> {
         self.node.resume_on_majority().await
     }

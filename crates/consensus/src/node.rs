@@ -60,12 +60,13 @@ impl<M: StateMachine> Node<M> {
                 path: config.directory.clone(),
                 source: std::io::Error::other(error),
             })?;
+        let stored_log = LogSummary::from_raft_state(config.node_id, &stored_state);
         let config = Arc::new(config);
         let node = Arc::new(Self {
             network: Network { client: PeerClient { config: config.clone(), transport }, control: Arc::default() },
             config,
             storage,
-            recovery: Recovery::new(LogSummary::from_raft_state(&stored_state)),
+            recovery: Recovery::new(stored_log),
             leader: LeaderTracker::default(),
             raft: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),

@@ -206,17 +206,19 @@ impl<M: StateMachine> Node<M> {
     }
 
     pub async fn build_report(&self) -> Result<Report, ConsensusError> {
+        let node_id = self.config.node_id;
         let log = match self.raft.get() {
             Some(raft) => {
-                raft.with_raft_state(LogSummary::from_raft_state).await.map_err(ConsensusError::from_cause)?
+                let log = raft.with_raft_state(move |state| LogSummary::from_raft_state(node_id, state));
+                log.await.map_err(ConsensusError::from_cause)?
             }
             None => self.recovery.stored_log.clone(),
         };
         Ok(Report {
-            node_id: self.config.node_id,
+            node_id,
             address: self.config.peer_address.clone(),
             incarnation: self.recovery.incarnation,
-            is_leader: self.leader.get_leader() == Some(self.config.node_id),
+            is_leader: self.leader.get_leader() == Some(node_id),
             is_complete: self.storage.log.is_complete(),
             log,
         })
@@ -235,7 +237,7 @@ impl<M: StateMachine> Node<M> {
     /// Tells every reachable node with a complete directory to trust it.
     pub async fn resume_on_majority(&self) -> Result<(), ConsensusError> {
         let reports = self.collect_reports().await;
-        if reports.values().any(|report| report.is_leader) || rule::compute_bounds(&reports).is_some() {
+        if reports.values().any(|report| report.is_leader) {
             return Ok(());
         }
         if !rule::has_complete_quorum(&reports) {

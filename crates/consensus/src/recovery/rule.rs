@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use openraft::RaftState;
+use openraft::{RaftState, ServerState};
 use serde::{Deserialize, Serialize};
 
 use crate::raft_types::{Ballot, LogId, Types, list_electable_nodes};
@@ -16,6 +16,8 @@ use crate::raft_types::{Ballot, LogId, Types, list_electable_nodes};
 pub(crate) struct LogSummary {
     pub ballot: Ballot,
     pub last_log_id: Option<LogId>,
+    /// Whether the node leads, or is a voter in its latest or its latest committed membership.
+    pub can_lead: bool,
     pub committed_membership_log_id: Option<LogId>,
     /// The addresses of the electable nodes in the log's latest membership and in its latest committed one.
     pub electable_nodes: BTreeMap<u32, String>,
@@ -24,13 +26,16 @@ pub(crate) struct LogSummary {
 }
 
 impl LogSummary {
-    pub fn from_raft_state(state: &RaftState<Types>) -> Self {
+    pub fn from_raft_state(node_id: u32, state: &RaftState<Types>) -> Self {
         let effective = state.membership_state.effective().membership();
-        let mut electable_nodes = list_electable_nodes(state.membership_state.committed().membership());
+        let committed = state.membership_state.committed().membership();
+        let mut electable_nodes = list_electable_nodes(committed);
         electable_nodes.extend(list_electable_nodes(effective));
         Self {
             ballot: state.vote_ref().leader_id,
             last_log_id: state.log_ids.last().copied(),
+            can_lead: state.server_state == ServerState::Leader
+                || effective.voter_ids().chain(committed.voter_ids()).any(|voter_id| voter_id == node_id),
             committed_membership_log_id: *state.membership_state.committed().log_id(),
             electable_nodes,
             voter_sets: effective.get_joint_config().clone(),
@@ -61,25 +66,27 @@ pub(crate) struct PromiseBounds {
     pub floor: LogId,
 }
 
-/// Returns the bounds if some log is the most recent among all the electable nodes that it names.
+/// Returns the bounds if some log is the most recent among all the electable nodes that it names. Every such log
+/// gives a safe floor, and the lowest is taken.
 ///
-/// Every such log gives a safe floor. The lowest is taken, because a learner or a removed node can hold an
-/// uncommitted entry that no candidate has. A log that lacks a membership known to be committed is ignored: its
+/// Only the logs of nodes that can lead are compared: a learner can hold an uncommitted entry that no candidate has,
+/// and nobody could reach that floor. A log that lacks a membership known to be committed gives no floor either: its
 /// voters may have been wiped or restored since, which the fault model excludes for the current voters only.
 pub(crate) fn compute_bounds(reports: &Reports) -> Option<PromiseBounds> {
     let is_most_recent = |log: &&LogSummary| {
-        let is_not_ahead = |node_id| reports.get(node_id).is_some_and(|peer| peer.log.last_log_id <= log.last_log_id);
-        log.electable_nodes.keys().all(is_not_ahead)
+        let is_not_ahead = |peer: &Report| !peer.log.can_lead || peer.log.last_log_id <= log.last_log_id;
+        log.electable_nodes.keys().all(|node_id| reports.get(node_id).is_some_and(is_not_ahead))
     };
     let logs = reports.values().map(|report| &report.log);
     let committed_log_id = logs.clone().filter_map(|log| log.committed_membership_log_id).max();
-    let current_logs = logs.clone().filter(|log| log.last_log_id >= committed_log_id);
+    let current_logs = logs.clone().filter(|log| log.can_lead && log.last_log_id >= committed_log_id);
     let floor = current_logs.filter(is_most_recent).filter_map(|log| log.last_log_id).min()?;
     Some(PromiseBounds { ballot: logs.map(|log| log.ballot).max()?, floor })
 }
 
 fn find_most_recent_log(reports: &Reports) -> Option<&LogSummary> {
-    reports.values().map(|report| &report.log).max_by_key(|log| log.last_log_id)
+    let logs = reports.values().map(|report| &report.log);
+    logs.max_by_key(|log| (log.committed_membership_log_id, log.can_lead, log.last_log_id))
 }
 
 /// Returns the electable nodes of the most recent log that have not reported.

@@ -62,7 +62,9 @@ impl FaultInjector<'_> {
         let (cluster, simulation) = (self.cluster, &self.cluster.simulation);
         let (node_id, other_id) = (self.choose_node(), self.choose_node());
         let process = cluster.get_node(node_id).map(|node| node.process);
-        match (simulation.choose_index(20), process) {
+        let fault_index = simulation.choose_index(20);
+        tracing::info!(fault_index, node_id, other_id, "injecting a fault");
+        match (fault_index, process) {
             (0, _) => cluster.crash_node(node_id),
             (1, _) => cluster.cut_power([node_id]),
             (2, _) => cluster.cut_power(0..cluster.disks.len()),

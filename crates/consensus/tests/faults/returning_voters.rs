@@ -232,3 +232,19 @@ fn a_node_restored_to_when_it_was_the_only_voter_does_not_lead_alone() {
         cluster.check_running_nodes().await;
     });
 }
+
+#[test]
+fn all_nodes_lose_power_at_any_moment_of_a_voter_change() {
+    run_seeds(60, async |simulation| {
+        let cluster = Cluster::new(simulation.clone(), 5).create(3).await;
+        let leader_id = cluster.get_leader();
+        // The voters flush late, so the learners get ahead of them.
+        (0..3).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(200)));
+        cluster.set_members(&[0, 1, 2, 3, 4], &[leader_id, 3, 4]).await;
+        sleep(simulation.choose_duration(Duration::from_millis(1000))).await;
+        cluster.cut_power(0..5);
+        cluster.start_stopped_nodes().await;
+        wait_until("the voters have changed", || cluster.get_status(3).voters == [leader_id as u32, 3, 4]).await;
+        cluster.check_running_nodes().await;
+    });
+}

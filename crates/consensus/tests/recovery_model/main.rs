@@ -6,7 +6,7 @@
 mod protocol;
 mod state;
 
-use protocol::{Action, Protocol, SAFETY, Weakening};
+use protocol::{Action, Protocol, REACHABLE_FLOOR, SAFETY, Weakening};
 use state::{Membership, State};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -68,10 +68,10 @@ fn assert_safe(protocol: Protocol) {
     checker.assert_properties();
 }
 
-fn assert_search_finds_loss(protocol: Protocol, weakening: Weakening) {
+fn assert_search_finds_violation(protocol: Protocol, weakening: Weakening, property: &'static str) {
     let builder = Protocol { weakening: Some(weakening), ..protocol }.checker();
-    let checker = builder.finish_when(HasDiscoveries::AnyOf([SAFETY].into())).spawn_bfs().join();
-    println!("{weakening:?}: {:?}", checker.assert_any_discovery(SAFETY).into_actions());
+    let checker = builder.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    println!("{weakening:?}: {:?}", checker.assert_any_discovery(property).into_actions());
 }
 
 /// Returns the state after `actions`, or `None` if `protocol` forbids one of them.
@@ -128,37 +128,42 @@ fn voter_replacement_is_safe_within_larger_bounds() {
 
 #[test]
 fn trusting_the_disk_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::TrustDisk);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::TrustDisk, SAFETY);
 }
 
 #[test]
 fn reusing_an_old_entry_as_the_fence_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::ReuseOldEntryAsFence);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::ReuseOldEntryAsFence, SAFETY);
 }
 
 #[test]
 fn reporting_only_the_flushed_log_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::ReportFlushedLogOnly);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::ReportFlushedLogOnly, SAFETY);
 }
 
 #[test]
 fn keeping_the_old_ballot_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::KeepOldBallot);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::KeepOldBallot, SAFETY);
 }
 
 #[test]
 fn voting_below_the_floor_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::VoteBelowFloor);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::VoteBelowFloor, SAFETY);
 }
 
 #[test]
 fn campaigning_below_the_floor_loses_an_entry() {
-    assert_search_finds_loss(THREE_VOTERS, Weakening::CampaignBelowFloor);
+    assert_search_finds_violation(THREE_VOTERS, Weakening::CampaignBelowFloor, SAFETY);
 }
 
 #[test]
 fn resuming_with_four_of_five_voters_loses_an_entry_after_a_single_rollback() {
-    assert_search_finds_loss(Protocol { restart_limit: 1, ..FIVE_VOTERS }, Weakening::PollAllButOne);
+    assert_search_finds_violation(Protocol { restart_limit: 1, ..FIVE_VOTERS }, Weakening::PollAllButOne, SAFETY);
+}
+
+#[test]
+fn comparing_the_logs_of_learners_blocks_elections() {
+    assert_search_finds_violation(VOTER_REPLACEMENT, Weakening::CompareLearnerLogs, REACHABLE_FLOOR);
 }
 
 #[test]

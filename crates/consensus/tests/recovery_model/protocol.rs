@@ -10,6 +10,7 @@ use crate::state::*;
 
 pub const SAFETY: &str = "no committed entry is lost";
 pub const BALLOT_UNIQUENESS: &str = "no node campaigns with a ballot that it has already won";
+pub const REACHABLE_FLOOR: &str = "after a power loss of all nodes, a node that has reached the floor can be elected";
 pub const RECOVERY: &str = "an entry commits after every restart has ended";
 
 /// One rule of the protocol that is left out.
@@ -26,6 +27,8 @@ pub enum Weakening {
     PollVotersOnly,
     ReportFlushedLogOnly,
     KeepOldBallot,
+    /// Take the floor from any log, even that of a node that cannot campaign. Safe, but blocks all elections.
+    CompareLearnerLogs,
     VoteBelowFloor,
     CampaignBelowFloor,
 }
@@ -191,16 +194,41 @@ impl Protocol {
         list_nodes(latest_index) | if state.is_committed(&prefix) { 0 } else { list_nodes(previous_index) }
     }
 
+    /// Returns whether the log of `node` takes part in computing a floor.
+    fn is_log_compared(&self, state: &State, node: usize, log: &Log) -> bool {
+        let Some((latest_index, previous_index, prefix)) = log.get_memberships() else { return false };
+        let is_voter = |index: usize| contains_node(self.memberships[index].get_voters(), node);
+        is_voter(latest_index)
+            || (is_voter(previous_index) && !state.is_committed(&prefix))
+            || self.is_weakened(Weakening::CompareLearnerLogs)
+    }
+
+    fn has_reachable_floor(&self, state: &State) -> bool {
+        let logs = || state.nodes[..self.node_count].iter().map(|node| node.log).enumerate();
+        let compared_logs = logs().filter(|(node, log)| self.is_log_compared(state, *node, log));
+        let floor = compared_logs.map(|(_, log)| log.get_last_log_id()).max();
+        let unweakened = Self { weakening: None, ..*self };
+        logs().any(|(node, log)| {
+            let granting_nodes = logs().filter(|(_, other)| other.get_last_log_id() <= log.get_last_log_id());
+            unweakened.is_log_compared(state, node, &log)
+                && Some(log.get_last_log_id()) >= floor
+                && self.get_membership(&log).is_quorum(granting_nodes.map(|(other, _)| 1 << other).sum())
+        })
+    }
+
     fn add_report(&self, state: &mut State, node: usize, reporter: usize) {
         let log = match self.is_weakened(Weakening::ReportFlushedLogOnly) {
             true => state.nodes[reporter].log,
             false => state.get_memory_log(reporter),
         };
         let (reported_ballot, reported_nodes) = (state.nodes[reporter].ballot, self.list_required_nodes(state, &log));
+        let campaign = &state.campaigns[reported_ballot as usize];
+        let is_leader = campaign.is_active && campaign.has_won && campaign.owner == Some(reporter as u8);
+        let is_compared = is_leader || self.is_log_compared(state, reporter, &log);
         if let Phase::Polling { reporters, ballot, floor, required, .. } = &mut state.nodes[node].phase {
             *reporters |= 1 << reporter;
             *ballot = reported_ballot.max(*ballot);
-            if log.get_last_log_id() >= *floor {
+            if is_compared && log.get_last_log_id() >= *floor {
                 (*floor, *required) = (log.get_last_log_id(), reported_nodes);
             }
         }
@@ -354,6 +382,7 @@ impl Model for Protocol {
         vec![
             Property::always(SAFETY, |_, state: &State| state.is_safe()),
             Property::always(BALLOT_UNIQUENESS, |_, state: &State| !state.has_reused_ballot),
+            Property::always(REACHABLE_FLOOR, Self::has_reachable_floor),
             Property::sometimes(RECOVERY, |protocol: &Self, state: &State| {
                 state.restart_count == protocol.restart_limit
                     && state.damaged == 0
