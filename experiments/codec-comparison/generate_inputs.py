@@ -65,7 +65,9 @@ def main() -> None:
     base = get_measured_weights(model)
     for learning_rate in (1e-5, 1e-4, 1e-3):
         step_counts = [10, 100]
-        for step_count, trained in zip(step_counts, train_copy(model, tokens, learning_rate, step_counts, seed=0)):
+        for step_count, trained in zip(
+            step_counts, train_copy(model, tokens, learning_rate, step_counts, seed=0), strict=True
+        ):
             name = f"distilgpt2-lr{learning_rate:.0e}-{step_count}"
             write_pair(output_directory, name, base, trained)
             if (learning_rate, step_count) == (1e-4, 100):

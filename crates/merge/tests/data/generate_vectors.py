@@ -63,11 +63,15 @@ def generate_case(seed: int, gate_weighting: str, cap: int | None, max_count: in
     for index, (is_gate, row) in enumerate(PARAMETERS):
         uses_total = is_gate and gate_weighting == "total"
         weights = [sum(counts.values()) if row is None or uses_total else counts.get(row, 0) for counts in all_counts]
-        expected.append(merge_parameter(base[index], list(zip(weights, (deltas[index] for deltas in all_deltas)))))
+        expected.append(
+            merge_parameter(base[index], list(zip(weights, (deltas[index] for deltas in all_deltas), strict=True)))
+        )
     return {
         "policy": {"gate_weighting": gate_weighting, "site_token_cap": cap},
         "base": base,
-        "submissions": [{"tokens": tokens, "deltas": deltas} for tokens, deltas in zip(all_tokens, all_deltas)],
+        "submissions": [
+            {"tokens": tokens, "deltas": deltas} for tokens, deltas in zip(all_tokens, all_deltas, strict=True)
+        ],
         "expected": expected,
     }
 
