@@ -54,7 +54,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
-    // A node holds several sockets for each site, which exceeds the usual soft limit of 1,024.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    // A simulation holds pipes and sockets for each of its sites, which exceeds the usual soft limit.
+    moefed_platform::raise_open_file_limit();
     command.run(context)
 }

@@ -18,7 +18,7 @@ use crate::authority::Listener;
 use crate::deployment::{get_admin_config_path, get_site_config_path};
 use crate::description::TrustAnchor;
 use crate::files::{get_parent_directory, read_input, write_private_file, write_toml};
-use crate::{Deployment, InputError, ensure_input};
+use crate::{InputError, LockedDeployment, ensure_input};
 
 pub(crate) const OPERATOR_NAME: &str = "operator";
 const AUDITOR_NAME: &str = "auditor";
@@ -32,7 +32,7 @@ pub struct PendingRotation {
     token: Token,
 }
 
-impl Deployment {
+impl LockedDeployment {
     pub fn get_credentials_path(&self, name: &str, role: Role) -> PathBuf {
         match (name, role) {
             (OPERATOR_NAME | AUDITOR_NAME, _) => get_admin_config_path(&self.directory),
@@ -63,7 +63,7 @@ impl Deployment {
             let token = self.read_token(name, role)?.unwrap_or_else(generate_token);
             let account = AccountSpec { name: name.clone(), role, token_hash: token.compute_hash() };
             self.write_token(&self.get_credentials_path(name, role), name, role, token)?;
-            self.inventory.accounts.insert(name.clone(), account);
+            self.deployment.inventory.accounts.insert(name.clone(), account);
             new_names.push(name.clone());
         }
         self.save_inventory()?;
@@ -101,7 +101,7 @@ impl Deployment {
         let PendingRotation { account, token_path, token } = rotation;
         let path = self.get_credentials_path(&account.name, account.role);
         self.write_token(&path, &account.name, account.role, token)?;
-        self.inventory.accounts.insert(account.name.clone(), account);
+        self.deployment.inventory.accounts.insert(account.name.clone(), account);
         self.save_inventory()?;
         fs::remove_file(token_path)?;
         Ok(path)

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,14 +41,27 @@ pub(crate) struct Inventory {
     pub accounts: BTreeMap<String, AccountSpec>,
 }
 
-/// An open deployment directory. It is locked against other processes until it is dropped.
+/// A deployment directory as it was when it was opened. Reading needs no lock, because files are replaced atomically.
 pub struct Deployment {
     pub(crate) directory: PathBuf,
     pub(crate) inventory: Inventory,
+}
+
+/// A deployment directory that this process alone may change, until it is dropped.
+pub struct LockedDeployment {
+    pub(crate) deployment: Deployment,
     _lock: File,
 }
 
-/// The names that one run of [`Deployment::provision`] created files for.
+impl Deref for LockedDeployment {
+    type Target = Deployment;
+
+    fn deref(&self) -> &Deployment {
+        &self.deployment
+    }
+}
+
+/// The names that one run of [`LockedDeployment::provision`] created files for.
 #[derive(Debug, Default, Serialize)]
 pub struct ProvisionReport {
     pub new_nodes: Vec<String>,
@@ -64,8 +78,7 @@ impl Deployment {
             Self::is_provisioned(directory),
             "{directory:?} has no authority/inventory.toml: use the directory that `moefed cluster provision` wrote"
         );
-        let lock = lock_directory(directory)?;
-        Ok(Self { directory: directory.into(), inventory: load_config(get_inventory_path(directory))?, _lock: lock })
+        Ok(Self { directory: directory.into(), inventory: load_config(get_inventory_path(directory))? })
     }
 
     /// Opens the directory that holds `admin_config_path`.
@@ -73,71 +86,10 @@ impl Deployment {
         Self::open(get_parent_directory(admin_config_path))
     }
 
-    /// Creates the files that `description` and `site_names` require and that `directory` lacks.
-    pub fn provision(
-        directory: &Path,
-        description: Description,
-        site_names: &[String],
-    ) -> Result<(Self, ProvisionReport)> {
-        description.validate()?;
-        let mut deployment =
-            if Self::is_provisioned(directory) { Self::open(directory)? } else { Self::create(directory)? };
-        deployment.inventory.description = description;
-        let new_nodes = deployment.assign_node_ids()?;
-        deployment.write_admin_credentials()?;
-        let new_sites = deployment.create_accounts(site_names, Role::Site)?;
-        deployment.write_node_files()?;
-        Ok((deployment, ProvisionReport { new_nodes, new_sites }))
-    }
-
-    fn create(directory: &Path) -> Result<Self> {
-        let authority_directory = get_authority_directory(directory);
-        create_private_directory(&authority_directory)?;
-        let lock = lock_directory(directory)?;
-        ensure_input!(
-            !get_admin_config_path(directory).exists(),
-            "{directory:?} has an admin.toml but no authority/inventory.toml: restore that file or use another directory"
-        );
-        let cluster_id = format!("{:016x}", rand::random::<u64>());
-        for listener in [Listener::Api, Listener::Peer] {
-            Authority::create(&authority_directory, listener, &cluster_id)?;
-        }
-        let inventory = Inventory {
-            cluster_id,
-            description: Description::default(),
-            nodes: BTreeMap::new(),
-            accounts: BTreeMap::new(),
-        };
-        let deployment = Self { directory: directory.into(), inventory, _lock: lock };
-        deployment.save_inventory()?;
-        Ok(deployment)
-    }
-
-    /// Returns the names of the new nodes.
-    fn assign_node_ids(&mut self) -> Result<Vec<String>> {
-        let mut new_names = Vec::new();
-        for NodeDescription { name, zone, api_address, peer_address, .. } in &self.inventory.description.nodes {
-            let known_node = self.inventory.nodes.get(name);
-            let node = NodeSpec {
-                id: known_node.map_or(NodeId(self.inventory.nodes.len() as u32), |node| node.id),
-                name: name.clone(),
-                zone: zone.clone(),
-                api_address: api_address.to_string(),
-                peer_address: peer_address.to_string(),
-            };
-            ensure_input!(
-                known_node.is_none_or(|known_node| *known_node == node),
-                "the zone or an address of node {name} has changed: describe it under a new name and remove the old node"
-            );
-            if self.inventory.nodes.insert(name.clone(), node).is_none() {
-                new_names.push(name.clone());
-            }
-        }
-        Ok(new_names)
-    }
-
-    pub(crate) fn save_inventory(&self) -> Result<()> {
-        write_toml(&get_inventory_path(&self.directory), "Written by moefed. Do not edit.", &self.inventory)
+    /// Waits for any other command that is changing the directory, and reads it again.
+    pub fn lock(self) -> Result<LockedDeployment> {
+        let lock = lock_directory(&self.directory)?;
+        Ok(LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock })
     }
 
     pub(crate) fn load_authority(&self, listener: Listener) -> Result<Authority> {
@@ -179,6 +131,79 @@ impl Deployment {
     }
 }
 
+impl LockedDeployment {
+    /// Creates the files that `description` and `site_names` require and that `directory` lacks.
+    pub fn provision(
+        directory: &Path,
+        description: Description,
+        site_names: &[String],
+    ) -> Result<(Self, ProvisionReport)> {
+        description.validate()?;
+        let mut locked = if Deployment::is_provisioned(directory) {
+            Deployment::open(directory)?.lock()?
+        } else {
+            Self::create(directory)?
+        };
+        locked.deployment.inventory.description = description;
+        let new_nodes = locked.assign_node_ids()?;
+        locked.write_admin_credentials()?;
+        let new_sites = locked.create_accounts(site_names, Role::Site)?;
+        locked.write_node_files()?;
+        Ok((locked, ProvisionReport { new_nodes, new_sites }))
+    }
+
+    fn create(directory: &Path) -> Result<Self> {
+        let authority_directory = get_authority_directory(directory);
+        create_private_directory(&authority_directory)?;
+        let lock = lock_directory(directory)?;
+        ensure_input!(
+            !get_admin_config_path(directory).exists(),
+            "{directory:?} has an admin.toml but no authority/inventory.toml: restore that file or use another directory"
+        );
+        let cluster_id = format!("{:016x}", rand::random::<u64>());
+        for listener in [Listener::Api, Listener::Peer] {
+            Authority::create(&authority_directory, listener, &cluster_id)?;
+        }
+        let inventory = Inventory {
+            cluster_id,
+            description: Description::default(),
+            nodes: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+        };
+        let deployment = Self { deployment: Deployment { directory: directory.into(), inventory }, _lock: lock };
+        deployment.save_inventory()?;
+        Ok(deployment)
+    }
+
+    /// Returns the names of the new nodes.
+    fn assign_node_ids(&mut self) -> Result<Vec<String>> {
+        let inventory = &mut self.deployment.inventory;
+        let mut new_names = Vec::new();
+        for NodeDescription { name, zone, api_address, peer_address, .. } in &inventory.description.nodes {
+            let known_node = inventory.nodes.get(name);
+            let node = NodeSpec {
+                id: known_node.map_or(NodeId(inventory.nodes.len() as u32), |node| node.id),
+                name: name.clone(),
+                zone: zone.clone(),
+                api_address: api_address.to_string(),
+                peer_address: peer_address.to_string(),
+            };
+            ensure_input!(
+                known_node.is_none_or(|known_node| *known_node == node),
+                "the zone or an address of node {name} has changed: describe it under a new name and remove the old node"
+            );
+            if inventory.nodes.insert(name.clone(), node).is_none() {
+                new_names.push(name.clone());
+            }
+        }
+        Ok(new_names)
+    }
+
+    pub(crate) fn save_inventory(&self) -> Result<()> {
+        write_toml(&get_inventory_path(&self.directory), "Written by moefed. Do not edit.", &self.inventory)
+    }
+}
+
 pub fn get_admin_config_path(directory: &Path) -> PathBuf {
     directory.join("admin.toml")
 }
@@ -206,6 +231,9 @@ fn get_initialized_marker_path(directory: &Path) -> PathBuf {
 fn lock_directory(directory: &Path) -> Result<File> {
     let path = get_authority_directory(directory);
     let file = File::open(&path).with_context(|| format!("cannot open {path:?}"))?;
-    file.lock().with_context(|| format!("cannot lock {path:?}"))?;
+    if file.try_lock().is_err() {
+        tracing::warn!(?directory, "waiting for another command that is changing the directory");
+        file.lock().with_context(|| format!("cannot lock {path:?}"))?;
+    }
     Ok(file)
 }

@@ -11,7 +11,7 @@ mod node_process;
 mod ports;
 pub mod site_list;
 
-pub use deployment::Deployment;
+pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node_process::NodeProcess;

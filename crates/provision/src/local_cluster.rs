@@ -13,7 +13,7 @@ use moefed_protocol::{ModelLayout, Settings};
 
 use crate::deployment::{get_admin_config_path, get_node_directory, get_site_config_path};
 use crate::description::NodeDescription;
-use crate::{Deployment, Description, NodeProcess, PortReservation};
+use crate::{Deployment, Description, LockedDeployment, NodeProcess, PortReservation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -245,6 +245,6 @@ fn provision(options: &LocalClusterOptions) -> Result<Vec<PortReservation>> {
         ..Description::default()
     };
     let site_names: Vec<_> = (0..options.site_count).map(format_site_name).collect();
-    Deployment::provision(&options.data_directory, description, &site_names)?;
+    LockedDeployment::provision(&options.data_directory, description, &site_names)?;
     Ok(ports)
 }

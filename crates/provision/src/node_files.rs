@@ -10,12 +10,12 @@ use crate::credentials::OPERATOR_NAME;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
 use crate::description::NodeDescription;
 use crate::files::{read_input, write_private_file, write_toml};
-use crate::{Deployment, ensure_input};
+use crate::{LockedDeployment, ensure_input};
 
 const PEER_CA_FILE: &str = "peer-ca.pem";
 const NODE_CONFIG_COMMENT: &str = "Written by `moefed cluster provision`, which overwrites it. Edit the description.";
 
-impl Deployment {
+impl LockedDeployment {
     pub(crate) fn write_node_files(&self) -> Result<()> {
         let peer_ca_pem = self.load_authority(Listener::Peer)?.certificate_pem;
         for node in &self.inventory.description.nodes {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use moefed_platform::load_config;
 use moefed_protocol::admin::Role;
 use moefed_protocol::config::{AdminConfig, NodeConfig, SiteConfig};
-use moefed_provision::{Deployment, Description};
+use moefed_provision::{Deployment, Description, LockedDeployment};
 
 fn describe_nodes(names: &[&str]) -> String {
     let describe =
@@ -16,12 +16,12 @@ fn describe_nodes(names: &[&str]) -> String {
     names.iter().map(describe).collect()
 }
 
-fn provision(directory: &Path, description: &str, site_names: &[&str]) -> Result<Deployment, String> {
+fn provision(directory: &Path, description: &str, site_names: &[&str]) -> Result<LockedDeployment, String> {
     let path = directory.join("cluster.toml");
     fs::write(&path, format!("format = 1\n{description}")).unwrap();
     let site_names: Vec<_> = site_names.iter().map(ToString::to_string).collect();
     Description::load(&path)
-        .and_then(|description| Deployment::provision(&directory.join("output"), description, &site_names))
+        .and_then(|description| LockedDeployment::provision(&directory.join("output"), description, &site_names))
         .map(|(deployment, _)| deployment)
         .map_err(|error| format!("{error:#}"))
 }
@@ -137,4 +137,20 @@ fn invalid_descriptions_name_the_cause_and_change_nothing() {
         assert!(message.contains(expected_text), "{message}");
         assert_eq!(read_private_files(&directory.path().join("output")), files, "{expected_text}");
     }
+}
+
+#[test]
+fn concurrent_writers_keep_each_others_accounts_and_do_not_block_a_reader() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("output");
+    let mut first = provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &[]).unwrap();
+    let snapshot = Deployment::open(&output).unwrap();
+    let second =
+        std::thread::spawn(|| snapshot.lock().unwrap().create_accounts(&["south".into()], Role::Site).unwrap());
+    first.create_accounts(&["north".into()], Role::Site).unwrap();
+    drop(first);
+    second.join().unwrap();
+    let names =
+        Vec::from_iter(Deployment::open(&output).unwrap().list_accounts().into_iter().map(|account| account.name));
+    assert_eq!(names, ["auditor", "north", "operator", "south"]);
 }

@@ -84,7 +84,7 @@ impl AddCommand {
             self.names.extend(read_site_names(path)?);
         }
         let client = self.admin.connect(context)?;
-        let mut deployment = Deployment::open_beside(&self.admin.config)?;
+        let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let mut new_names: BTreeSet<_> = self.names.into_iter().collect();
         for account in client.list_accounts().await?.into_iter().filter(|account| account.role == self.role) {
             new_names.remove(&account.name);
@@ -111,7 +111,7 @@ impl AccountArguments {
 
     async fn rotate_token(self, context: &Context) -> Result<ExitStatus> {
         let name = self.name;
-        let mut deployment = Deployment::open_beside(&self.admin.config)?;
+        let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let client = self.admin.connect(context)?;
         let account = client.list_accounts().await?.into_iter().find(|account| account.name == name);
         let account =

@@ -7,7 +7,7 @@ use moefed_checkpoint::LayoutOptions;
 use moefed_protocol::admin::AdminAction;
 use moefed_provision::deployment::{DEFAULT_VALID_DAYS, get_admin_config_path};
 use moefed_provision::site_list::read_site_names;
-use moefed_provision::{Deployment, Description};
+use moefed_provision::{Deployment, Description, LockedDeployment};
 use serde_json::json;
 
 use super::cluster_start::StartCommand;
@@ -94,7 +94,7 @@ impl ClusterCommand {
                 admin.execute_action(context, AdminAction::RemoveNode { name }).await
             }
             Self::RenewCertificates { admin, names, valid_days } => {
-                let names = Deployment::open_beside(&admin.config)?.renew_certificates(&names, valid_days)?;
+                let names = Deployment::open_beside(&admin.config)?.lock()?.renew_certificates(&names, valid_days)?;
                 context.print_result(&json!({"renewed_nodes": names}), || {
                     format!(
                         "Renewed {}. Copy each nodes/NAME directory to its machine; no restart is needed.",
@@ -120,7 +120,7 @@ fn provision_cluster(
     let description = Description::load(description_path)?;
     let site_names = description.sites_file.as_deref().map(read_site_names).transpose()?.unwrap_or_default();
     let directory = output_directory.unwrap_or_else(|| Path::new(".").join(description_path.with_file_name("")));
-    let (_, report) = Deployment::provision(&directory, description, &site_names)?;
+    let (_, report) = LockedDeployment::provision(&directory, description, &site_names)?;
     context.print_result(&report, || {
         let next_step = if Deployment::is_initialized(&directory) {
             "Start new nodes and run `moefed cluster add-node`; register new sites with `moefed account add --from-csv`."

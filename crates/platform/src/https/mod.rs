@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 pub use client::{HttpsOptions, HttpsTransport};
 pub use link::{Link, LinkShape};
-pub use server::{ServerTls, serve_https};
+pub use server::{ServerTls, raise_open_file_limit, serve_https};
 
 /// Flow-control window of an HTTP/2 stream: the largest chunk is sent without waiting for a window update.
 const STREAM_WINDOW_BYTES: u32 = 5 << 20;

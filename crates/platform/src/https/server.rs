@@ -94,7 +94,7 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
 }
 
 /// Raises the soft limit on open files, commonly 1,024, to the hard limit. Returns the limit in effect.
-fn raise_open_file_limit() -> u64 {
+pub fn raise_open_file_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
