@@ -3,7 +3,7 @@
 import math
 import numbers
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from moefed.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from moefed._native import TensorArgument
+    from moefed.privacy import Privacy
 
 Encoding: TypeAlias = Literal["lossless", "raw", "bf16", "int8"]
 WeightsFormat: TypeAlias = Literal["f32", "bf16"]
@@ -19,6 +19,24 @@ WeightsFormat: TypeAlias = Literal["f32", "bf16"]
 MAX_UINT32 = 2**32 - 1
 MAX_VERSION = 2**63 - 1
 DELTA_DTYPES: dict[np.dtype[Any], str] = {np.dtype("<f4"): "F32", np.dtype("<f2"): "F16"}
+
+
+class TensorArgument(NamedTuple):
+    name: str
+    dtype: str
+    """The safetensors name."""
+    shape: tuple[int, ...]
+    data: NDArray[np.uint8]
+
+
+class InputArgument(NamedTuple):
+    base_version: int
+    tensors: list[TensorArgument]
+    tokens: dict[int, int]
+    encoding: Encoding
+    privacy: "Privacy | None"
+    subtracts_base: bool = False
+    """Whether `tensors` are trained weights, from which the cached base version is subtracted."""
 
 
 def check_integer(description: str, value: object, minimum: int, maximum: int = MAX_UINT32) -> int:
@@ -43,13 +61,9 @@ def convert_tokens(tokens: Mapping[int, int]) -> dict[int, int]:
     }
 
 
-def convert_delta(name: str, delta: object) -> NDArray[Any]:
-    """Return a C-contiguous array, which shares the memory of `delta` if that is one."""
+def convert_delta(name: str, delta: object) -> TensorArgument:
+    """The result shares the memory of `delta` if that is a C-contiguous array."""
     array = np.asarray(delta, order="C")
     if array.dtype not in DELTA_DTYPES:
         raise InvalidInputError(f"tensor {name} has dtype {array.dtype}, expected float32 or float16")
-    return array
-
-
-def describe_array(name: str, array: NDArray[Any]) -> "TensorArgument":
-    return name, DELTA_DTYPES[array.dtype], array.shape, array.reshape(-1).view(np.uint8)
+    return TensorArgument(name, DELTA_DTYPES[array.dtype], array.shape, array.reshape(-1).view(np.uint8))

@@ -2,13 +2,11 @@
 
 from datetime import timedelta
 from os import PathLike
-from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-TensorArgument: TypeAlias = tuple[str, str, tuple[int, ...], NDArray[np.uint8]]
-InputArgument: TypeAlias = tuple[int, list[TensorArgument], dict[int, int], str]
+from moefed._arguments import InputArgument
 
 class Task:
     def wait(self, timeout: timedelta | None) -> str | None: ...

@@ -7,19 +7,18 @@ from functools import cached_property
 from os import PathLike
 from typing import Self
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from moefed import _native
 from moefed._arguments import (
     MAX_VERSION,
     Encoding,
+    InputArgument,
     WeightsFormat,
     check_integer,
     check_positive,
     convert_delta,
     convert_tokens,
-    describe_array,
 )
 from moefed.layout import Layout
 from moefed.privacy import Privacy
@@ -123,7 +122,10 @@ class Site:
         privacy: Privacy | None = None,
     ) -> Upload:
         """Like `submit`, but return as soon as the deltas are in the spool. The arrays are then free to change."""
-        submission = self._native_site.prepare(_build_input(base_version, deltas, tokens, encoding, privacy))
+        return self._start_upload(_build_input(base_version, deltas, tokens, encoding, privacy))
+
+    def _start_upload(self, submission_input: InputArgument) -> Upload:
+        submission = self._native_site.prepare(submission_input)
         upload = Upload(self._native_site.start_upload(submission), submission.encoded_bytes)
         # A task is cancelled with its last reference, and the caller need not keep one.
         self._uploads = [*(other for other in self._uploads if not other.is_done()), upload]
@@ -144,12 +146,7 @@ def _build_input(
     tokens: Mapping[int, int],
     encoding: Encoding,
     privacy: Privacy | None,
-) -> "_native.InputArgument":
+) -> InputArgument:
     base_version = check_integer("base_version", base_version, 0, MAX_VERSION)
-    counts = convert_tokens(tokens)
-    if privacy is None:
-        arrays = {name: convert_delta(name, delta) for name, delta in deltas.items()}
-    else:
-        arrays = {name: convert_delta(name, delta).astype(np.float32) for name, delta in deltas.items()}
-        privacy.apply_in_place(arrays.values())
-    return base_version, [describe_array(name, array) for name, array in arrays.items()], counts, encoding
+    tensors = [convert_delta(name, delta) for name, delta in deltas.items()]
+    return InputArgument(base_version, tensors, convert_tokens(tokens), encoding, privacy)

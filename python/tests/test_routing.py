@@ -27,6 +27,12 @@ def test_only_routed_experts_are_downloaded_and_they_are_current(model, training
     assert training_round.snapshot.downloaded_experts == [0, 2, 5]
 
 
+def test_autocast_does_not_reuse_an_expert_from_before_its_load(model, training_round):
+    with torch.autocast("cpu", torch.bfloat16):
+        model.experts[2](torch.ones(0, 8))
+        assert torch.equal(model.experts[2](torch.ones(1, 8)), create_plain_model(seed=0).experts[2](torch.ones(1, 8)))
+
+
 def test_evaluation_passes_are_not_counted(model, training_round):
     with torch.no_grad():
         model(*create_batch([1]))

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,20 @@ def test_upload_limits_keep_the_most_used_experts(cluster, model, caplog, policy
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
     changed_names = [name for name in base if name.startswith("experts") and not torch.equal(base[name], merged[name])]
     assert {int(name.split(".")[1]) for name in changed_names} == expected_tokens.keys()
+
+
+def test_damaged_cache_does_not_lose_the_training(cluster, model):
+    config = cluster.get_site_config(0)
+    with moefed.torch.Site(config, model) as site:
+        training_round = next(site.iterate_rounds())
+        run_training_step(model, [2])
+        paths = list((config.parent / tomllib.loads(config.read_text())["state_directory"]).glob("cache*/*"))
+        assert paths
+        for path in paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        assert training_round.submit().status == Status.ACCEPTED
+    merged = export_tensors(cluster, cluster.close_round())
+    torch.testing.assert_close(merged["experts.2.0.weight"], model.experts[2][0].weight.data)
 
 
 def test_round_without_training_cannot_be_submitted(cluster, model):

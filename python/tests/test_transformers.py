@@ -194,8 +194,10 @@ def test_fused_experts_load_on_first_use_within_an_accumulated_step(start_family
         (first_logits.sum() + second_logits.sum()).backward()
 
 
-def test_rounding_to_bf16_is_not_submitted_as_a_delta(start_family):
-    cluster, model = start_family("olmoe", "shared"), create_model("olmoe", 1, torch.bfloat16)
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float64])
+def test_conversion_to_the_models_dtype_is_not_submitted_as_a_delta(start_family, dtype):
+    cluster, model = start_family("olmoe", "shared"), create_model("olmoe", 1, dtype)
+    model.set_experts_implementation("eager")
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
         model(**create_batch("olmoe", 1)).loss.backward()

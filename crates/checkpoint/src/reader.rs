@@ -93,6 +93,28 @@ impl Checkpoint {
         Ok(())
     }
 
+    /// Fills `output` with these trained weights minus `base`, for a stripe of merged tensors. A half-precision tensor
+    /// was trained from the base rounded to its dtype, so that is subtracted: the rounding error is not a delta.
+    pub fn read_stripe_delta(
+        &self,
+        layout: &ModelLayout,
+        stripe_index: StripeIndex,
+        base: &[f32],
+        output: &mut [f32],
+    ) -> Result<()> {
+        self.read_stripe(layout, stripe_index, output)?;
+        let stripe = layout.get_stripe(stripe_index);
+        for slice in &stripe.slices {
+            let pairs = output[slice.stripe_range.clone()].iter_mut().zip(&base[slice.stripe_range.clone()]);
+            match self.find_part(TensorPart::new(layout, slice.tensor_index, stripe.group))?.1.dtype {
+                Dtype::F16 => pairs.for_each(|(value, base)| *value -= f16::from_f32(*base).to_f32()),
+                Dtype::Bf16 => pairs.for_each(|(value, base)| *value -= bf16::from_f32(*base).to_f32()),
+                _ => pairs.for_each(|(value, base)| *value -= base),
+            }
+        }
+        Ok(())
+    }
+
     /// Finds the stored tensor that holds `part` and checks its shape and dtype. Returns the part that it covers,
     /// which for a fused tensor may be the whole tensor.
     pub(crate) fn find_part<'a>(&self, part: TensorPart<'a>) -> Result<(TensorPart<'a>, &StoredTensor)> {

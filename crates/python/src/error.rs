@@ -2,7 +2,8 @@
 
 use moefed_client::ClientError;
 use moefed_protocol::ErrorCode;
-use pyo3::{PyErr, import_exception};
+use pyo3::{PyErr, PyResult, import_exception};
+use serde::de::DeserializeOwned;
 
 import_exception!(moefed.errors, MoefedError);
 import_exception!(moefed.errors, AuthenticationError);
@@ -26,6 +27,11 @@ pub fn convert_error(error: &ClientError) -> PyErr {
             _ => MoefedError::new_err(message),
         },
     }
+}
+
+/// Parses the name of a unit variant. The error names `parameter` and lists the valid names.
+pub fn parse_variant<T: DeserializeOwned>(parameter: &str, text: &str) -> PyResult<T> {
+    serde_json::from_value(text.into()).map_err(|error| InvalidInputError::new_err(format!("{parameter}: {error}")))
 }
 
 pub fn create_closed_error() -> PyErr {

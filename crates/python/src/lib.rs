@@ -5,7 +5,9 @@
 
 mod buffer;
 mod error;
+mod input;
 mod layout;
+mod privacy;
 mod site;
 mod task;
 

@@ -5,26 +5,22 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_checkpoint::{Checkpoint, StoredTensor};
-use moefed_client::{ClientError, ClientOptions, PreparedSubmission, SubmissionInput};
+use moefed_client::{ClientError, ClientOptions, PreparedSubmission};
 use moefed_platform::LinkShape;
-use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TokenCounts, Version};
+use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex, Version};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
 use crate::buffer::ArrayBuffer;
-use crate::error::{InvalidInputError, create_closed_error};
+use crate::error::{InvalidInputError, create_closed_error, parse_variant};
+use crate::input::{Input, InputArgument};
 use crate::layout::describe_layout;
 use crate::task::{Call, RetryLog, Task};
 
 /// The async workers only move bytes; encoding and file access run on the blocking pool.
 const WORKER_THREAD_COUNT: usize = 4;
-
-/// The name, the safetensors dtype, the shape and the bytes of a tensor.
-type TensorArgument<'py> = (String, String, Vec<u64>, Bound<'py, PyAny>);
 
 #[pyclass(frozen, module = "moefed._native")]
 pub struct Site {
@@ -45,18 +41,8 @@ fn encode_json(value: impl Serialize) -> String {
     serde_json::to_string(&value).expect("wire types serialize as JSON")
 }
 
-fn parse_variant<T: DeserializeOwned>(parameter: &str, text: &str) -> PyResult<T> {
-    serde_json::from_value(text.into()).map_err(|error| InvalidInputError::new_err(format!("{parameter}: {error}")))
-}
-
 fn collect_experts(experts: Vec<u32>) -> BTreeSet<ExpertIndex> {
     experts.into_iter().map(ExpertIndex).collect()
-}
-
-fn export_tensor((name, dtype, shape, array): TensorArgument<'_>) -> PyResult<(String, StoredTensor)> {
-    let dtype: Dtype = parse_variant(&name, &dtype)?;
-    let byte_count = shape.iter().fold(dtype.get_element_bytes(), |count, extent| count.saturating_mul(*extent));
-    Ok((name, StoredTensor { dtype, shape, storage: Arc::new(ArrayBuffer::export(&array, byte_count)?), offset: 0 }))
 }
 
 impl Site {
@@ -73,25 +59,10 @@ impl Site {
         self.start_call(|site| async move { site.get_layout().await })?.wait(py)
     }
 
-    fn build_input(
-        &self,
-        py: Python<'_>,
-        (base_version, tensors, tokens, encoding): InputArgument<'_>,
-    ) -> PyResult<SubmissionInput> {
-        let layout = self.fetch_layout(py)?;
-        let tokens = TokenCounts(tokens.into_iter().map(|(expert, count)| (ExpertIndex(expert), count)).collect());
-        let deltas = Checkpoint::from_tensors(tensors.into_iter().map(export_tensor).collect::<PyResult<_>>()?);
-        deltas.check_deltas(&layout, &tokens).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
-        let read_stripe = move |stripe: StripeIndex, output: &mut [f32]| {
-            deltas.read_stripe(&layout, stripe, output).map_err(|error| error.to_string())
-        };
-        let encoding = parse_variant("encoding", &encoding)?;
-        Ok(SubmissionInput { base_version: Version(base_version), tokens, encoding, deltas: Arc::new(read_stripe) })
+    fn get_client(&self) -> PyResult<moefed_client::Site> {
+        Ok(self.state.lock().as_ref().ok_or_else(create_closed_error)?.1.clone())
     }
 }
-
-/// The base version, the deltas, the token counts and the encoding.
-type InputArgument<'py> = (u64, Vec<TensorArgument<'py>>, BTreeMap<u32, u32>, String);
 
 #[pymethods]
 impl Site {
@@ -129,7 +100,7 @@ impl Site {
     }
 
     fn get_uplink_rate(&self) -> PyResult<Option<f64>> {
-        Ok(self.state.lock().as_ref().ok_or_else(create_closed_error)?.1.get_link_rates().uplink_bytes_per_second)
+        Ok(self.get_client()?.get_link_rates().uplink_bytes_per_second)
     }
 
     fn start_round_query(&self, min_version: u64) -> PyResult<Task> {
@@ -170,13 +141,15 @@ impl Site {
     }
 
     fn submit(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<String> {
-        let input = self.build_input(py, input)?;
-        self.start_call(|site| async move { site.submit(input).await })?.wait(py).map(encode_json)
+        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
+        let submit = input.run_submission(|site, input| async move { site.submit(input).await });
+        self.start_call(|_| submit)?.wait(py).map(encode_json)
     }
 
     fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Submission> {
-        let input = self.build_input(py, input)?;
-        let prepared = self.start_call(|site| async move { site.prepare(input).await })?.wait(py)?;
+        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
+        let prepare = input.run_submission(|site, input| async move { site.prepare(input).await });
+        let prepared = self.start_call(|_| prepare)?.wait(py)?;
         Ok(Submission { encoded_bytes: prepared.get_encoded_bytes(), prepared: Mutex::new(Some(prepared)) })
     }
 

@@ -5,14 +5,14 @@ experts into two tensors, so a name that the model lacks is translated.
 """
 
 import re
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from moefed._arguments import TensorArgument
 from moefed.errors import ModelMismatchError
 from moefed.layout import Layout, TensorPart
 
@@ -22,6 +22,7 @@ RENAMES = (
     (".block_sparse_moe.router.layer.", ".block_sparse_moe.router."),
     (".block_sparse_moe.", ".mlp."),
 )
+DTYPE_NAMES = {torch.float32: "F32", torch.float16: "F16", torch.bfloat16: "BF16"}
 PROJECTION_NAME = re.compile(r"(.*\.experts)\.([0-9]+)\.(w[123]|gate_proj|up_proj|down_proj)\.weight")
 
 
@@ -103,17 +104,16 @@ class ModelBinding:
         # An enclosing autocast region would otherwise reuse its cast of the previous values.
         torch.clear_autocast_cache()
 
-    def convert_to_deltas(self, bases: Mapping[str, NDArray[np.float32]]) -> None:
-        """Overwrite each base with the model's difference from it.
-
-        A half-precision model trained from the rounded base, so that is what is subtracted: the rounding error is
-        not part of the delta.
-        """
-        for name, array in bases.items():
-            trained, base = self.locations[name].get_view().cpu(), torch.from_numpy(array)
-            if trained.dtype != base.dtype:
-                base.copy_(base.to(trained.dtype))
-            torch.sub(trained.float(), base, out=base)
+    def export_tensors(self, experts: Iterable[int]) -> list[TensorArgument]:
+        """Return the gate and `experts`. Only a tensor that is strided, float64 or not on the CPU is copied."""
+        tensors = []
+        for group in (self.layout.gate, *(self.layout.experts[expert] for expert in experts)):
+            for part in group.parts:
+                view = self.locations[part.name].get_view()
+                view = view.to("cpu", view.dtype if view.dtype in DTYPE_NAMES else torch.float32)
+                data = view.contiguous().view(-1).view(torch.uint8).numpy()
+                tensors.append(TensorArgument(part.name, DTYPE_NAMES[view.dtype], part.shape, data))
+        return tensors
 
 
 def _iterate_candidates(part: TensorPart) -> Iterator[tuple[str, int | None, slice | None]]:

@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from moefed._arguments import InputArgument
 from moefed.errors import InvalidInputError
 from moefed.receipts import Receipt
 from moefed.site import Site
@@ -107,13 +108,11 @@ class TrainingRound:
         if self._previous_upload is not None:
             self._previous_upload.wait()
         policy, started_at = self._planner.policy, time.monotonic()
-        # The arrays that receive the base become the deltas, so this is the only copy of the experts.
-        deltas = self.snapshot.read_weights(selection.tokens)
-        self._working_copy.binding.convert_to_deltas(deltas)
-        if policy.privacy is not None:
-            policy.privacy.apply_in_place(deltas.values())
-        self.upload = self._site.submit_in_background(
-            self.base_version, deltas, selection.tokens, encoding=policy.encoding
+        tensors = self._working_copy.binding.export_tensors(selection.tokens)
+        self.upload = self._site._start_upload(
+            InputArgument(
+                self.base_version, tensors, selection.tokens, policy.encoding, policy.privacy, subtracts_base=True
+            )
         )
         self._selection = selection
         self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - started_at)

@@ -142,6 +142,11 @@ impl Site {
         Ok(self.download_stripe(&layout, version, key).await?.0)
     }
 
+    /// Like [`Self::read_stripe`], for a [`crate::StripeSource`]: it blocks, and returns `None` instead of downloading.
+    pub fn read_cached_stripe(&self, layout: &ModelLayout, version: Version, stripe: StripeIndex) -> Option<Vec<f32>> {
+        self.cache.read_stripe(layout, self.get_synced_key(layout, version, stripe).ok()?)
+    }
+
     /// Writes `stripes` of the synced version, which must be `version`, to `sink`. See [`list_model_stripes`].
     pub async fn export(&self, version: Version, stripes: Vec<StripeIndex>, sink: Arc<dyn StripeSink>) -> Result<()> {
         let export_stripe = |stripe| {

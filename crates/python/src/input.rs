@@ -1,0 +1,115 @@
+//! Turns the caller's arrays into the deltas of a submission, one stripe at a time and without copying them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use moefed_checkpoint::{Checkpoint, StoredTensor};
+use moefed_client::{ClientError, Site, StripeSource, SubmissionInput};
+use moefed_protocol::{Dtype, Encoding, ExpertIndex, ModelLayout, StripeIndex, TokenCounts, Version};
+use pyo3::prelude::*;
+
+use crate::buffer::ArrayBuffer;
+use crate::error::{InvalidInputError, parse_variant};
+use crate::privacy::Privacy;
+
+/// `moefed._arguments.TensorArgument`: the name, the safetensors dtype, the shape and the bytes.
+type TensorArgument<'py> = (String, String, Vec<u64>, Bound<'py, PyAny>);
+
+/// `moefed._arguments.InputArgument`.
+#[derive(FromPyObject)]
+pub struct InputArgument<'py> {
+    base_version: u64,
+    tensors: Vec<TensorArgument<'py>>,
+    subtracts_base: bool,
+    tokens: BTreeMap<u32, u32>,
+    encoding: String,
+    privacy: Option<Privacy>,
+}
+
+/// A checked [`InputArgument`] that no longer needs the GIL.
+pub struct Input {
+    site: Site,
+    layout: Arc<ModelLayout>,
+    base_version: Version,
+    tensors: Checkpoint,
+    /// Whether `tensors` are trained weights rather than deltas.
+    subtracts_base: bool,
+    is_base_damaged: AtomicBool,
+    tokens: TokenCounts,
+    encoding: Encoding,
+    privacy: Option<Privacy>,
+}
+
+fn export_tensor((name, dtype, shape, array): TensorArgument<'_>) -> PyResult<(String, StoredTensor)> {
+    let dtype: Dtype = parse_variant(&name, &dtype)?;
+    let byte_count = shape.iter().fold(dtype.get_element_bytes(), |count, extent| count.saturating_mul(*extent));
+    Ok((name, StoredTensor { dtype, shape, storage: Arc::new(ArrayBuffer::export(&array, byte_count)?), offset: 0 }))
+}
+
+impl StripeSource for Input {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        if !self.subtracts_base {
+            return self.tensors.read_stripe(&self.layout, stripe, output).map_err(|error| error.to_string());
+        }
+        let Some(base) = self.site.read_cached_stripe(&self.layout, self.base_version, stripe) else {
+            self.is_base_damaged.store(true, Ordering::Relaxed);
+            return Err(format!("the cache does not hold stripe {stripe} of version {}", self.base_version));
+        };
+        self.tensors.read_stripe_delta(&self.layout, stripe, &base, output).map_err(|error| error.to_string())
+    }
+}
+
+impl Input {
+    pub fn new(site: Site, layout: Arc<ModelLayout>, argument: InputArgument<'_>) -> PyResult<Arc<Self>> {
+        let tokens =
+            TokenCounts(argument.tokens.into_iter().map(|(expert, count)| (ExpertIndex(expert), count)).collect());
+        let tensors =
+            Checkpoint::from_tensors(argument.tensors.into_iter().map(export_tensor).collect::<PyResult<_>>()?);
+        tensors.check_deltas(&layout, &tokens).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
+        Ok(Arc::new(Self {
+            site,
+            layout,
+            base_version: Version(argument.base_version),
+            tensors,
+            subtracts_base: argument.subtracts_base,
+            is_base_damaged: AtomicBool::new(false),
+            tokens,
+            encoding: parse_variant("encoding", &argument.encoding)?,
+            privacy: argument.privacy,
+        }))
+    }
+
+    /// Passes the submission to `consume`. If that finds the cached base damaged, downloads it and calls it again.
+    pub async fn run_submission<T, F: Future<Output = Result<T, ClientError>>>(
+        self: Arc<Self>,
+        consume: impl Fn(Site, SubmissionInput) -> F,
+    ) -> Result<T, ClientError> {
+        let run_attempt = || async { consume(self.site.clone(), self.clone().build_submission().await?).await };
+        match run_attempt().await {
+            Err(_) if self.is_base_damaged.load(Ordering::Relaxed) => {}
+            result => return result,
+        }
+        for stripe in self.list_stripes() {
+            self.site.read_stripe(self.base_version, stripe).await?;
+        }
+        run_attempt().await
+    }
+
+    fn list_stripes(&self) -> Vec<StripeIndex> {
+        self.layout.list_submission_stripes(self.tokens.iterate_experts())
+    }
+
+    async fn build_submission(self: Arc<Self>) -> Result<SubmissionInput, ClientError> {
+        let deltas = match self.privacy {
+            Some(privacy) => privacy.wrap_source(self.clone(), &self.layout, self.list_stripes()).await?,
+            None => self.clone(),
+        };
+        Ok(SubmissionInput {
+            base_version: self.base_version,
+            tokens: self.tokens.clone(),
+            encoding: self.encoding,
+            deltas,
+        })
+    }
+}

@@ -1,0 +1,56 @@
+//! Clipping and Gaussian noise, applied to each stripe as it is read.
+//!
+//! The client may read a stripe more than once. The noise is a function of one secret seed and the stripe, so every
+//! read gives the same values and a submission never discloses two samples.
+
+use std::sync::Arc;
+
+use moefed_client::{ClientError, StripeSource};
+use moefed_platform::process::run_compute;
+use moefed_protocol::{Hash, ModelLayout, StripeIndex};
+use pyo3::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+
+/// `moefed.Privacy`, which validates the values.
+#[derive(Clone, Copy, FromPyObject)]
+pub struct Privacy {
+    clip_norm: f64,
+    noise_multiplier: f64,
+}
+
+impl Privacy {
+    /// Reads `stripes` once for their joint L2 norm, and returns their clipped and perturbed deltas.
+    pub async fn wrap_source(
+        self,
+        source: Arc<dyn StripeSource>,
+        layout: &ModelLayout,
+        stripes: Vec<StripeIndex>,
+    ) -> Result<Arc<dyn StripeSource>, ClientError> {
+        let mut squared_norm = 0.0;
+        for stripe in stripes {
+            let (source, parameter_count) = (source.clone(), layout.get_stripe(stripe).parameter_count);
+            let sum_squares = move || {
+                let mut deltas = vec![0.0; parameter_count];
+                source.read_stripe(stripe, &mut deltas).map_err(ClientError::InvalidInput)?;
+                // The client refuses a delta that is not finite, and names its tensor. It must not spread to others.
+                let finite_deltas = deltas.into_iter().filter(|delta| delta.is_finite());
+                Ok::<f64, ClientError>(finite_deltas.map(|delta| f64::from(delta).powi(2)).sum())
+            };
+            squared_norm += run_compute(sum_squares).await?;
+        }
+        let scale = self.clip_norm / squared_norm.sqrt().max(self.clip_norm);
+        let deviation = self.noise_multiplier * self.clip_norm;
+        let seed: [u8; 32] = rand::random();
+        Ok(Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
+            source.read_stripe(stripe, output)?;
+            let mut generator = StdRng::from_seed(Hash::compute(&[&seed[..], &stripe.0.to_le_bytes()].concat()).0);
+            for delta in output {
+                let noise = if deviation > 0.0 { deviation * generator.sample::<f64, _>(StandardNormal) } else { 0.0 };
+                *delta = (scale * f64::from(*delta) + noise) as f32;
+            }
+            Ok(())
+        }))
+    }
+}
