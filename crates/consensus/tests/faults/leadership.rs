@@ -65,11 +65,11 @@ fn neither_a_returning_follower_nor_slow_disks_cause_an_election() {
 #[test]
 fn an_election_completes_on_disks_slower_than_the_election_timeout() {
     run_seeds(10, async |simulation| {
-        let cluster = Cluster::new(simulation, 3).create(3).await;
-        (0..3).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_secs(3)));
+        let cluster = Cluster::new(simulation, 5).create(5).await;
+        (0..5).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_secs(6)));
         cluster.crash_node(cluster.get_leader());
-        let applied_index = (0..3).map(|node_id| cluster.get_status(node_id).applied_index).max().unwrap();
-        wait_until("a new leader commits", || (0..3).any(|id| cluster.get_status(id).applied_index > applied_index))
+        let applied_index = (0..5).map(|node_id| cluster.get_status(node_id).applied_index).max().unwrap();
+        wait_until("a new leader commits", || (0..5).any(|id| cluster.get_status(id).applied_index > applied_index))
             .await;
     });
 }

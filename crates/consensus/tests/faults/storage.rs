@@ -62,6 +62,18 @@ fn a_single_node_keeps_what_it_acknowledged_through_power_loss_at_any_step() {
 }
 
 #[test]
+fn the_log_is_not_purged_ahead_of_a_backlog_of_archive_records() {
+    run_seeds(3, async |simulation| {
+        let cluster = Cluster::new(simulation, 1).create(1).await;
+        cluster.get_node(0).unwrap().process.set_max_blocking_delay(Duration::from_millis(200));
+        futures::future::join_all((0..500).map(|_| cluster.add_values(0, 6))).await;
+        cluster.cut_power([0]);
+        cluster.start_node(0).await;
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
 fn damage_before_the_last_frame_or_a_missing_file_is_corruption() {
     run_seeds(1, async |simulation| {
         for damage_index in 0..5 {
