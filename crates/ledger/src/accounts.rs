@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::admin::{AccountSpec, AccountState, Role};
+use moefed_protocol::admin::{Account, AccountSpec, AccountState, Role};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode, Hash};
 use serde::{Deserialize, Serialize};
@@ -13,25 +13,6 @@ use crate::Ledger;
 use crate::state::create_conflict;
 
 const MAX_ACCOUNT_COUNT: usize = 100_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Account {
-    pub spec: AccountSpec,
-    pub state: AccountState,
-}
-
-impl Account {
-    pub fn check_active(&self) -> Result<(), ApiError> {
-        let name = &self.spec.name;
-        match self.state {
-            AccountState::Active => Ok(()),
-            AccountState::Suspended => Err(ApiError::new(ErrorCode::Forbidden, format!("account {name} is suspended"))),
-            AccountState::Revoked => {
-                Err(ApiError::new(ErrorCode::Unauthenticated, format!("the token of account {name} is revoked")))
-            }
-        }
-    }
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Accounts {

@@ -23,7 +23,7 @@ struct RecentAction {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ActionLog {
-    action_count: u64,
+    pub action_count: u64,
     recent_actions: VecDeque<RecentAction>,
 }
 

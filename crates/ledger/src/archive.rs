@@ -22,6 +22,10 @@ pub fn format_history_key(base_version: Version) -> String {
     format!("receipts-{base_version}")
 }
 
+pub fn parse_history_key(key: &str) -> Option<Version> {
+    key.strip_prefix("receipts-")?.parse().ok()
+}
+
 /// The key of a published round's [`moefed_protocol::round::RoundRecord`].
 pub fn format_round_key(round: Version) -> String {
     format!("round-{round}")
@@ -32,7 +36,7 @@ pub fn format_action_key(action_index: u64) -> String {
     format!("action-{action_index}")
 }
 
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     encode_record(ARCHIVE_FORMAT, value)
 }
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
+use moefed_protocol::backup::Restore;
 use moefed_protocol::{ApiError, Hash, Manifest, NodeId, StripeIndex, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,12 @@ pub struct Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     CreateCluster(Arc<Genesis>),
+    /// Creates the cluster from a backup, whose records and weights must be imported before it opens.
+    RestoreCluster(Arc<Restore>),
+    ImportArchiveRecord {
+        key: String,
+        value: Bytes,
+    },
     /// Ends the import of the model and starts the first round.
     OpenCluster,
     BeginSubmission(Arc<Manifest>),
@@ -57,6 +65,15 @@ pub enum Operation {
     ApplyMovePlan(MovePlan),
     /// Each stripe comes with the epoch that began its move.
     CompleteMoves(Vec<(StripeIndex, u64)>),
+}
+
+impl Operation {
+    pub(crate) fn requires_open_cluster(&self) -> bool {
+        !matches!(
+            self,
+            Self::CreateCluster(_) | Self::RestoreCluster(_) | Self::ImportArchiveRecord { .. } | Self::OpenCluster
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

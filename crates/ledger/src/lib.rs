@@ -7,6 +7,7 @@
 mod accounts;
 mod actions;
 pub mod archive;
+mod backup;
 mod command;
 mod nodes;
 pub mod placement;
@@ -17,7 +18,6 @@ mod rounds;
 mod state;
 mod submissions;
 
-pub use accounts::Account;
 pub use command::{Command, Operation, Outcome, Response};
 pub use nodes::{NodeRecord, NodeState};
 pub use receipts::{BaseHistory, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, SubmissionLookup};

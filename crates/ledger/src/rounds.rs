@@ -200,7 +200,7 @@ impl Ledger {
 
     /// Records the hash of the imported model as round 0, so that a revert to it can be audited after its release.
     pub(crate) fn archive_import(&self, time_ms: u64, archive: &mut ArchiveRecords) {
-        let Some(hashes) = self.versions.get(&Version(0)) else { return };
+        let hashes = &self.versions[&Version(0)];
         let record = RoundRecord {
             opened_at_ms: time_ms,
             published_at_ms: Some(time_ms),

@@ -43,6 +43,10 @@ pub struct Ledger {
     pub(crate) revert: Option<Revert>,
     pub(crate) versions: BTreeMap<Version, Arc<[Hash]>>,
     pub(crate) pinned_versions: BTreeSet<Version>,
+    /// For each restore, the version that it published and the version of its backup.
+    pub(crate) restores: BTreeMap<Version, Version>,
+    /// The records that a restore has yet to import.
+    pub(crate) missing_archive_keys: BTreeSet<String>,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -53,11 +57,15 @@ impl Ledger {
     /// Applies one log entry, and appends the records that it makes permanent to `archive`.
     pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
         let Command { time_ms, operation } = command;
-        if !matches!(operation, Operation::CreateCluster(_) | Operation::OpenCluster) {
+        if operation.requires_open_cluster() {
             self.check_open()?;
         }
         match operation {
-            Operation::CreateCluster(genesis) => self.create_cluster(&genesis),
+            Operation::CreateCluster(genesis) => {
+                self.adopt_first_state(Self::from_genesis(&genesis)?).map(|_| Outcome::Applied)
+            }
+            Operation::RestoreCluster(restore) => self.restore_cluster(&restore, time_ms, archive),
+            Operation::ImportArchiveRecord { key, value } => self.import_archive_record(key, &value, archive),
             Operation::OpenCluster => self.open_cluster(time_ms, archive),
             Operation::BeginSubmission(manifest) => self.begin_submission(manifest),
             Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
@@ -107,25 +115,32 @@ impl Ledger {
         Ok(ledger)
     }
 
-    fn create_cluster(&mut self, genesis: &Genesis) -> Response {
-        let ledger = Self::from_genesis(genesis)?;
-        if self.genesis_hash.is_none() {
-            *self = ledger;
-        } else if self.genesis_hash != ledger.genesis_hash {
-            return Err(create_conflict(format!(
-                "cluster {} already exists with another model, nodes, accounts or settings",
-                self.cluster_id
-            )));
+    /// Replaces the empty state with `ledger`. Returns false if an earlier attempt at the same creation has done so.
+    pub(crate) fn adopt_first_state(&mut self, ledger: Self) -> Result<bool, ApiError> {
+        match self.genesis_hash {
+            None => *self = ledger,
+            genesis_hash if genesis_hash == ledger.genesis_hash => return Ok(false),
+            Some(_) => {
+                return Err(create_conflict(format!(
+                    "cluster {} already exists with another model, nodes, accounts or settings",
+                    self.cluster_id
+                )));
+            }
         }
-        Ok(Outcome::Applied)
+        Ok(true)
     }
 
     fn open_cluster(&mut self, time_ms: u64, archive: &mut ArchiveRecords) -> Response {
         if self.layout.is_none() {
             return Err(create_conflict("the cluster has not been created"));
         }
+        if let Some(key) = self.missing_archive_keys.first() {
+            return Err(create_conflict(format!("record {key} of the backup has not been imported")));
+        }
         if !self.is_open() {
-            self.archive_import(time_ms, archive);
+            if self.restores.is_empty() {
+                self.archive_import(time_ms, archive);
+            }
             self.start_round(self.open_round, time_ms, time_ms);
         }
         Ok(Outcome::Applied)

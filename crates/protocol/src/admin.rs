@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::layout::LayoutSpec;
-use crate::{Hash, ModelLayout, NodeSpec, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -54,6 +54,26 @@ pub struct AccountInfo {
     pub name: String,
     pub role: Role,
     pub state: AccountState,
+}
+
+/// An account as the ledger holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub spec: AccountSpec,
+    pub state: AccountState,
+}
+
+impl Account {
+    pub fn check_active(&self) -> Result<(), ApiError> {
+        let name = &self.spec.name;
+        match self.state {
+            AccountState::Active => Ok(()),
+            AccountState::Suspended => Err(ApiError::new(ErrorCode::Forbidden, format!("account {name} is suspended"))),
+            AccountState::Revoked => {
+                Err(ApiError::new(ErrorCode::Unauthenticated, format!("the token of account {name} is revoked")))
+            }
+        }
+    }
 }
 
 /// The first ledger entry.

@@ -178,11 +178,14 @@ impl ReplicatedLedger {
         if let Some((_, histories)) = self.cached_histories.lock().iter().find(|(base, _)| *base == base_version) {
             return Ok(histories.clone());
         }
-        // On a node that lags, an absent record would turn an acknowledged submission into a refused one.
-        let create_error =
-            || ApiError::unavailable(format!("the receipts of base {base_version} are not archived yet"));
-        self.read_or_catch_up(|ledger| (base_version < ledger.get_min_base()).then_some(()).ok_or_else(create_error))
-            .await?;
+        // On a node that lags, or during a restore, an absent record would turn an acknowledgement into a refusal.
+        let check_archived = |ledger: &Ledger| match ledger.check_open() {
+            Ok(()) if base_version >= ledger.get_min_base() => {
+                Err(ApiError::unavailable(format!("the receipts of base {base_version} are not archived yet")))
+            }
+            result => result,
+        };
+        self.read_or_catch_up(check_archived).await?;
         let histories: Arc<SiteHistories> =
             self.read_archive(&format_history_key(base_version)).await?.unwrap_or_default();
         let mut cache = self.cached_histories.lock();

@@ -2,6 +2,7 @@
 
 mod account;
 mod audit;
+mod backup;
 mod cluster;
 mod cluster_start;
 mod completions;
@@ -45,6 +46,9 @@ pub enum Command {
     /// Show or change the round length, the merge policy and the limits
     #[command(subcommand)]
     Settings(settings::SettingsCommand),
+    /// Save the model and the ledger, and restore them onto new machines
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     Receipts(records::ReceiptsCommand),
     Actions(records::ActionsCommand),
     Simulate(Box<simulate::SimulateCommand>),
@@ -64,6 +68,7 @@ impl Command {
             Self::Audit(command) => block_on(command.run(context)),
             Self::Account(command) => block_on(command.run(context)),
             Self::Settings(command) => block_on(command.run(context)),
+            Self::Backup(command) => block_on(command.run(context)),
             Self::Receipts(command) => block_on(command.run(context)),
             Self::Actions(command) => block_on(command.run(context)),
             Self::Simulate(command) => command.run(context),

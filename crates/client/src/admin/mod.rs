@@ -1,6 +1,7 @@
 //! The client of operators and auditors. It keeps no state on disk.
 
 mod audit;
+mod backup;
 mod model;
 mod round_export;
 
@@ -20,6 +21,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub use self::audit::{AuditReport, ExpertShares, SiteShare};
+pub use self::backup::BackupDirectory;
 pub use self::model::ClusterSpec;
 use crate::connection::{Connection, Request, build_path, create_transport};
 use crate::{ClientError, ClientOptions, Result};

@@ -52,12 +52,24 @@ impl Admin {
             settings: spec.settings,
         };
         connection.send_request(&Request::post_json("/v1/cluster".into(), &genesis)).await?;
+        self.import_weights(&layout, &genesis.stripe_hashes, model).await?;
+        self.open_cluster().await
+    }
+
+    /// Uploads every stripe of a version that the ledger lists with `hashes`.
+    pub(super) async fn import_weights(
+        &self,
+        layout: &Arc<ModelLayout>,
+        hashes: &[Hash],
+        model: Arc<dyn StripeSource>,
+    ) -> Result<()> {
+        let connection = self.get_operator()?;
         connection.fetch_cluster_info().await?;
         let get_bytes = |stripe| 4 * layout.get_stripe(stripe).parameter_count as u64;
         let total_bytes = layout.iterate_stripes().map(get_bytes).sum();
         connection.emit_event(Event::UploadStarted { total_bytes, missing_bytes: total_bytes });
         let transfer = |stripe: StripeIndex| {
-            let (layout, model, hash) = (layout.clone(), model.clone(), genesis.stripe_hashes[stripe.to_usize()]);
+            let (layout, model, hash) = (layout.clone(), model.clone(), hashes[stripe.to_usize()]);
             async move {
                 let read_bytes = move || {
                     read_source(&*model, &layout, stripe)
@@ -73,8 +85,11 @@ impl Admin {
             }
         };
         let items = layout.iterate_stripes().map(|stripe| (stripe, get_bytes(stripe))).collect();
-        connection.run_transfers(Direction::Upload, items, transfer).await?;
-        connection.send_request(&Request::post("/v1/cluster/open".into())).await.map(drop)
+        connection.run_transfers(Direction::Upload, items, transfer).await.map(drop)
+    }
+
+    pub(super) async fn open_cluster(&self) -> Result<()> {
+        self.get_operator()?.send_request(&Request::post("/v1/cluster/open".into())).await.map(drop)
     }
 
     /// Returns the hash of every stripe of a retained version.

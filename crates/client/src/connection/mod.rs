@@ -35,6 +35,7 @@ const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
 pub(crate) struct Connection {
     pub options: ClientOptions,
     pub cluster_id: String,
+    pub token_hash: Hash,
     transport: Arc<dyn Transport>,
     authorization: HeaderValue,
     /// The highest ledger index that any response has reported.
@@ -70,6 +71,7 @@ impl Connection {
             cluster_id: cluster_id.into(),
             transport,
             authorization,
+            token_hash: token.compute_hash(),
             log_index: AtomicU64::new(0),
             endpoints: Mutex::new(endpoints),
             uplink: Mutex::new(RateEstimate::new(Direction::Upload)),
@@ -151,11 +153,12 @@ impl Connection {
         request: &Request,
         progress: TransferProgress,
     ) -> Result<http::Response<Bytes>, TransportError> {
+        let sent_index = self.log_index.load(Ordering::Relaxed);
         let mut builder = http::Request::builder()
             .method(request.method.clone())
             .uri(format!("https://{address}{}", request.path))
             .header(AUTHORIZATION, self.authorization.clone())
-            .header(LOG_INDEX_HEADER, self.log_index.load(Ordering::Relaxed))
+            .header(LOG_INDEX_HEADER, sent_index)
             .extension(request.lane)
             .extension(progress);
         if !request.body.is_empty() {
@@ -166,7 +169,17 @@ impl Connection {
             builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
         let response = self.transport.send(http_request).await?;
         let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        self.log_index.fetch_max(log_index.unwrap_or(0), Ordering::Relaxed);
+        match log_index {
+            // A linearizable read answers with a lower index only after a restore, which starts a new log.
+            Some(index)
+                if index < sent_index
+                    && response.status().is_success()
+                    && request.path.starts_with("/v1/versions/") =>
+            {
+                self.log_index.store(index, Ordering::Relaxed);
+            }
+            index => drop(self.log_index.fetch_max(index.unwrap_or(0), Ordering::Relaxed)),
+        }
         Ok(response)
     }
 }

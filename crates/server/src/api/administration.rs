@@ -10,7 +10,7 @@ use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
-use moefed_protocol::{ApiError, Hash, StripeIndex};
+use moefed_protocol::{ApiError, Hash, NodeSpec, StripeIndex};
 use tokio::time::{Instant, sleep};
 
 use super::authentication::{Caller, Operator, WithoutQuorum};
@@ -24,6 +24,18 @@ use crate::status::Survey;
 const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Checks that a request to create a cluster is meant for this node.
+pub(super) fn check_membership(context: &NodeContext, cluster_id: &str, nodes: &[NodeSpec]) -> Result<(), ApiError> {
+    let config = &context.config;
+    if cluster_id == config.cluster_id && nodes.iter().any(|node| node.id == config.node_id) {
+        return Ok(());
+    }
+    Err(ApiError::invalid_input(format!(
+        "this is node {} of cluster {}, which the request for cluster {cluster_id:.80?} does not list",
+        config.node_id, config.cluster_id
+    )))
+}
+
 /// Create the cluster
 ///
 /// A node without a ledger accepts the bootstrap token. Repeating the same request has no effect.
@@ -34,16 +46,9 @@ pub(super) async fn create_cluster(
     body: Body,
 ) -> HttpResult<StatusCode> {
     let (genesis, _reservation) = read_json::<Genesis>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
-    let config = &context.config;
-    if genesis.cluster_id != config.cluster_id || !genesis.nodes.iter().any(|node| node.id == config.node_id) {
-        return Err(ApiError::invalid_input(format!(
-            "this is node {} of cluster {}, which the request for cluster {:.80?} does not list",
-            config.node_id, config.cluster_id, genesis.cluster_id
-        ))
-        .into());
-    }
+    check_membership(&context, &genesis.cluster_id, &genesis.nodes)?;
     context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
-    tracing::info!(cluster = config.cluster_id, "cluster created");
+    tracing::info!(cluster = context.config.cluster_id, "cluster created");
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -68,11 +68,11 @@ impl<A: Access> Caller<A> {
     }
 
     fn identify(context: &NodeContext, ledger: &Ledger, token_hash: Hash) -> Result<Self, ApiError> {
-        if !A::REQUIRES_CURRENT_LEDGER
-            && ledger.get_layout().is_none()
-            && token_hash == context.config.bootstrap_token_hash
-        {
-            return Ok(Self { name: BOOTSTRAP_NAME.into(), role: Role::Operator, access: PhantomData });
+        if ledger.get_layout().is_none() {
+            if !A::REQUIRES_CURRENT_LEDGER && token_hash == context.config.bootstrap_token_hash {
+                return Ok(Self { name: BOOTSTRAP_NAME.into(), role: Role::Operator, access: PhantomData });
+            }
+            return Err(ApiError::unavailable("the cluster has not been created, so it knows no accounts yet"));
         }
         let account = ledger.find_account_by_token(&token_hash).ok_or_else(|| {
             let message = format!("the token is unknown to cluster {}, or has been rotated", context.config.cluster_id);

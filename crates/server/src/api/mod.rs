@@ -4,6 +4,7 @@
 
 mod administration;
 mod authentication;
+mod backup;
 mod error;
 mod extractors;
 mod link_test;
@@ -53,6 +54,9 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(administration::open_cluster))
         .routes(routes!(administration::execute_action, records::list_actions))
         .routes(routes!(administration::resume_consensus))
+        .routes(routes!(backup::get_backup))
+        .routes(routes!(backup::download_record, backup::import_record))
+        .routes(routes!(backup::restore_cluster))
         .routes(routes!(records::list_accounts))
         .routes(routes!(records::list_receipts))
         .routes(routes!(records::get_round_record))

@@ -20,7 +20,7 @@ use crate::dashboard::{RoundActivity, build_activity};
 use crate::node::NodeContext;
 
 /// The number of archive records that one request reads at most.
-const PAGE_LENGTH: u64 = 1000;
+const PAGE_LENGTH: usize = 1000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -41,9 +41,9 @@ pub(super) async fn list_actions(
 ) -> HttpResult<Json<Vec<ActionRecord>>> {
     context.ledger.wait_for_barrier().await?;
     let action_count = context.ledger.read(Ledger::get_action_count);
-    let first_index = query.first_index.unwrap_or(action_count.saturating_sub(PAGE_LENGTH));
+    let first_index = query.first_index.unwrap_or(action_count.saturating_sub(PAGE_LENGTH as u64));
     let mut records = Vec::new();
-    for index in (first_index..action_count).take(PAGE_LENGTH as usize) {
+    for index in (first_index..action_count).take(PAGE_LENGTH) {
         records.extend(context.ledger.read_archive::<ActionRecord>(&format_action_key(index)).await?);
     }
     Ok(Json(records))
@@ -85,26 +85,27 @@ pub(super) async fn list_receipts(
     Query(query): Query<ReceiptsQuery>,
 ) -> HttpResult<Json<Vec<Receipt>>> {
     context.ledger.wait_for_barrier().await?;
-    let to_version = query.to_version.unwrap_or(Version(u64::MAX));
-    let (min_base, recent_histories) = context.ledger.read(|ledger| {
+    let base_versions = query.from_version.unwrap_or_default()..=query.to_version.unwrap_or(Version(u64::MAX));
+    let (mut stale_bases, recent_receipts) = context.ledger.read(|ledger| {
         ledger.get_account(&name)?;
-        let histories: Vec<_> =
-            ledger.iterate_histories(&name).map(|(base, history)| (base, history.clone())).collect();
-        Ok::<_, ApiError>((ledger.get_min_base(), histories))
+        let stale_bases =
+            ledger.iterate_published_versions(*base_versions.end()).skip_while(|base| *base >= ledger.get_min_base());
+        let stale_bases = stale_bases.take_while(|base| base_versions.contains(base)).take(PAGE_LENGTH + 1);
+        let histories = ledger.iterate_histories(&name).filter(|(base, _)| base_versions.contains(base));
+        let receipts = histories.flat_map(|(_, history)| history.iterate_receipts()).cloned();
+        Ok::<_, ApiError>((Vec::from_iter(stale_bases), Vec::from_iter(receipts)))
     })?;
-    let archive_end = min_base.0.min(to_version.0.saturating_add(1));
-    let from_version = query.from_version.unwrap_or(Version(archive_end.saturating_sub(PAGE_LENGTH)));
-    if archive_end.saturating_sub(from_version.0) > PAGE_LENGTH {
-        let message = format!("from_version {from_version} and to_version span more than {PAGE_LENGTH} stale versions");
+    if stale_bases.len() > PAGE_LENGTH && query.from_version.is_some() {
+        let message = format!("from_version and to_version span more than {PAGE_LENGTH} stale versions");
         return Err(ApiError::invalid_input(message).into());
     }
+    stale_bases.truncate(PAGE_LENGTH);
     let mut receipts = Vec::new();
-    for base_version in (from_version.0..archive_end).map(Version) {
+    for base_version in stale_bases.into_iter().rev() {
         let histories = context.ledger.read_histories(base_version).await?;
         receipts.extend(histories.get(&name).into_iter().flat_map(BaseHistory::iterate_receipts).cloned());
     }
-    let recent_histories = recent_histories.iter().filter(|(base, _)| (from_version..=to_version).contains(base));
-    receipts.extend(recent_histories.flat_map(|(_, history)| history.iterate_receipts()).cloned());
+    receipts.extend(recent_receipts);
     Ok(Json(receipts))
 }
 

@@ -1,0 +1,53 @@
+//! The ledger's part of a backup, and the request that creates a cluster from it.
+//!
+//! | Request | Role | Response |
+//! |---|---|---|
+//! | `GET /v1/backup` | operator | [`Backup`] |
+//! | `GET /v1/archive/{key}` | operator | the encoded record |
+//! | `POST /v1/cluster/restore` with a [`Restore`] | bootstrap token | [`RestoreOutcome`]; idempotent |
+//! | `PUT /v1/archive/{key}` with the encoded record | operator | 204; only until the restored cluster opens |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::admin::Account;
+use crate::layout::LayoutSpec;
+use crate::{Hash, ModelLayout, NodeSpec, Settings, Version};
+
+/// The ledger as of its latest published version. Submissions of later rounds are not part of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Backup {
+    pub cluster_id: String,
+    pub created_at_ms: u64,
+    #[schema(value_type = LayoutSpec)]
+    pub layout: ModelLayout,
+    pub settings: Settings,
+    pub accounts: Vec<Account>,
+    pub version: Version,
+    pub pinned_versions: BTreeSet<Version>,
+    /// The stripe hashes of `version` and of the pinned versions.
+    pub stripe_hashes: BTreeMap<Version, Vec<Hash>>,
+    /// For each earlier restore, the version that it published and the version of its backup. None lies between them.
+    pub restores: BTreeMap<Version, Version>,
+    pub action_count: u64,
+    /// The records of all receipts, rounds and actions.
+    pub archive_keys: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Restore {
+    pub backup: Backup,
+    pub nodes: Vec<NodeSpec>,
+    /// The number under which the backup's weights are published. It must exceed every version that a site has seen.
+    pub version: Version,
+    /// The caller's token. It gets an operator account of its own if the backup does not know it.
+    pub operator_token_hash: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreOutcome {
+    /// When an interrupted restore is repeated, the version of its first request.
+    pub version: Version,
+}
