@@ -47,6 +47,10 @@ pub enum Operation {
     CheckDeadline {
         round: Version,
     },
+    /// Releases the chunks of `round` ahead of retention, if it is the oldest retained one and the open round is empty.
+    ReleaseRound {
+        round: Version,
+    },
     /// The proposer found the weights with `hashes` durable under the placement of `placement_epoch`.
     PublishRound {
         round: Version,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use moefed_protocol::{ApiError, ErrorCode, Hash, Version};
 
-use crate::Ledger;
 use crate::state::create_conflict;
+use crate::{Ledger, Outcome, Response};
 
 const MAX_PINNED_COUNT: usize = 64;
 
@@ -48,13 +48,32 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns the oldest round whose chunks are retained, if no submission is waiting for a publication that would
+    /// release it. Should those chunks fill the disks, no later round could ever get a submission.
+    pub fn find_releasable_round(&self) -> Option<Version> {
+        let is_idle = self.get_closing_round().is_none() && self.get_round(self.open_round)?.submissions.is_empty();
+        self.rounds.keys().next().copied().filter(|round| is_idle && *round <= self.latest_version)
+    }
+
+    pub(crate) fn release_round_early(&mut self, round: Version) -> Response {
+        if self.find_releasable_round() == Some(round) {
+            self.release_oldest_round();
+            self.release_expired_data();
+        }
+        Ok(Outcome::Applied)
+    }
+
+    fn release_oldest_round(&mut self) {
+        let (_, round) = self.rounds.pop_first().expect("a published round is retained");
+        for id in &round.submissions {
+            self.submissions.remove(id);
+        }
+    }
+
     pub(crate) fn release_expired_data(&mut self) {
         let published_count = self.rounds.range(..=self.latest_version).count();
         for _ in self.settings.retained_rounds as usize..published_count {
-            let (_, round) = self.rounds.pop_first().expect("published_count rounds exist");
-            for id in &round.submissions {
-                self.submissions.remove(id);
-            }
+            self.release_oldest_round();
         }
         let mut required_versions = self.pinned_versions.clone();
         required_versions.extend(self.revert.map(|revert| revert.target));

@@ -75,6 +75,7 @@ impl Ledger {
                 self.record_stale_refusal(&site, id, base_version)
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
+            Operation::ReleaseRound { round } => self.release_round_early(round),
             Operation::PublishRound { round, placement_epoch, hashes } => {
                 self.publish_round(round, placement_epoch, hashes, time_ms, archive)
             }

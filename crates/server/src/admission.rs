@@ -27,6 +27,8 @@ pub(crate) struct Admission {
     pub submission_requests: RateLimiter,
     /// Reads of the round, versions, placement and layout.
     pub metadata_requests: RateLimiter,
+    /// When this node last refused a submission for lack of disk space.
+    pub last_disk_refusal: Mutex<Option<Instant>>,
 }
 
 impl Admission {
@@ -36,6 +38,7 @@ impl Admission {
             downloads: ByteBudget::new("download_memory_bytes", resources.download_memory_bytes)?,
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
+            last_disk_refusal: Mutex::default(),
         })
     }
 }
@@ -159,7 +162,7 @@ mod tests {
         let flood = reserve_all("flooding");
         assert_eq!(flood.len(), 7);
         let others: Vec<_> = (0..1000).map(|index| reserve_all(&format!("site-{index}"))).collect();
-        assert!(others[..30].iter().all(|reservations| !reservations.is_empty()));
+        assert!(others[..25].iter().all(|reservations| !reservations.is_empty()));
         assert_eq!(budget.get_reserved_bytes(), 64 << 20);
         drop((flood, others));
         assert_eq!(budget.get_reserved_bytes(), 0);

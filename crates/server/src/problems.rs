@@ -120,6 +120,9 @@ fn describe_node(name: &str, probe: &Probe, survey: &Survey) -> Vec<String> {
             "{name} has no disk space for new submissions: add space or nodes, or lower retained_rounds."
         ));
     }
+    if probe.report.has_refused_for_space {
+        problems.push(format!("{name} has recently told a site to wait, because its replicas lack disk space."));
+    }
     if shard.hash_mismatch_count > 0 {
         problems.push(format!(
             "{name} computed weights that differed from another replica's {} times: check its memory.",

@@ -24,6 +24,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
 pub(crate) struct NodeReport {
     pub shard: ShardReport,
     pub consensus: ConsensusStatus,
+    /// The node has refused a submission for lack of disk space within the last `round_duration`.
+    #[serde(default)]
+    pub has_refused_for_space: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +84,13 @@ impl Survey {
 }
 
 pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
-    NodeReport { shard: context.shard.get_report(), consensus: context.ledger.consensus.get_status() }
+    let round_duration = context.ledger.read(|ledger| ledger.get_settings().round_duration);
+    let last_disk_refusal = *context.admission.last_disk_refusal.lock();
+    NodeReport {
+        shard: context.shard.get_report(),
+        consensus: context.ledger.consensus.get_status(),
+        has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
+    }
 }
 
 pub(crate) async fn check_quorum(context: &NodeContext) -> bool {

@@ -26,6 +26,9 @@ enum Step {
     },
     Close,
     Publish,
+    Release {
+        age: u64,
+    },
     Revert {
         age: u64,
     },
@@ -50,6 +53,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => (0..20 * PERIOD_MS).prop_map(|time_ms| Step::CheckDeadline { time_ms }),
         3 => Just(Step::Close),
         4 => Just(Step::Publish),
+        1 => (0..4u64).prop_map(|age| Step::Release { age }),
         1 => (0..4u64).prop_map(|age| Step::Revert { age }),
         1 => (1..4u64, 0..4u64).prop_map(|(retained_rounds, max_staleness)| Step::UpdateRetention { retained_rounds, max_staleness }),
         1 => (0..9u32).prop_map(Step::AddNode),
@@ -104,6 +108,11 @@ impl History {
             }
             Step::Close => drop(harness.close_round()),
             Step::Publish => drop(harness.apply(harness.create_publication(Version(latest_version + 1)))),
+            Step::Release { age } => {
+                harness
+                    .apply(Operation::ReleaseRound { round: Version((latest_version + 1).saturating_sub(age)) })
+                    .unwrap();
+            }
             Step::Revert { age } => {
                 let _ =
                     harness.execute(AdminAction::RevertModel { version: Version(latest_version.saturating_sub(age)) });

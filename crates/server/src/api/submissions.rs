@@ -15,6 +15,7 @@ use moefed_protocol::limits::MAX_REQUEST_BYTES;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version};
 use moefed_shard::Durability;
 use serde::Deserialize;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::authentication::{Caller, Site};
@@ -127,7 +128,8 @@ impl Submission<'_> {
         }
         ledger.validate_manifest(manifest)?;
         if ledger.is_base_acceptable(self.site, self.base_version) {
-            self.context.view.get_current().check_disk_space(ledger, manifest)?;
+            let result = self.context.view.get_current().check_disk_space(ledger, manifest);
+            result.inspect_err(|_| *self.context.admission.last_disk_refusal.lock() = Some(Instant::now()))?;
         }
         Ok(())
     }

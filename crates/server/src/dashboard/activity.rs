@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_ledger::{Account, Ledger};
+use moefed_ledger::Ledger;
 use moefed_merge::apply_token_cap;
+use moefed_protocol::admin::Account;
 use moefed_protocol::admin::{AccountState, Role};
 use moefed_protocol::round::{Contribution, RoundRecord};
 use moefed_protocol::{RefusalReason, SubmissionId, Version};

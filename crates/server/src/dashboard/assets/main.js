@@ -37,14 +37,26 @@ async function fetchJson(path) {
   const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (response.ok) return response.json();
   const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  throw Object.assign(new Error(message), { isDenied: [401, 403].includes(response.status) });
+  const { status } = response;
+  throw Object.assign(new Error(message), { status, isDenied: [401, 403].includes(status) });
+}
+
+/** Returns `null` for a version number that a restore skipped. */
+async function fetchRoundSummary(round) {
+  try {
+    return summarizeRound(await fetchJson(`rounds/${round}`));
+  } catch (error) {
+    if (error.status === 404) return null;
+    throw error;
+  }
 }
 
 /** Published rounds never change, so each is fetched once. */
 async function fetchSummaries(latestVersion) {
   const rounds = Array.from({ length: Math.min(HISTORY_LENGTH, latestVersion) }, (_, index) => latestVersion - index);
-  const fetchSummary = async (round) => state.summaries.get(round) ?? summarizeRound(await fetchJson(`rounds/${round}`));
-  return new Map(await Promise.all(rounds.map(async (round) => [round, await fetchSummary(round)])));
+  const fetchSummary = async (round) => state.summaries.get(round) ?? fetchRoundSummary(round);
+  const summaries = await Promise.all(rounds.map(async (round) => [round, await fetchSummary(round)]));
+  return new Map(summaries.filter(([, summary]) => summary !== null));
 }
 
 async function fetchRounds(status) {

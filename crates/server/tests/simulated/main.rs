@@ -1,0 +1,15 @@
+//! Real nodes on simulated disks, a simulated network and a simulated clock.
+
+#![recursion_limit = "256"]
+
+mod access;
+mod backup;
+mod bad_input;
+mod cluster;
+mod faults;
+mod fuzz;
+mod membership;
+mod monitoring;
+mod overload;
+mod requests;
+mod rounds;

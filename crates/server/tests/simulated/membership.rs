@@ -1,0 +1,164 @@
+//! Changes of membership while two sites run verified rounds without a pause.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use moefed_protocol::admin::{ActionRequest, AdminAction};
+use moefed_protocol::api::RoundInfo;
+use moefed_protocol::status::ClusterStatus;
+
+use crate::cluster::{ClusterOptions, TestCluster, parse_node_index, run_with_cluster};
+use crate::requests::RawSubmission;
+
+/// Runs rounds from before `change` starts until one has begun after it ended.
+async fn run_rounds_during(cluster: &TestCluster, change: impl Future<Output = ()>) {
+    cluster.run_round().await;
+    let is_finished = Cell::new(false);
+    let run_rounds = async {
+        while !is_finished.get() {
+            cluster.run_round().await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        cluster.run_round().await;
+    };
+    tokio::join!(biased; run_rounds, async {
+        change.await;
+        is_finished.set(true);
+    });
+}
+
+fn list_holders(status: &ClusterStatus) -> Vec<u32> {
+    status.nodes.iter().filter(|node| node.stripe_count > 0).map(|node| node.id.0).collect()
+}
+
+fn list_voters(status: &ClusterStatus) -> Vec<u32> {
+    status.nodes.iter().filter(|node| node.is_voter).map(|node| node.id.0).collect()
+}
+
+/// Waits until exactly `holders` hold stripes, all of them ready, with no move in progress.
+async fn wait_for_holders(cluster: &TestCluster, holders: &[u32]) -> ClusterStatus {
+    let is_settled = |status: &ClusterStatus| {
+        list_holders(status) == holders
+            && status.nodes.iter().all(|node| node.ready || node.stripe_count == 0)
+            && !status.problems.iter().any(|problem| problem.contains("moving"))
+    };
+    cluster.wait_for_status(&format!("nodes {holders:?} to hold the stripes"), is_settled).await
+}
+
+async fn add_node(cluster: &TestCluster, index: u32) {
+    cluster.start_node(index).await;
+    cluster.execute_action(AdminAction::AddNode { node: cluster.options.create_node_spec(index) }).await;
+}
+
+fn create_options(node_count: u32, zone_count: u32) -> ClusterOptions {
+    let mut options = ClusterOptions { node_count, zone_count, ..Default::default() };
+    options.settings.replace_node_after = Duration::from_secs(8);
+    options
+}
+
+#[test]
+fn added_nodes_take_stripes_and_votes() {
+    run_with_cluster(create_options(3, 0), async |cluster| {
+        run_rounds_during(&cluster, async {
+            add_node(&cluster, 3).await;
+            add_node(&cluster, 4).await;
+            assert_eq!(list_voters(&wait_for_holders(&cluster, &[0, 1, 2, 3, 4]).await), [0, 1, 2, 3, 4]);
+        })
+        .await;
+        // The ledger survives the loss of two voters only if the new ones really vote.
+        [0, 1].into_iter().for_each(|index| cluster.get_node(index).process.crash());
+        cluster.execute_action(AdminAction::PauseRounds).await;
+    });
+}
+
+#[test]
+fn single_node_grows_into_a_cluster_that_survives_its_loss() {
+    run_with_cluster(create_options(1, 0), async |cluster| {
+        run_rounds_during(&cluster, async {
+            add_node(&cluster, 1).await;
+            add_node(&cluster, 2).await;
+            let has_three_replicas = |status: &ClusterStatus| status.nodes.iter().all(|node| node.stripe_count == 9);
+            cluster.wait_for_status("three replicas", has_three_replicas).await;
+            wait_for_holders(&cluster, &[0, 1, 2]).await;
+        })
+        .await;
+        cluster.get_node(0).process.crash();
+        // The operator's configuration names the first node only.
+        let node = cluster.get_node(1);
+        let round: RoundInfo = node.call_json("site-0", "GET /v1/round", ()).await.unwrap();
+        let receipt = RawSubmission::new(&cluster, 0, round.version.0, &[1]).submit(&node).await.unwrap();
+        let close = ActionRequest { request_id: 1, action: AdminAction::CloseRound { round: round.open_round } };
+        node.call("operator", "POST /v1/actions", serde_json::to_vec(&close).unwrap()).await.unwrap();
+        let endpoint = format!("GET /v1/round?min_version={}&wait_ms=60000", round.open_round);
+        assert_eq!(Some(node.call_json::<RoundInfo>("site-0", &endpoint, ()).await.unwrap().version), receipt.round);
+    });
+}
+
+#[test]
+fn ledger_leader_is_drained_and_another_node_removed() {
+    run_with_cluster(create_options(5, 0), async |cluster| {
+        let drained = cluster.find_leader().await;
+        let removed = (drained + 1) % 5;
+        run_rounds_during(&cluster, async {
+            cluster.execute_action(AdminAction::DrainNode { name: format!("node-{drained}") }).await;
+            cluster.execute_action(AdminAction::RemoveNode { name: format!("node-{removed}") }).await;
+            let remaining = Vec::from_iter((0..5).filter(|index| ![drained, removed].contains(index)));
+            let status = wait_for_holders(&cluster, &remaining).await;
+            assert_eq!((list_voters(&status), status.nodes.len()), (remaining, 4));
+            assert_ne!(cluster.find_leader().await, drained);
+            [drained, removed].into_iter().for_each(|index| cluster.get_node(index).process.crash());
+        })
+        .await;
+    });
+}
+
+#[test]
+fn dead_voters_are_replaced_one_after_another_until_no_original_majority_is_left() {
+    run_with_cluster(create_options(8, 0), async |cluster| {
+        run_rounds_during(&cluster, async {
+            for dead in 0..3 {
+                cluster.get_node(dead).process.crash();
+                let status = wait_for_holders(&cluster, &Vec::from_iter(dead + 1..8)).await;
+                assert_eq!(list_voters(&status), Vec::from_iter(dead + 1..dead + 6));
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
+fn move_to_a_node_that_dies_is_aborted() {
+    run_with_cluster(create_options(3, 0), async |cluster| {
+        run_rounds_during(&cluster, async {
+            add_node(&cluster, 3).await;
+            cluster.wait_for_problem("stripes are moving").await;
+            cluster.get_node(3).process.crash();
+            wait_for_holders(&cluster, &[0, 1, 2]).await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn loss_of_a_zone_stops_no_round_and_its_return_restores_one_replica_in_each_zone() {
+    run_with_cluster(create_options(6, 3), async |cluster| {
+        let zone = cluster.find_leader().await % 3;
+        run_rounds_during(&cluster, async {
+            [zone, zone + 3].into_iter().for_each(|index| cluster.get_node(index).process.crash());
+            wait_for_holders(&cluster, &Vec::from_iter((0..6).filter(|index| index % 3 != zone))).await;
+            for index in [zone, zone + 3] {
+                cluster.get_node(index).disk.wipe();
+                cluster.start_node(index).await;
+            }
+            let spans_all_zones = |status: &ClusterStatus| {
+                let mut stripes = status.experts.iter().flat_map(|expert| &expert.stripes).chain(&status.gate);
+                stripes.all(|stripe| {
+                    BTreeSet::from_iter(stripe.replicas.iter().map(|name| parse_node_index(name) % 3)).len() == 3
+                })
+            };
+            cluster.wait_for_status("a replica in each zone", spans_all_zones).await;
+        })
+        .await;
+    });
+}

@@ -1,0 +1,144 @@
+//! Single requests to one node's API, without the client's checks and retries.
+
+use axum::body::Body;
+use bytes::Bytes;
+use moefed_protocol::api::SubmissionState;
+use moefed_protocol::*;
+use serde::de::DeserializeOwned;
+use tower_service::Service;
+
+use crate::cluster::{CLUSTER_ID, TestCluster, TestNode, create_values};
+
+pub type Reply<T = Bytes> = Result<T, ApiError>;
+
+impl TestNode {
+    pub async fn send_request(&self, request: http::Request<Body>) -> http::Response<Body> {
+        let Ok(response) = self.process.run(self.router.clone().call(request)).await.expect("the node is running");
+        response
+    }
+
+    /// `endpoint` is a method and a path. An empty `token` is omitted. Every error must be an [`ApiError`].
+    pub async fn call(&self, token: &str, endpoint: &str, body: impl Into<Body>) -> Reply {
+        let (head, body) = self.send_request(build_request(token, endpoint, body.into())).await.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let error: ApiError = serde_json::from_slice(&body).unwrap_or_else(|_| panic!("{endpoint}: {head:?} {body:?}"));
+        assert_eq!(head.status, error.code.get_http_status());
+        Err(error)
+    }
+
+    pub async fn call_json<T: DeserializeOwned>(&self, token: &str, endpoint: &str, body: impl Into<Body>) -> Reply<T> {
+        Ok(serde_json::from_slice(&self.call(token, endpoint, body).await?).unwrap())
+    }
+}
+
+pub fn build_request(token: &str, endpoint: &str, body: Body) -> http::Request<Body> {
+    let (method, path) = endpoint.split_once(' ').unwrap();
+    let builder = http::Request::builder().method(method).uri(path);
+    let builder = if token.is_empty() { builder } else { builder.header("authorization", format!("Bearer {token}")) };
+    builder.body(body).unwrap()
+}
+
+#[track_caller]
+pub fn assert_error<T: std::fmt::Debug>(reply: Reply<T>, code: ErrorCode, expected_text: &str) {
+    let error = reply.unwrap_err();
+    assert!(error.code == code && error.message.contains(expected_text), "unexpected {error:?}");
+}
+
+/// A manifest with its chunks.
+#[derive(Clone)]
+pub struct RawSubmission {
+    pub manifest: Manifest,
+    pub chunks: Vec<Bytes>,
+}
+
+impl RawSubmission {
+    pub fn new(cluster: &TestCluster, site_index: usize, base_version: u64, experts: &[u32]) -> Self {
+        let tokens = TokenCounts(experts.iter().map(|expert| (ExpertIndex(*expert), 5)).collect());
+        let stripes = cluster.layout.list_submission_stripes(tokens.iterate_experts());
+        let manifest = Manifest {
+            cluster_id: CLUSTER_ID.into(),
+            site: format!("site-{site_index}"),
+            base_version: Version(base_version),
+            tokens,
+            chunks: stripes
+                .iter()
+                .map(|stripe| ChunkInfo { stripe: *stripe, hash: Hash::default(), length: 0 })
+                .collect(),
+            nonce: cluster.simulation.generate_random_u64(),
+        };
+        let mut submission = Self { manifest, chunks: vec![Bytes::new(); stripes.len()] };
+        for (index, stripe) in stripes.into_iter().enumerate() {
+            submission
+                .set_deltas(index, &create_values(site_index as u64, stripe, cluster.options.parameter_count as usize));
+        }
+        submission
+    }
+
+    pub fn set_deltas(&mut self, index: usize, deltas: &[f32]) {
+        self.set_chunk(index, moefed_codec::encode_delta(deltas, None, Encoding::Raw).into());
+    }
+
+    pub fn set_chunk(&mut self, index: usize, chunk: Bytes) {
+        let info = &mut self.manifest.chunks[index];
+        (info.hash, info.length) = (Hash::compute(&chunk), chunk.len() as u32);
+        self.chunks[index] = chunk;
+    }
+
+    pub async fn begin(&self, node: &TestNode) -> Reply<SubmissionState> {
+        node.call_json(&self.manifest.site, "POST /v1/submissions", serde_json::to_vec(&self.manifest).unwrap()).await
+    }
+
+    pub fn format_upload_endpoint(&self, index: usize) -> String {
+        format!("PUT /v1/submissions/{}/chunks/{}", self.manifest.compute_id(), self.manifest.chunks[index].stripe)
+    }
+
+    pub async fn upload_chunk(&self, node: &TestNode, index: usize) -> Reply {
+        node.call(&self.manifest.site, &self.format_upload_endpoint(index), self.chunks[index].clone()).await
+    }
+
+    pub fn format_commit_endpoint(&self) -> String {
+        format!(
+            "POST /v1/submissions/{}/commit?base_version={}",
+            self.manifest.compute_id(),
+            self.manifest.base_version
+        )
+    }
+
+    pub fn format_lookup_endpoint(&self) -> String {
+        format!("GET /v1/submissions/{}?base_version={}", self.manifest.compute_id(), self.manifest.base_version)
+    }
+
+    pub async fn commit(&self, node: &TestNode) -> Reply<SubmissionState> {
+        node.call_json(&self.manifest.site, &self.format_commit_endpoint(), ()).await
+    }
+
+    pub async fn look_up(&self, node: &TestNode) -> Reply<SubmissionState> {
+        node.call_json(&self.manifest.site, &self.format_lookup_endpoint(), ()).await
+    }
+
+    pub async fn upload_chunks(&self, node: &TestNode) -> Reply<()> {
+        for index in 0..self.chunks.len() {
+            self.upload_chunk(node, index).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn submit(&self, node: &TestNode) -> Reply<Receipt> {
+        if let SubmissionState::Decided { receipt, .. } = self.begin(node).await? {
+            return Ok(receipt);
+        }
+        self.upload_chunks(node).await?;
+        Ok(unwrap_receipt(self.commit(node).await?))
+    }
+}
+
+#[track_caller]
+pub fn unwrap_receipt(state: SubmissionState) -> Receipt {
+    match state {
+        SubmissionState::Decided { receipt, .. } => receipt,
+        pending => panic!("expected a receipt, got {pending:?}"),
+    }
+}

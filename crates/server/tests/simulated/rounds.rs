@@ -1,0 +1,107 @@
+//! Deadlines, long polls, permanent receipts and the revert. Times here are simulated, and therefore exact.
+
+use std::time::Duration;
+
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::api::{RoundInfo, SubmissionState, VersionManifest};
+use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
+
+use crate::cluster::{ClusterOptions, run_with_cluster};
+use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
+
+#[test]
+fn round_closes_at_its_deadline_and_its_publication_wakes_long_polls() {
+    let mut options = ClusterOptions::default();
+    options.settings.round_duration = Duration::from_millis(7777);
+    run_with_cluster(options, async |cluster| {
+        let receipt = cluster.submit_accepted(0).await;
+        let node = cluster.get_node((cluster.find_leader().await + 1) % 5);
+        let round: RoundInfo = node.call_json("site-1", "GET /v1/round?min_version=1&wait_ms=100", ()).await.unwrap();
+        assert_eq!(round.version, Version(0));
+        let endpoint = "GET /v1/versions/latest?experts=3&min_version=1&wait_ms=60000";
+        let manifest: VersionManifest = node.call_json("site-1", endpoint, ()).await.unwrap();
+        assert_eq!((manifest.version, manifest.experts.len()), (Version(1), 1));
+        let record = cluster.admin.get_round_record(Version(1)).await.unwrap();
+        assert_eq!([record.due_at_ms, record.closed_at_ms], [Some(record.opened_at_ms + 7777); 2]);
+        assert!(manifest.round.server_time_ms - record.closed_at_ms.unwrap() < 100);
+        cluster.verify_version(Version(1), &[receipt]).await;
+    });
+}
+
+#[test]
+fn repeated_begin_lists_only_the_chunks_that_the_cluster_lacks() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let submission = RawSubmission::new(&cluster, 0, 0, &[1, 2]);
+        submission.begin(&cluster.get_node(0)).await.unwrap();
+        submission.upload_chunk(&cluster.get_node(1), 1).await.unwrap();
+        let missing_stripes = [0, 2].map(|index| submission.manifest.chunks[index].stripe).into();
+        let expected = Ok(SubmissionState::Pending { missing_stripes });
+        assert_eq!(submission.begin(&cluster.get_node(2)).await, expected);
+        assert_eq!(submission.commit(&cluster.get_node(3)).await, expected);
+    });
+}
+
+#[test]
+fn receipts_and_round_records_outlive_retention_even_on_a_node_with_a_new_disk() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let [first, duplicate, expired, stale] =
+            [5, 5, 6, 7].map(|site_index| RawSubmission::new(&cluster, site_index, 0, &[1]));
+        let receipt = first.submit(&cluster.get_node(0)).await.unwrap();
+        expired.begin(&cluster.get_node(0)).await.unwrap();
+        cluster.admin.close_round().await.unwrap();
+        for _ in 0..5 {
+            cluster.run_round().await;
+        }
+        cluster.get_node(4).process.crash();
+        cluster.get_node(4).disk.wipe();
+        cluster.start_node(4).await;
+        cluster.wait_until_ready().await;
+        let node = cluster.get_node(4);
+        for state in [first.begin(&node).await, first.commit(&node).await, first.look_up(&node).await] {
+            assert_eq!(unwrap_receipt(state.unwrap()), receipt);
+        }
+        assert_eq!(duplicate.submit(&node).await.unwrap().original.as_deref(), Some(&receipt));
+        assert_eq!(unwrap_receipt(expired.look_up(&node).await.unwrap()).reason, Some(RefusalReason::Expired));
+        let refusal = stale.submit(&node).await.unwrap();
+        assert_eq!(
+            (refusal.reason, stale.submit(&node).await.unwrap()),
+            (Some(RefusalReason::StaleBase), refusal.clone())
+        );
+        assert_eq!(cluster.admin.list_receipts("site-7", None, None).await.unwrap(), [refusal]);
+        let receipts = cluster.admin.list_receipts("site-0", Some(Version(2)), Some(Version(5))).await.unwrap();
+        assert_eq!(Vec::from_iter(receipts.iter().map(|receipt| receipt.base_version.0)), [2, 3, 4, 5]);
+        let record = cluster.admin.get_round_record(Version(1)).await.unwrap();
+        assert_eq!(record.contributions[0].submission_id, receipt.submission_id);
+        assert_error(node.call("site-0", "GET /v1/versions/1", ()).await, ErrorCode::Released, "version 1");
+    });
+}
+
+#[test]
+fn revert_publishes_the_open_round_and_then_the_old_weights_as_a_higher_version() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        cluster.run_round().await;
+        let (node, receipt) = (cluster.get_node(0), cluster.submit_accepted(0).await);
+        let uncommitted = RawSubmission::new(&cluster, 1, 1, &[1]);
+        uncommitted.begin(&node).await.unwrap();
+        uncommitted.upload_chunks(&node).await.unwrap();
+        assert_eq!(cluster.execute_action(AdminAction::RevertModel { version: Version(0) }).await, Some(Version(3)));
+        assert_eq!(cluster.admin.wait_for_version(Version(3)).await.unwrap().version, Version(3));
+        cluster.verify_version(Version(2), &[receipt]).await;
+        assert_eq!(unwrap_receipt(uncommitted.commit(&node).await.unwrap()).reason, Some(RefusalReason::StaleBase));
+        let original_hashes = cluster.admin.get_stripe_hashes(Version(0)).await.unwrap();
+        assert_eq!(cluster.admin.get_stripe_hashes(Version(3)).await.unwrap(), original_hashes);
+        assert_eq!(cluster.admin.list_actions().await.unwrap().last().unwrap().version, Some(Version(3)));
+        assert!(cluster.run_round().await.iter().all(|receipt| receipt.status == Verdict::Accepted));
+    });
+}
+
+#[test]
+fn clusters_of_one_and_two_nodes_run_rounds() {
+    for node_count in [1, 2] {
+        run_with_cluster(ClusterOptions { node_count, ..Default::default() }, async |cluster| {
+            cluster.run_round().await;
+            cluster.start_node(0).await;
+            cluster.run_round().await;
+        });
+    }
+}
