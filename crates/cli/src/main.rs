@@ -2,9 +2,6 @@
 //!
 //! With `--json`, standard output is exactly one JSON object, for errors too. Logs and progress go to standard error.
 
-// The layout of the consensus task's future exceeds the default limit in release builds.
-#![recursion_limit = "256"]
-
 mod admin_options;
 mod commands;
 mod context;

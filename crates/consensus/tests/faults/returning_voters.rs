@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use moefed_platform::simulation::{DiskSnapshot, Simulation};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, wait_until};
 use crate::run_seeds;
@@ -241,7 +241,8 @@ fn all_nodes_lose_power_at_any_moment_of_a_voter_change() {
         // The voters flush late, so the learners get ahead of them.
         (0..3).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(200)));
         cluster.set_members(&[0, 1, 2, 3, 4], &[leader_id, 3, 4]).await;
-        sleep(simulation.choose_duration(Duration::from_millis(1000))).await;
+        let load = futures::future::join_all((0..3).map(|_| cluster.add_values(leader_id, 1000)));
+        assert!(timeout(simulation.choose_duration(Duration::from_millis(1500)), load).await.is_err());
         cluster.cut_power(0..5);
         cluster.start_stopped_nodes().await;
         wait_until("the voters have changed", || cluster.get_status(3).voters == [leader_id as u32, 3, 4]).await;

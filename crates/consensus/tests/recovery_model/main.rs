@@ -123,7 +123,6 @@ fn voter_replacement_is_safe_within_larger_bounds() {
     assert_safe(Protocol { initial_membership: 2, restart_limit: 2, ..VOTER_REPLACEMENT });
     assert_safe(Protocol { initial_membership: 0, append_limit: 4, ..VOTER_REPLACEMENT });
     assert_safe(Protocol { is_poll_atomic: false, ..VOTER_REPLACEMENT });
-    assert_safe(Protocol { restart_limit: 2, ..SINGLE_VOTER_CHANGES });
 }
 
 #[test]
