@@ -56,11 +56,13 @@ def provision_project(harness: Harness) -> Path:
 def create_job(harness: Harness) -> Path:
     job_directory = harness.directory / "job"
     meta = {"name": "moe", "deploy_map": {"app": ["@ALL"]}, "min_clients": harness.workload.site_count}
-    server = {
+    server: dict[str, object] = {
         "server": {"task_request_interval": TASK_REQUEST_INTERVAL_SECONDS},
         "workflows": [{"id": "controller", "path": "flare_app.SparseController", "args": {}}],
     }
-    client = {"executors": [{"tasks": ["*"], "executor": {"path": "flare_app.SparseExecutor", "args": {}}}]}
+    client: dict[str, object] = {
+        "executors": [{"tasks": ["*"], "executor": {"path": "flare_app.SparseExecutor", "args": {}}}]
+    }
     write_json(job_directory / "meta.json", meta)
     for role, config in [("server", server), ("client", client)]:
         path = job_directory / "app" / "config" / f"config_fed_{role}.json"
