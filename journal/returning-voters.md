@@ -59,7 +59,7 @@ reports of a poll in one step. Five voters are reduced by symmetry.
 | Replacing one of 3, from the electable mark | 2 | 2 | 2 | 1 | atomic | 10,201,842 |
 | The same, from the joint membership | 2 | 2 | 2 | 1 | atomic | 6,918,504 |
 | The same by single-voter changes | 2 | 2 | 1 | 1 | atomic | 1,354,467 |
-| The whole replacement (before correction 3 only) | 2 | 4 | 1 | 1 | atomic | 52,778,677 |
+| The whole replacement | 2 | 4 | 1 | 1 | atomic | 52,455,602 |
 | From the electable mark (before correction 3 only) | 2 | 2 | 1 | 1 | interleaved | 7,433,987 |
 
 Three ballots with five voters, and with a replacement, did not finish in 15 minutes. Two counterexamples lie outside the
