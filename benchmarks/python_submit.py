@@ -2,7 +2,7 @@
 
 Each trial is a new process and a new site that has synced the base version. The CLI's time is that of its process;
 Python's is that of the submit call, with the deltas or the trained model already in memory. Extra memory is the growth
-of peak RSS during that time. Every submission has the same deltas, which each repeat verifies in the merged model.
+of peak RSS during that time. Every submission has the same deltas, which the last step verifies in the merged model.
 
     MOEFED_BINARY=target/release/moefed python benchmarks/python_submit.py --directory /var/tmp
 """
@@ -10,6 +10,7 @@ of peak RSS during that time. Every submission has the same deltas, which each r
 import argparse
 import json
 import multiprocessing
+import os
 import re
 import shutil
 import statistics
@@ -17,7 +18,6 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -46,6 +46,7 @@ class Trial:
 @dataclass(frozen=True)
 class Measurement:
     seconds: float
+    cpu_seconds: float
     extra_bytes: int
 
 
@@ -68,9 +69,11 @@ def read_peak_rss(process_id: int | str = "self") -> int:
 
 def measure_call(submit: Callable[[], moefed.Receipt]) -> Measurement:
     Path("/proc/self/clear_refs").write_text("5")  # Resets the peak RSS to the current RSS.
-    initial_bytes, started_at = read_peak_rss(), time.monotonic()
+    initial_bytes, initial_cpu_seconds, started_at = read_peak_rss(), time.process_time(), time.monotonic()
     assert submit().status == moefed.Status.ACCEPTED
-    return Measurement(time.monotonic() - started_at, read_peak_rss() - initial_bytes)
+    return Measurement(
+        time.monotonic() - started_at, time.process_time() - initial_cpu_seconds, read_peak_rss() - initial_bytes
+    )
 
 
 def measure_cli(trial: Trial) -> Measurement:
@@ -86,7 +89,7 @@ def measure_cli(trial: Trial) -> Measurement:
             time.sleep(0.005)
         seconds = time.monotonic() - started_at
         assert json.loads(process.communicate()[0])["status"] == "accepted"
-    return Measurement(seconds, peak_bytes)
+    return Measurement(seconds, sum(os.times()[2:4]), peak_bytes)
 
 
 def measure_numpy(trial: Trial) -> Measurement:
@@ -120,25 +123,28 @@ def verify_merge(cluster: LocalCluster, directory: Path) -> None:
 
 
 def run_trials(arguments: argparse.Namespace, directory: Path) -> dict[str, list[Measurement]]:
-    methods = deque([("cli", measure_cli), ("numpy", measure_numpy), ("torch", measure_torch)])
-    results: dict[str, list[Measurement]] = {name: [] for name, _ in methods}
+    methods = {"cli": measure_cli, "numpy": measure_numpy, "torch": measure_torch}
+    names = list(methods)
+    # The first submission also pays for the nodes' allocation of their sums, so it is a warm-up.
+    # Each repeat then rotates the order.
+    order = ["cli", *(names[(repeat + index) % 3] for repeat in range(arguments.repeats) for index in range(3))]
+    results: dict[str, list[Measurement]] = {name: [] for name in names}
     row_count = arguments.expert_bytes // (4 * WIDTH)
     write_inputs(directory, arguments.experts, row_count)
     model_path = directory / "model.safetensors"
-    for _ in range(arguments.repeats):
-        with (
-            LocalCluster(directory / "cluster", model_path, site_count=len(methods), round_duration="1day") as cluster,
-            ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
-        ):
-            for site, (name, measure) in enumerate(methods):
-                config = cluster.get_site_config(site)
-                trial = Trial(directory, config, arguments.experts, row_count, arguments.uplink_mbps)
-                results[name].append(executor.submit(measure, trial).result())
-                print(name, results[name][-1], flush=True)
-                shutil.rmtree(config.parent / tomllib.loads(config.read_text())["state_directory"])
-            verify_merge(cluster, directory)
-        shutil.rmtree(cluster.directory)
-        methods.rotate()
+    with (
+        LocalCluster(directory / "cluster", model_path, site_count=len(order), round_duration="1day") as cluster,
+        ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
+    ):
+        for site, name in enumerate(order):
+            config = cluster.get_site_config(site)
+            trial = Trial(directory, config, arguments.experts, row_count, arguments.uplink_mbps)
+            measurement = executor.submit(methods[name], trial).result()
+            print(name if site else "warm-up", measurement, flush=True)
+            if site:
+                results[name].append(measurement)
+            shutil.rmtree(config.parent / tomllib.loads(config.read_text())["state_directory"])
+        verify_merge(cluster, directory)
     return results
 
 
@@ -148,17 +154,19 @@ def main() -> None:
     parser.add_argument("--expert-bytes", type=int, default=40_000_000)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--uplink-mbps", type=float, help="default: unthrottled")
-    parser.add_argument("--directory", type=Path, help="needs 30 GB at the default sizes")
+    parser.add_argument("--directory", type=Path, help="needs 50 GB at the default sizes")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         results = run_trials(arguments, Path(directory))
     cli_seconds = statistics.median(measurement.seconds for measurement in results["cli"])
     for name, measurements in results.items():
         seconds = [measurement.seconds for measurement in measurements]
+        cpu_seconds = statistics.median(measurement.cpu_seconds for measurement in measurements)
         extra_bytes = max(measurement.extra_bytes for measurement in measurements)
         print(
             f"{name:5}  median {statistics.median(seconds):.2f} s ({min(seconds):.2f} to {max(seconds):.2f})  "
-            f"{statistics.median(seconds) / cli_seconds:.3f} of the CLI's  extra memory {extra_bytes / 1e6:.0f} MB "
+            f"{statistics.median(seconds) / cli_seconds:.3f} of the CLI's  client CPU {cpu_seconds:.2f} s  "
+            f"extra memory {extra_bytes / 1e6:.0f} MB "
             f"({extra_bytes / (arguments.experts * arguments.expert_bytes):.2f} copies)"
         )
 

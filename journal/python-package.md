@@ -1,0 +1,79 @@
+# The Python package and real checkpoints
+
+All timings come from a shared 32-core AMD EPYC machine at a load average of 250 to 300, with node and site state on
+tmpfs. Wall times there vary by a factor of 1.5 between identical runs; CPU time and memory are steadier.
+
+## Counting routed tokens
+
+The counts are the merge weights, so a wrong count gives a wrong model without any error. Forward hooks, the usual
+method, count padding, count evaluation, and count twice under gradient checkpointing.
+
+| Option | Outcome |
+|---|---|
+| Top k of the router's logits | Not built. Wrong for routers with a selection bias or a capacity limit, and asking transformers for the logits also adds its balancing loss. |
+| Forward hook, filtered by `module.training` and grad mode | Not built. Misses training in `eval()` mode, counts validation that forgets `no_grad`, and needs a private PyTorch call to recognise the second pass of checkpointing. |
+| Observe the selection in the forward pass, add it when the backward pass reaches the output | Chosen. Evaluation and both kinds of checkpointing need no special case. |
+
+Padding needs a mask, and a plain expert module sees only gathered rows, which no mask can be matched with. There a row
+counts if its gradient is not zero. That rule alone is not exact for causal models, whose last token has no gradient: with
+the mask ignored, the OLMoE count test fails. So the mask is used wherever the expert indexes are visible. The test
+compares with counts taken from the routers of an unobserved copy, for eight model configurations.
+
+Five details look removable. Removing each one alone gave:
+
+| Removed | Result |
+|---|---|
+| Restoring the mask at the start of a pass's backward | Wrong counts with reentrant checkpointing and two forward passes before one backward |
+| Cloning the expert's output before hooking it | No count at all when the model scales the output in place: the hook was on a view |
+| Loading through `.data` instead of `.detach()` | Autograd refuses the backward pass once a later micro-batch loads another row of a fused tensor |
+| Rounding the base to the model's dtype before subtracting | A bf16 model that took no step changes the f32 masters |
+| Clearing the autocast cache after a load | No test failed. The guess that fused tensors need it was wrong for this model. The case that remains is a separate expert called with an empty batch before it is loaded, which now has a test. |
+
+## Never training a stale expert
+
+Hooks miss a model that uses an expert's parameters without calling its module. Filling unloaded experts with NaN would
+expose that, but an optimizer with L2 weight decay would copy the NaN into its momentum and keep it after the load, so it
+was not built. A gradient hook on each expert parameter raises instead. It costs one pass over the gradient of a parameter
+that has unloaded experts. It cannot see a forward-only use.
+
+## Memory and time of a submission
+
+40 experts of 40 MB, `benchmarks/python_submit.py`. The first design (commit 13e8531) read the base into arrays and
+subtracted in place: exactly one copy, on paper. With the client's buffers it measured just above one. The second design
+hands the client the parameters themselves, and subtracts the cached base as each stripe is encoded.
+
+| PyTorch loop | Extra memory | Client CPU | The CLI's CPU in the same run | Runs |
+|---|---|---|---|---|
+| Deltas as arrays | 1,628 MB (1.02 copies) | 16.1 s | 10.8 s (ratio 1.49) | 1 |
+| Deltas per stripe | 33 MB (0.02 copies) | 10.6 s | 9.3 s (ratio 1.14) | 3 |
+
+The designs were not run alternately, so only the ratios compare. The remaining 14% is probably the second read and hash
+of the base, once for the subtraction and once for the encoder, plus the subtraction; it was not profiled. Median wall time
+was 0.98 of the CLI's for PyTorch and 0.87 for NumPy, with overlapping ranges (docs/python.md).
+
+The benchmark's first version started a cluster for each repeat and had no warm-up. It showed NumPy at 1.50 of the CLI's
+time. Whichever client went first took 14.5 to 18.7 s and the others 7.1 to 12.9 s, presumably because the nodes allocate
+their sums on the first submission. The script now discards one submission.
+
+## Clipping and noise
+
+They first ran in NumPy on a copy of the deltas, and moved into the stripe source with the change above: one pass for the
+norm, then scale and noise as each stripe is read. The client may read a stripe twice, so the noise is derived from one
+secret seed and the stripe's index. `Privacy` is off by default: a useful `clip_norm` depends on the model and the step
+count. Its cost in accuracy and in time was not measured.
+
+## The binding
+
+- Each site owns a runtime. With a global one, `close` could not promise that the state directory is unlocked.
+- A call runs as a task while Python waits on a channel in 50 ms steps without the GIL. Signal handlers therefore never run
+  inside the runtime, and a background upload is the same task without the wait: no Python thread exists.
+- Arrays cross as buffers, which the stable ABI has from Python 3.11. That sets the minimum version.
+
+## Checkpoints
+
+- Reads and writes go by offset rather than through a memory map, whose touched pages would count as resident. `cluster
+  start` peaked at 165 MB while importing a 1.6 GB model.
+- A preset is never chosen automatically, and a backbone has no default role: frozen and shared differ in every round's
+  upload by the size of the backbone, and the layout cannot change later. The errors name the options that would work.
+- A partial export names a fused tensor's rows `NAME[i]`. Writing the whole tensor with zeros for absent experts would load
+  without complaint and give wrong outputs.
