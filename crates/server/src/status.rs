@@ -1,6 +1,6 @@
 //! The cluster's status, from fresh probes of all nodes. It needs no quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -122,7 +122,7 @@ pub(crate) async fn build_local_status(context: &NodeContext) -> ClusterStatus {
 /// Probing this node catches its ledger up, which may reveal other nodes than the ones probed.
 async fn collect_current_survey(context: &NodeContext) -> Survey {
     let survey = Survey::collect(context).await;
-    let is_current = context.list_nodes().iter().all(|node| survey.0.contains_key(&node.id));
+    let is_current = BTreeSet::from_iter(context.list_nodes().iter().map(|node| node.id)).iter().eq(survey.0.keys());
     if is_current { survey } else { Survey::collect(context).await }
 }
 

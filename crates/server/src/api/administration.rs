@@ -109,7 +109,7 @@ pub(super) async fn execute_action(
     tracing::info!(
         operator = record.operator,
         action = action["action"].as_str(),
-        record.request_id,
+        request_id = record.request_id,
         "action executed"
     );
     Ok(Json(record))
