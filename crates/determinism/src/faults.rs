@@ -35,6 +35,8 @@ pub enum Fault {
     CrashAll,
     CrashDuring(Phase),
     Pause,
+    /// Pauses a node between its poll of the replicas and the commit or publication that rests on it.
+    PauseBeforeProposal,
     Partition,
     OneWayPartition,
     LossyNetwork,
@@ -62,6 +64,7 @@ impl Fault {
         Self::CrashDuring(Phase::Release),
         Self::CrashDuring(Phase::Move),
         Self::Pause,
+        Self::PauseBeforeProposal,
         Self::Partition,
         Self::OneWayPartition,
         Self::LossyNetwork,
@@ -76,6 +79,10 @@ impl Fault {
         Self::SiteCrash,
         Self::SiteStateLoss,
     ];
+
+    fn damages_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback | Self::Corruption | Self::Destruction)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -99,7 +106,6 @@ pub async fn inject_faults(world: Arc<World>) {
     while !scenario.faults.is_empty() {
         if scenario.faults.contains(&Fault::Rollback) {
             for (node, snapshot) in world.nodes.iter().zip(&mut *injector.snapshots.lock()) {
-                // An image of a corrupt disk is restored only to the node that is damaged for good.
                 if simulation.choose_bool(0.3) {
                     *snapshot = node.disk.take_snapshot();
                 }
@@ -140,15 +146,18 @@ impl Injector {
         let (node, site) = (&world.nodes[node_index], &world.sites[simulation.choose_index(world.sites.len())]);
         let Some(process) = node.get_process() else { return };
         let duration = simulation.choose_duration(MAX_FAULT_DURATION);
-        match fault {
-            Fault::CrashDuring(phase) => return self.crash_during(phase, node).await,
-            Fault::Wipe | Fault::Rollback | Fault::Corruption | Fault::Destruction => {
-                return self.damage_disk(fault, node_index).await;
-            }
-            Fault::SiteCrash | Fault::SiteStateLoss => self.record_fault(fault, &site.host),
-            _ => self.record_fault(fault, &node.host),
+        let is_immediate =
+            !matches!(fault, Fault::CrashDuring(_) | Fault::PauseBeforeProposal) && !fault.damages_disk();
+        if is_immediate {
+            let is_site_fault = matches!(fault, Fault::SiteCrash | Fault::SiteStateLoss);
+            self.record_fault(fault, if is_site_fault { &site.host } else { &node.host });
         }
         match fault {
+            Fault::CrashDuring(phase) => self.crash_during(phase, node).await,
+            Fault::PauseBeforeProposal => self.pause_before_proposal(duration).await,
+            Fault::Wipe | Fault::Rollback | Fault::Corruption | Fault::Destruction => {
+                self.damage_disk(fault, node_index).await;
+            }
             Fault::Crash => process.crash(),
             Fault::CrashAll => world.nodes.iter().for_each(Machine::crash_process),
             Fault::Pause => {
@@ -200,7 +209,6 @@ impl Injector {
                 site.disk.wipe();
                 site.state.lock().data_loss_count += 1;
             }
-            Fault::CrashDuring(_) | Fault::Wipe | Fault::Rollback | Fault::Corruption | Fault::Destruction => {}
         }
     }
 
@@ -257,6 +265,18 @@ impl Injector {
                 world.nodes.iter().for_each(Machine::crash_process);
             }
         }
+    }
+
+    async fn pause_before_proposal(&self, duration: Duration) {
+        let world = &self.world;
+        let [host, _] = world.wiretap.wait_for_request(world.choose_item(&["confirm-chunks", "report-hashes"])).await;
+        let Some(process) = world.nodes.iter().find(|node| node.host == host).and_then(Machine::get_process) else {
+            return;
+        };
+        self.record_fault(Fault::PauseBeforeProposal, &host);
+        process.pause();
+        sleep(duration).await;
+        process.resume();
     }
 
     async fn damage_disk(&self, fault: Fault, preferred_index: usize) {

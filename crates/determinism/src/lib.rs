@@ -1,12 +1,11 @@
 //! Runs the real node and the real clients in the deterministic simulation, under seeded faults.
 //!
 //! A seed chooses a [`scenario`]. The [`world`] runs its nodes, [`site`]s and [`operator`] while [`faults`] are
-//! injected. Then the faults stop, the cluster must make progress, and [`checker`] compares the recorded [`history`]
+//! injected, and [`durability`] watches the disks. Then the faults stop, the cluster must make progress, and [`checker`] compares the recorded [`history`]
 //! with an independent recomputation of the [`model`]. docs/testing.md describes the fault model.
 
-#![recursion_limit = "256"]
-
 mod checker;
+mod durability;
 mod faults;
 mod history;
 mod machine;

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::history::{Input, SyncRecord};
 use crate::model::{EXPERT_COUNT, Parameters, compute_values_hash};
-use crate::wiretap::{check_durability, create_transport};
+use crate::wiretap::create_transport;
 use crate::world::{CLUSTER_ID, World, build_token};
 
 /// Runs site `index` until a submission that it began after the faults stopped is acknowledged.
@@ -54,10 +54,7 @@ impl Observer for Trainer {
                     self.world.report_violation(format!("P6: {} had no need for stripe {stripe}", self.get_name()));
                 }
             }
-            Event::SubmissionDecided { receipt } => {
-                self.world.record_receipt(receipt);
-                check_durability(&self.world, receipt);
-            }
+            Event::SubmissionDecided { receipt } => self.world.record_receipt(receipt),
             _ => {}
         }
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::RECOVERY_TIMEOUT;
+use crate::durability::{DurabilityState, watch_ledger};
 use crate::history::History;
 use crate::machine::Machine;
 use crate::model::Parameters;
@@ -32,6 +33,7 @@ pub struct World {
     pub sites: Vec<Machine>,
     pub initial_weights: Parameters,
     pub history: Mutex<History>,
+    pub durability: Mutex<DurabilityState>,
     pub wiretap: Wiretap,
     pub is_created: watch::Sender<bool>,
     pub have_faults_stopped: watch::Sender<bool>,
@@ -55,6 +57,7 @@ impl World {
             sites: create_machines("site", scenario.site_count),
             initial_weights: Parameters::generate(&simulation, 0.05, false),
             history: Mutex::default(),
+            durability: Mutex::default(),
             wiretap: Wiretap::default(),
             is_created: watch::Sender::new(false),
             have_faults_stopped: watch::Sender::new(false),
@@ -158,20 +161,19 @@ impl World {
         let process = get_current_process().expect("a node runs in a simulated process");
         let (config, tuning) = (self.build_node_config(index), self.scenario.tuning.clone());
         let transport = wiretap::create_transport(&self, &machine.host);
-        let _node = match Node::start_with_tuning(config, tuning, machine.disk.clone(), transport).await {
+        match Node::start_with_tuning(config, tuning, machine.disk.clone(), transport).await {
             Ok(node) => {
                 self.network.serve_router(&spec.api_address, &process, node.get_api_router());
                 self.network.serve_router(&spec.peer_address, &process, node.get_peer_router());
-                Some(node)
+                watch_ledger(&self, node.get_ledger_view()).await;
             }
             // A full disk or an fsync error may fail a start. One that keeps failing is a lack of progress.
             Err(error) => {
                 tracing::warn!(%error, "the node did not start");
                 self.count_event("failed node start");
                 process.crash();
-                None
             }
-        };
+        }
         pending().await
     }
 

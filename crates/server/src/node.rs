@@ -9,7 +9,7 @@ use moefed_platform::process::spawn;
 use moefed_platform::{FileSystem, HttpsSetupError, Transport};
 use moefed_protocol::NodeSpec;
 use moefed_protocol::config::NodeConfig;
-use moefed_shard::{Shard, ShardConfig};
+use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreError, StoreOptions};
 
 use crate::admission::Admission;
@@ -127,6 +127,11 @@ impl Node {
         controller::spawn_tasks(&context);
         spawn(certificates::log_expiry_warnings(context.clone()));
         Ok(Self { context })
+    }
+
+    /// Returns read access to this node's copy of the ledger, for checks from within the process.
+    pub fn get_ledger_view(&self) -> Arc<dyn LedgerView> {
+        self.context.ledger.clone()
     }
 
     /// Returns the router for sites, operators and auditors.

@@ -1,0 +1,68 @@
+//! Checks P1 on the disks themselves, at the instant at which any node first applies a ledger entry.
+//!
+//! Every committed chunk and every retained version must then survive a power loss of all nodes on a majority of its
+//! stripe's replicas. Repair and the sites' spools would otherwise hide a violation from the clients.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use moefed_ledger::Ledger;
+use moefed_protocol::{Hash, NodeId, StripeIndex};
+use moefed_shard::LedgerView;
+
+use crate::world::World;
+
+/// Stored payloads begin at multiples of this offset, and those of the tiny model are shorter.
+const PAYLOAD_ALIGNMENT: usize = 512;
+
+#[derive(Default)]
+pub struct DurabilityState {
+    applied_index: u64,
+    /// The blobs checked so far, each with the placement epoch of its stripe.
+    checked_blobs: BTreeSet<(StripeIndex, u64, Hash)>,
+}
+
+/// Follows one node's ledger until its process ends.
+pub async fn watch_ledger(world: &World, view: Arc<dyn LedgerView>) {
+    let mut applied = view.subscribe_applied();
+    while applied.changed().await.is_ok() {
+        let (applied_index, mut state) = (*applied.borrow(), world.durability.lock());
+        if applied_index > state.applied_index {
+            state.applied_index = applied_index;
+            view.read(&mut |ledger| check_ledger(world, &mut state, ledger));
+        }
+    }
+}
+
+fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
+    let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
+    let committed = ledger.iterate_submissions().filter(|(_, record)| record.round.is_some());
+    let chunks = committed.flat_map(|(_, record)| &record.manifest.chunks);
+    let chunks = chunks.map(|chunk| ("chunk", chunk.stripe, chunk.hash, chunk.length as usize));
+    let weights = ledger.iterate_versions().flat_map(|(_, hashes)| layout.iterate_stripes().zip(hashes.iter()));
+    let weights =
+        weights.map(|(stripe, hash)| ("weights", stripe, *hash, 4 * layout.get_stripe(stripe).parameter_count));
+    for (kind, stripe, hash, length) in chunks.chain(weights) {
+        let placement = ledger.get_placement().get_stripe(stripe);
+        if !state.checked_blobs.insert((stripe, placement.epoch, hash)) {
+            continue;
+        }
+        world.count_event("durability check");
+        let holders: Vec<_> =
+            placement.replicas.iter().filter(|node| holds_blob(world, **node, hash, length)).collect();
+        if 2 * holders.len() <= placement.replicas.len() {
+            world
+                .report_violation(format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"));
+        }
+    }
+}
+
+/// A node whose disk has been damaged is assumed to have held the blob.
+fn holds_blob(world: &World, node: NodeId, hash: Hash, length: usize) -> bool {
+    let machine = &world.nodes[node.0 as usize];
+    let is_blob = |payload: &[u8]| payload.iter().any(|byte| *byte != 0) && Hash::compute(payload) == hash;
+    machine.state.lock().damage_count > 0
+        || machine.disk.has_durable_file(|contents| {
+            contents.chunks(PAYLOAD_ALIGNMENT).any(|part| part.get(..length).is_some_and(is_blob))
+        })
+}

@@ -1,0 +1,32 @@
+//! A fixed set of seeds. Replay a failure with `cargo run --profile simulation -p moefed-determinism -- --first-seed N --log info`.
+
+use std::collections::BTreeSet;
+
+use moefed_determinism::{run_seed, run_seeds};
+use moefed_platform::process::get_core_count;
+use parking_lot::Mutex;
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
+    let (violations, events) = (Mutex::new(Vec::new()), Mutex::new(BTreeSet::new()));
+    run_seeds(0..400, get_core_count(), |seed, outcome| {
+        violations.lock().extend(outcome.violations.iter().map(|violation| format!("seed {seed}: {violation}")));
+        events.lock().extend(outcome.coverage.into_keys());
+    });
+    assert_eq!(violations.into_inner(), [] as [String; 0]);
+    let events = events.into_inner();
+    let count_events = |prefix: &str| events.iter().filter(|event| event.starts_with(prefix)).count();
+    assert_eq!((count_events("fault "), count_events("action ")), (23, 9), "{events:?}");
+    for event in ["receipt Deferred", "receipt Refused Duplicate", "receipt Refused StaleBase", "durability check"] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "RUSTFLAGS has replaced the flags in .cargo/config.toml")]
+fn seed_replays_identically_on_another_thread() {
+    for seed in 0..10 {
+        let replay = std::thread::spawn(move || run_seed(seed));
+        assert_eq!(run_seed(seed), replay.join().unwrap());
+    }
+}
