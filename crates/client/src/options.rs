@@ -24,7 +24,7 @@ impl Default for ClientOptions {
             timeout: Duration::from_secs(600),
             observer: None,
             weights_format: WeightsFormat::F32,
-            max_direct_nodes: 16,
+            max_direct_nodes: 128,
         }
     }
 }

@@ -31,6 +31,8 @@ struct Endpoint {
     is_configured: bool,
     /// Counts towards `max_direct_nodes`.
     carries_stripes: bool,
+    /// Every transfer in flight holds a clone.
+    transfers: Arc<()>,
     /// The time of the last failure, unless a response followed it.
     failed_at: Option<Instant>,
     /// When a request last had to move on from here. A node outside the quorum answers probes but serves nothing.
@@ -136,8 +138,14 @@ impl Endpoints {
             let may_carry = |index: &EndpointIndex| carriers.len() < self.max_direct_nodes || carriers.contains(index);
             let replicas = self.stripe_replicas.get(stripe.to_usize()).into_iter().flatten();
             let replicas = replicas.filter_map(|node| self.node_endpoints.get(node).copied()).filter(may_carry);
-            let forwarders = (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
-            replicas.chain(forwarders).find(is_eligible)
+            let mut forwarders =
+                (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
+            // The leader wins unless its queue is clearly longer, so that a slow node gets only the share that it can take.
+            let get_queue_length = |(rank, index): &(usize, EndpointIndex)| {
+                Arc::strong_count(&self.entries[*index].transfers) + usize::from(*rank > 0)
+            };
+            let replica = replicas.filter(is_eligible).enumerate().min_by_key(get_queue_length);
+            replica.map(|(_, index)| index).or_else(|| forwarders.find(is_eligible))
         });
         let find_any =
             || self.iterate_current().filter(is_eligible).min_by_key(|index| self.entries[*index].stalled_at);
@@ -149,6 +157,11 @@ impl Endpoints {
         });
         self.entries[index].carries_stripes |= stripe.is_some();
         index
+    }
+
+    /// Counts a transfer in the endpoint's queue until the result is dropped.
+    pub fn begin_transfer(&self, index: EndpointIndex) -> Arc<()> {
+        self.entries[index].transfers.clone()
     }
 
     pub fn record_response(&mut self, index: EndpointIndex, lane: Lane, latency: Duration) {
@@ -257,6 +270,18 @@ mod tests {
         endpoints.set_reported_down(&[NodeId(3)].into());
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 4);
         endpoints.record_response(2, Lane::Control, Duration::ZERO);
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+    }
+
+    #[test]
+    fn stripe_goes_to_another_replica_while_its_leader_has_a_queue() {
+        let mut endpoints = create_endpoints(5, true);
+        let stripe = Some(StripeIndex(2));
+        let mut transfers = vec![endpoints.begin_transfer(2)];
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+        transfers.extend([2, 3].map(|index| endpoints.begin_transfer(index)));
+        assert_eq!(endpoints.select_endpoint(stripe, &[]), 4);
+        transfers.clear();
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
     }
 

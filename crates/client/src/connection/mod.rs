@@ -134,6 +134,7 @@ impl Connection {
         progress: TransferProgress,
     ) -> Result<http::Response<Bytes>, TransportError> {
         let address = self.endpoints.lock().get_address(endpoint);
+        let _transfer = request.stripe.map(|_| self.endpoints.lock().begin_transfer(endpoint));
         let started_at = Instant::now();
         let result = self.send_to_address(&address, request, progress).await;
         let elapsed = started_at.elapsed();
