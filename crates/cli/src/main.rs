@@ -19,6 +19,11 @@ use crate::commands::Command;
 use crate::context::Context;
 use crate::exit::ExitStatus;
 
+/// A node frees most buffers on another thread than the one that allocated them. With glibc's allocator it used 14 to
+/// 22% more CPU (journal/round-speed.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Fault-tolerant federated training of mixture-of-experts models.
 #[derive(Parser)]
 #[command(name = "moefed", version, after_help = AFTER_HELP)]

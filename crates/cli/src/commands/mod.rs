@@ -82,8 +82,12 @@ impl Command {
     }
 }
 
+/// Large computations have their own threads. More async workers only add wake-ups and per-thread allocator memory.
+const MAX_WORKER_COUNT: usize = 8;
+
 fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let worker_count = moefed_platform::process::get_core_count().min(MAX_WORKER_COUNT);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let result = runtime.block_on(command);
     // Blocking work that the command abandoned, such as a DNS lookup, must not delay the exit.
     runtime.shutdown_background();
