@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::OpenMode;
@@ -12,6 +13,7 @@ use moefed_platform::process::{abort_process, generate_random_u64, run_blocking,
 use moefed_protocol::Hash;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep_until};
 
 use crate::buffer::AlignedBuffer;
 use crate::index::{Location, OpenSegment};
@@ -21,6 +23,10 @@ use crate::{SharedState, StoreError};
 
 /// A batch ends with the blob that reaches this length. Larger batches add latency and no throughput.
 const BATCH_BYTES: usize = 4 << 20;
+/// Chunks that follow a commit wait until this long after its start, unless [`MIN_BATCH_BYTES`] are queued. On a fast
+/// disk each would otherwise get its own fsync, which costs more CPU than decoding it (journal/round-speed.md).
+const CHUNK_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_BATCH_BYTES: usize = 1 << 20;
 /// Bytes of one class that may be queued or being written. Further puts wait.
 const QUEUE_BYTES: usize = 64 << 20;
 
@@ -50,6 +56,7 @@ struct QueueState {
     blobs: VecDeque<QueuedBlob>,
     /// The puts that are queued or being written, so that a retry waits for the first attempt.
     pending_puts: BTreeMap<BlobKey, watch::Receiver<WriteResult>>,
+    queued_bytes: usize,
     writer_count: usize,
     /// Reused, because writing to memory that was never touched is several times slower.
     idle_buffers: Vec<AlignedBuffer>,
@@ -62,12 +69,17 @@ impl Default for WriteQueue {
 }
 
 impl QueueState {
+    fn is_batch_due(&self, class: BlobClass) -> bool {
+        class != BlobClass::Chunk || self.queued_bytes >= MIN_BATCH_BYTES
+    }
+
     fn take_batch(&mut self) -> Vec<QueuedBlob> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while let Some(queued) = self.blobs.pop_front_if(|_| batch_bytes < BATCH_BYTES) {
             batch_bytes += get_record_bytes(queued.blob.data.len());
             batch.push(queued);
         }
+        self.queued_bytes -= batch_bytes;
         batch
     }
 }
@@ -110,8 +122,10 @@ impl SharedState {
             }
             queue.pending_puts.insert(blob.key, receiver.clone());
         }
+        queue.queued_bytes += get_record_bytes(blob.data.len());
         queue.blobs.push_back(QueuedBlob { blob, result, _permit: permit });
-        if queue.writer_count < self.options.writer_count.max(1) {
+        let needs_writer = queue.writer_count == 0 || queue.is_batch_due(class);
+        if needs_writer && queue.writer_count < self.options.writer_count.max(1) {
             queue.writer_count += 1;
             let (state, buffer) = (self.clone(), queue.idle_buffers.pop().unwrap_or_default());
             drop(queue);
@@ -120,18 +134,19 @@ impl SharedState {
         Some(receiver)
     }
 
-    /// Writes batches until the queue of `class` is empty.
+    /// Writes batches until the queue of `class` is empty. Only the last writer waits for a batch to fill.
     async fn run_writer(self: Arc<Self>, class: BlobClass, mut buffer: AlignedBuffer) {
         loop {
             let batch = {
                 let mut queue = self.get_queue(class).state.lock();
-                if queue.blobs.is_empty() {
+                if queue.blobs.is_empty() || (queue.writer_count > 1 && !queue.is_batch_due(class)) {
                     queue.writer_count -= 1;
                     return queue.idle_buffers.push(buffer);
                 }
                 queue.take_batch()
             };
             let state = self.clone();
+            let next_commit_at = Instant::now() + CHUNK_COMMIT_INTERVAL;
             buffer = run_blocking(move || {
                 let blobs: Vec<&Blob> = batch.iter().map(|queued| &queued.blob).collect();
                 let result = state.commit_batch(class, &blobs, &mut buffer);
@@ -145,6 +160,13 @@ impl SharedState {
                 buffer
             })
             .await;
+            let should_wait = {
+                let queue = self.get_queue(class).state.lock();
+                queue.writer_count == 1 && !queue.is_batch_due(class)
+            };
+            if should_wait {
+                sleep_until(next_commit_at).await;
+            }
         }
     }
 
