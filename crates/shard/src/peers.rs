@@ -17,8 +17,8 @@ use crate::ledger_view::LedgerReader;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A read goes to the next replica too when the previous one has not answered within this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// Payload bytes that may be in flight to one peer.
-const SEND_WINDOW_BYTES: usize = 48 << 20;
+/// Payload bytes that may be in flight to one peer, and so in that peer's memory: 600 MB/s if a write takes 20 ms.
+const SEND_WINDOW_BYTES: usize = 12 << 20;
 
 pub(crate) struct Peers {
     node_id: NodeId,

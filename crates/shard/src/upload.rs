@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_ledger::Ledger;
@@ -20,6 +21,10 @@ use crate::blobs::BlobId;
 use crate::chunk::Chunk;
 use crate::ledger_view::{describe_missing_majority, find_retained_weights, get_layout};
 use crate::peer_api::format_store_operation;
+
+/// A repair reads the chunk back from a disk, so a replica that is only briefly behind is worth waiting for. Meanwhile the
+/// chunk counts against the node's upload memory.
+const SKIP_DELAY: Duration = Duration::from_millis(250);
 
 /// A chunk with what the ledger says about its submission.
 struct Arrival {
@@ -126,8 +131,8 @@ impl Shard {
         Err(ApiError::unavailable("the node is shutting down"))
     }
 
-    /// Continues after the upload has been answered, unless `node` is so slow that its send window is still full then.
-    /// Repair brings such a replica up to date.
+    /// Continues after the upload has been answered, unless `node` is so slow that its send window is still full
+    /// [`SKIP_DELAY`] later. Repair brings such a replica up to date.
     async fn send_to_replica(
         self,
         node: NodeId,
@@ -135,10 +140,14 @@ impl Shard {
         data: Bytes,
         results: mpsc::Sender<(NodeId, Result<(), ApiError>)>,
     ) {
+        let wait_until_skipped = async {
+            results.closed().await;
+            let _ = tokio::time::timeout(SKIP_DELAY, self.peers.wait_until_down(&[node].into())).await;
+        };
         let _window = tokio::select! {
             biased;
             window = self.peers.reserve_send_window(node, data.len()) => window,
-            () = results.closed() => return,
+            () = wait_until_skipped => return,
         };
         let result = if node == self.node_id {
             self.store_verified_blob(blob, data).await

@@ -115,6 +115,11 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
+/// Keeps `reservation` until the last reference to `data` is dropped.
+pub(super) fn attach_reservation(data: Bytes, reservation: Reservation) -> Bytes {
+    Bytes::from_owner(ReservedBytes { data, _reservation: reservation })
+}
+
 /// Loads one stripe's worth of response. Its memory stays reserved until the connection has sent or dropped it.
 pub(super) async fn load_stripe_response(
     context: &NodeContext,
@@ -123,5 +128,5 @@ pub(super) async fn load_stripe_response(
     load: impl Future<Output = Result<Bytes, ApiError>>,
 ) -> Result<Bytes, ApiError> {
     let reservation = context.admission.downloads.reserve(account, get_stripe_bytes(context, stripe)?).await?;
-    Ok(Bytes::from_owner(ReservedBytes { data: load.await?, _reservation: reservation }))
+    Ok(attach_reservation(load.await?, reservation))
 }

@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{Caller, Site};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, read_body, read_json};
+use super::extractors::{Binary, Path, Query, attach_reservation, read_body, read_json};
 use crate::node::NodeContext;
 
 /// Attempts at a commit while the placement keeps changing under it.
@@ -207,8 +207,9 @@ pub(super) async fn upload_chunk(
     let chunk = context.ledger.read_or_catch_up(find_chunk).await?;
     let chunk =
         chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
-    let (data, _reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
-    context.shard.upload_chunk(id, stripe, data).await?;
+    let (data, reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
+    // The copy to the third replica may outlive this request.
+    context.shard.upload_chunk(id, stripe, attach_reservation(data, reservation)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
