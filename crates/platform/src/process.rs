@@ -9,6 +9,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+/// About 0.3 ms of decoding or merging. journal/round-speed.md has the measurements.
+const MAX_INLINE_COMPUTE_BYTES: usize = 512 << 10;
+
 static COMPUTE_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count()));
 
 /// Returns `$result` from the enclosing function if the caller runs in the simulated process `$process`.
@@ -51,6 +54,17 @@ pub async fn run_compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 's
         work()
     })
     .await
+}
+
+/// Like [`run_compute`] for `work` that makes a few passes over `input_bytes`, but runs a small one on the calling
+/// worker: the two thread wake-ups and the cold cache of another core would cost more than the work itself.
+pub async fn run_sized_compute<T: Send + 'static>(input_bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    return_if_simulated!(process => process.run_blocking(work).await);
+    if input_bytes > MAX_INLINE_COMPUTE_BYTES {
+        return run_compute(work).await;
+    }
+    tokio::task::consume_budget().await;
+    work()
 }
 
 /// Returns the number of cores that the process may use.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use moefed_platform::Lane;
-use moefed_platform::process::run_compute;
+use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, ErrorCode, Hash, NodeId, StripeIndex, SubmissionId, Version};
 use moefed_store::{BlobKey, Store, StoreError};
 
@@ -44,7 +44,7 @@ impl BlobId {
 
     pub async fn verify(&self, data: &Bytes) -> Result<(), ApiError> {
         let data = data.clone();
-        match run_compute(move || Hash::compute(&data)).await {
+        match run_sized_compute(data.len(), move || Hash::compute(&data)).await {
             actual if actual == self.hash => Ok(()),
             actual => Err(ApiError::invalid_input(format!("{self} has hash {actual}, expected {}", self.hash))),
         }
@@ -99,6 +99,11 @@ impl Blobs {
         self.put(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
     }
 
+    /// Makes the weights `hash` the first to leave the cache.
+    pub fn demote_weights(&self, hash: &Hash) {
+        self.weights_cache.demote(hash);
+    }
+
     pub async fn load(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         if let Some(data) = self.store.get(&blob.get_key()).await {
             return Ok(data);
@@ -135,7 +140,7 @@ impl Blobs {
         let parameter_count = self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
         let load = async {
             let data = self.load(BlobId::for_weights(stripe, hash)).await?;
-            Ok(Arc::new(run_compute(move || bytemuck::pod_collect_to_vec(&data)).await))
+            Ok(Arc::new(run_sized_compute(data.len(), move || bytemuck::pod_collect_to_vec(&data)).await))
         };
         self.weights_cache.get_or_load(hash, 4 * parameter_count, load).await
     }

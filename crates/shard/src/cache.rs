@@ -38,6 +38,11 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         let _ = self.get_cell(key, size_bytes).set(value);
     }
 
+    /// Makes `key` the next entry to be evicted.
+    pub fn demote(&self, key: &K) {
+        self.entries.lock().cells.demote(key);
+    }
+
     fn get_cell(&self, key: K, size_bytes: usize) -> Arc<OnceCell<V>> {
         let entries = &mut *self.entries.lock();
         if let Some((_, cell)) = entries.cells.get(&key) {
@@ -69,5 +74,16 @@ mod tests {
         assert_eq!(cache.get_or_load("third", 10, async { Ok(3) }).await, Ok(3));
         assert_eq!(cache.get_or_load("first", 10, async { Ok(-1) }).await, Ok(1));
         assert_eq!(cache.get_or_load("second", 10, async { Ok(-2) }).await, Ok(-2));
+    }
+
+    #[tokio::test]
+    async fn evicts_a_demoted_entry_before_an_older_one() {
+        let cache = Cache::new(20);
+        cache.insert("older", 10, 1);
+        cache.insert("demoted", 10, 2);
+        cache.demote(&"demoted");
+        cache.insert("new", 10, 3);
+        assert_eq!(cache.get_or_load("older", 10, async { Ok(-1) }).await, Ok(1));
+        assert_eq!(cache.get_or_load("demoted", 10, async { Ok(-2) }).await, Ok(-2));
     }
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use moefed_platform::process::run_compute;
+use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, ChunkInfo, Manifest, ModelLayout, StripeIndex, SubmissionId};
 
 use crate::blobs::{BlobId, Blobs};
@@ -68,7 +68,7 @@ impl Chunk {
             let deltas = &mut buffer[..parameter_count];
             moefed_codec::decode_delta(&encoded, base.as_deref().map(Vec::as_slice), deltas).map(|()| consume(deltas))
         };
-        let result = run_compute(move || DECODE_BUFFER.with_borrow_mut(decode)).await;
+        let result = run_sized_compute(4 * parameter_count, move || DECODE_BUFFER.with_borrow_mut(decode)).await;
         result
             .map_err(|error| ApiError::invalid_input(format!("cannot decode {} of {group}: {error}", self.get_blob())))
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use moefed_ledger::Ledger;
 use moefed_platform::Lane;
-use moefed_platform::process::{run_compute, spawn};
+use moefed_platform::process::{run_sized_compute, spawn};
 use moefed_platform::record::encode_message;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex};
@@ -108,11 +108,14 @@ impl Shard {
                 Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
                 None => None,
             };
-            let (checksum, encoded) = run_compute(move || {
+            let (checksum, encoded) = run_sized_compute(4 * parameter_count, move || {
                 let encoded = encode_download(&weights, held.as_deref().map(Vec::as_slice), format);
                 (Hash::compute(&encoded), Bytes::from(encoded.into_boxed_slice()))
             })
             .await;
+            if let Some(held) = &request.held {
+                self.blobs.demote_weights(held);
+            }
             let (store, stored) = (self.store.clone(), encoded.clone());
             // If the disk is full, the next cache miss encodes the stripe again.
             spawn(async move { store.put(key, checksum, stored).await });

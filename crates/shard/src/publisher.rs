@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_ledger::Ledger;
-use moefed_platform::process::{get_core_count, run_compute, spawn};
+use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
 use moefed_protocol::{ApiError, Hash, ModelLayout, StripeIndex, Version};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
@@ -211,6 +211,7 @@ impl Shard {
                 let sum = sum.unwrap_or_else(|| RunningSum::create(&layout, stripe, round));
                 let (hash, weights) = shard.merge_stripe(&layout, stripe, round.round, sum, target).await?;
                 drop(merge_slot);
+                shard.demote_replaced_weights(stripe, round.round);
                 shard.blobs.put_weights(stripe, hash, weights).await?;
                 drop(memory);
                 shard.publisher.results.send_if_modified(|results| {
@@ -228,6 +229,18 @@ impl Shard {
         }
     }
 
+    /// Lets the new weights displace their own base in the cache, not the base of a stripe that is yet to be merged. The
+    /// leader keeps its base, against which it is about to encode the download.
+    fn demote_replaced_weights(&self, stripe: StripeIndex, round: Version) {
+        let replaced_hash = self.ledger.read(|ledger| {
+            let is_leader = ledger.get_placement().get_stripe(stripe).replicas.first() == Some(&self.node_id);
+            Some(ledger.get_version(round.get_previous()?).filter(|_| !is_leader)?[stripe.to_usize()])
+        });
+        if let Some(hash) = replaced_hash {
+            self.blobs.demote_weights(&hash);
+        }
+    }
+
     async fn merge_stripe(
         &self,
         layout: &ModelLayout,
@@ -242,7 +255,7 @@ impl Shard {
         loop {
             self.reconcile_sum(layout, &sum, round, &target).await?;
             let (sum, target, base) = (sum.clone(), target.clone(), base.clone());
-            let result = run_compute(move || {
+            let result = run_sized_compute(4 * base.len(), move || {
                 let weights = sum.lock().compute_weights(round, &target, &base)?;
                 Some((Hash::compute(bytemuck::cast_slice(&weights)), Arc::new(weights)))
             });

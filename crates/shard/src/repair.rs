@@ -36,10 +36,12 @@ struct MissingBlob {
 /// What one scan passes to the next.
 #[derive(Default)]
 struct RepairState {
-    /// The placement epoch and corrupt blob count for which `complete_submissions` holds.
+    /// The placement epoch and corrupt blob count for which `complete_submissions` and `complete_versions` hold.
     validity: (u64, u64),
     /// Committed submissions whose chunks are all here, with the bytes of those chunks.
     complete_submissions: BTreeMap<SubmissionId, u64>,
+    /// The retained versions at the last scan, if none of their weights was missing.
+    complete_versions: Vec<Version>,
     failure_counts: BTreeMap<BlobId, u32>,
 }
 
@@ -140,11 +142,17 @@ impl Shard {
         let mut inventory = Inventory { reserved_bytes: reserved_disk_bytes, ..Inventory::default() };
         let mut missing_blobs = Vec::new();
 
+        let mut known_complete = std::mem::take(&mut state.complete_submissions);
+        if std::mem::replace(&mut state.validity, (epoch, corrupt_blob_count)) != state.validity {
+            known_complete.clear();
+            state.complete_versions.clear();
+        }
+        let are_weights_complete = state.complete_versions.iter().eq(versions.keys());
         for stripe in held_stripes.iterate() {
             let length = 4 * layout.get_stripe(stripe).parameter_count as u64;
             inventory.reserved_bytes += length;
             let mut previous_hash = None;
-            for (version, hashes) in &versions {
+            for (version, hashes) in versions.iter().filter(|_| !are_weights_complete) {
                 let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
                 if previous_hash.replace(blob.hash) != Some(blob.hash) && !self.store.contains(&blob.get_key()) {
                     let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
@@ -152,11 +160,8 @@ impl Shard {
                 }
             }
         }
+        state.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();
 
-        let mut known_complete = std::mem::take(&mut state.complete_submissions);
-        if std::mem::replace(&mut state.validity, (epoch, corrupt_blob_count)) != state.validity {
-            known_complete.clear();
-        }
         for (submission, round, manifest) in submissions {
             let (mut stored_bytes, mut absent_chunks) =
                 (known_complete.get(&submission).copied().unwrap_or(0), Vec::new());
