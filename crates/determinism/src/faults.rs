@@ -2,8 +2,10 @@
 //! for damage to a minority of each group, and a group has three members.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use moefed_client::Admin;
 use moefed_platform::process::spawn;
 use moefed_platform::simulation::{DiskSnapshot, NetworkFaults, ProcessExit};
 use parking_lot::Mutex;
@@ -14,6 +16,7 @@ use crate::scenario::choose_subset;
 use crate::world::{OPERATOR, World};
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(300);
 const NORMAL_BLOCKING_DELAY: Duration = Duration::from_millis(2);
 /// A node deletes released data this long after it has applied a publication.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
@@ -103,6 +106,9 @@ pub async fn inject_faults(world: Arc<World>) {
     let snapshots = Mutex::new(vec![DiskSnapshot::default(); world.nodes.len()]);
     let injector = Arc::new(Injector { world: world.clone(), damage: Mutex::default(), snapshots });
     let (simulation, scenario) = (&world.simulation, &world.scenario);
+    if scenario.faults.contains(&Fault::Destruction) {
+        spawn(record_first_readiness(world.clone()));
+    }
     while !scenario.faults.is_empty() {
         if scenario.faults.contains(&Fault::Rollback) {
             for (node, snapshot) in world.nodes.iter().zip(&mut *injector.snapshots.lock()) {
@@ -114,6 +120,19 @@ pub async fn inject_faults(world: Arc<World>) {
         sleep(simulation.choose_duration(scenario.max_fault_interval)).await;
         spawn(injector.clone().inject_fault(world.choose_item(&scenario.faults)));
     }
+}
+
+async fn are_all_nodes_ready(admin: &Admin) -> bool {
+    admin.get_status().await.is_ok_and(|status| status.nodes.iter().all(|node| node.ready))
+}
+
+async fn record_first_readiness(world: Arc<World>) {
+    world.wait_until_created().await;
+    let admin = world.open_admin();
+    while !are_all_nodes_ready(&admin).await {
+        sleep(STATUS_POLL_INTERVAL).await;
+    }
+    world.has_been_ready.store(true, Ordering::Relaxed);
 }
 
 /// Ends every fault except the damage that it has done. The injector's tasks have been cancelled.
@@ -287,6 +306,10 @@ impl Injector {
         if !*world.is_created.borrow() || node.state.lock().is_destroyed {
             return;
         }
+        // A voter that has never received the ledger has an empty disk, so losing another is a second damage.
+        if fault == Fault::Destruction && !world.has_been_ready.load(Ordering::Relaxed) {
+            return;
+        }
         let is_permanent = matches!(fault, Fault::Corruption | Fault::Destruction)
             || previous_damage.is_some_and(|damage| damage.is_permanent);
         *self.damage.lock() = Some(Damage { node_index, is_permanent });
@@ -316,13 +339,12 @@ impl Injector {
         // An operator may damage the next disk once the status calls every node ready.
         let admin = world.open_admin();
         while node.state.lock().damage_count == damage_count {
-            let is_ready = admin.get_status().await.is_ok_and(|status| status.nodes.iter().all(|node| node.ready));
-            if is_ready && node.state.lock().damage_count == damage_count {
+            if are_all_nodes_ready(&admin).await && node.state.lock().damage_count == damage_count {
                 world.count_event("damaged disk repaired during the faults");
                 *self.damage.lock() = None;
                 return;
             }
-            sleep(Duration::from_millis(300)).await;
+            sleep(STATUS_POLL_INTERVAL).await;
         }
     }
 }

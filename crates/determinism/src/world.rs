@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use moefed_client::{Admin, ClientOptions};
@@ -36,6 +37,8 @@ pub struct World {
     pub durability: Mutex<DurabilityState>,
     pub wiretap: Wiretap,
     pub is_created: watch::Sender<bool>,
+    /// Whether the status has shown all nodes ready at least once.
+    pub has_been_ready: AtomicBool,
     pub have_faults_stopped: watch::Sender<bool>,
     /// Owns the drivers' tasks that must outlive the process that starts them.
     pub main_process: SimulatedProcess,
@@ -60,6 +63,7 @@ impl World {
             durability: Mutex::default(),
             wiretap: Wiretap::default(),
             is_created: watch::Sender::new(false),
+            has_been_ready: AtomicBool::new(false),
             have_faults_stopped: watch::Sender::new(false),
             main_process: get_current_process().expect("the world is created inside the simulation"),
             scenario,
