@@ -3,6 +3,7 @@
 import importlib
 from types import ModuleType
 
+from moefed._arguments import Encoding, WeightsFormat
 from moefed.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -23,6 +24,7 @@ from moefed.upload import Upload
 
 __all__ = [
     "AuthenticationError",
+    "Encoding",
     "Group",
     "InvalidInputError",
     "Layout",
@@ -41,6 +43,7 @@ __all__ = [
     "UnavailableError",
     "Upload",
     "VersionReleasedError",
+    "WeightsFormat",
 ]
 
 

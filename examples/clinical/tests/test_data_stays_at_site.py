@@ -1,0 +1,126 @@
+"""A marker in a site's notes, images, labels file and file names is in nothing that the site sends.
+
+The search covers the plaintext of every request, and the deltas as the cluster decodes them. It finds copies of data.
+It cannot show that nothing can be inferred from the deltas.
+"""
+
+import base64
+import contextlib
+import json
+import tomllib
+
+import numpy as np
+import pytest
+from PIL import Image
+from PIL.PngImagePlugin import PngInfo
+
+import moefed
+from examples.clinical.cases import read_cases
+from examples.clinical.federation import run_rounds, start_cluster
+from examples.clinical.synthetic import write_synthetic_site
+from recording_proxy import RecordingProxy
+
+# Every fourth byte is a digit, so that the marker is also a valid delta when it is read as f32.
+MARKER = "mrn4zqx8kvj1wpd5"
+ROUND_COUNT = 2
+
+
+def list_marker_forms():
+    forms = [text.encode(codec) for text in (MARKER, MARKER.upper()) for codec in ("ascii", "utf-16-le", "utf-16-be")]
+    forms += [MARKER.encode().hex().encode(), MARKER.encode().hex().upper().encode()]
+    # Base64 has three alignments, and its first and last characters depend on the neighbouring bytes.
+    return forms + [base64.b64encode(bytes(offset) + MARKER.encode())[4:-4] for offset in range(3)]
+
+
+def contains_marker(buffers):
+    return any(form in buffer for buffer in buffers for form in list_marker_forms())
+
+
+def write_marked_site(directory):
+    write_synthetic_site(directory, site_index=0, case_count=20)
+    for path in sorted((directory / "notes").iterdir()):
+        path.with_stem(f"{MARKER}-{path.stem}").write_text(f"Patient {MARKER}. {path.read_text()}")
+        path.unlink()
+    metadata = PngInfo()
+    metadata.add_text("Patient", MARKER)
+    for path in sorted((directory / "images").iterdir()):
+        pixels = np.array(Image.open(path))
+        pixels[0, : len(MARKER)] = list(MARKER.encode())
+        Image.fromarray(pixels).save(path.with_stem(f"{MARKER}-{path.stem}"), pnginfo=metadata, compress_level=0)
+        path.unlink()
+    labels_path = directory / "labels.csv"
+    labels_path.write_text(labels_path.read_text().replace("synthetic-", f"{MARKER}-synthetic-"))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_cluster(tmp_path, site_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def proxy(cluster, tmp_path):
+    """Rewrites the site's configuration, so that the proxy is its only address and its only trusted certificate."""
+    config_path = cluster.get_site_config(0)
+    config = tomllib.loads(config_path.read_text())
+    connection = config.pop("connection")
+    proxy = RecordingProxy(
+        tmp_path / "proxy.pem", connection["addresses"][0], config_path.parent / connection["ca_file"]
+    )
+    config["connection.addresses"] = [proxy.address]
+    config["connection.ca_file"] = str(proxy.certificate_path)
+    config["connection.connect_to_nodes"] = False
+    config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+    with contextlib.closing(proxy):
+        yield proxy
+
+
+def export_decoded_stripes(cluster, version):
+    """Return each stripe of the round as the cluster decoded it, after the audit has checked it against its hash."""
+    directory = cluster.directory / f"round-{version}"
+    cluster.run_command("audit", "--version", version, "--export", directory)
+    return [path.read_bytes() for path in directory.glob("stripe-*.f32")]
+
+
+@pytest.mark.parametrize("encoding", ["lossless", "raw"])
+def test_marker_is_in_nothing_that_the_site_sends(cluster, proxy, tmp_path, encoding):
+    directory = tmp_path / f"data-{MARKER}"
+    write_marked_site(directory)
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    assert len(paths) == 41 and all(contains_marker([path.read_bytes()]) for path in paths)
+
+    list(run_rounds(cluster, [directory], ROUND_COUNT, ["--steps=3", f"--encoding={encoding}"]))
+
+    stripes = [stripe for version in range(ROUND_COUNT) for stripe in export_decoded_stripes(cluster, version + 1)]
+    uploads = {request.target: request.body for request in proxy.parse_requests() if request.method == "PUT"}
+    assert len(uploads) == len(stripes) > ROUND_COUNT, "every merged stripe must have passed through the proxy"
+    assert not contains_marker(proxy.recordings)
+    assert not contains_marker(stripes)
+    # The model's input is resized and hashed, so it no longer holds the marker. No copy of it leaves either.
+    cases = read_cases(directory)
+    for features in [*cases.images[:, 0, 0], *cases.notes]:
+        assert not any(features.numpy().tobytes() in buffer for buffer in [*proxy.recordings, *stripes])
+
+
+@pytest.mark.parametrize("encoding", ["lossless", "raw"])
+def test_marker_that_a_site_copies_into_its_deltas_is_detected(cluster, proxy, encoding):
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        snapshot = site.sync(experts=[0])
+        deltas = {name: np.zeros_like(weights) for name, weights in snapshot.read_weights([0]).items()}
+        leak = np.frombuffer(MARKER.encode(), "<f4")
+        deltas["experts.0.0.bias"][: len(leak)] = leak
+        assert site.submit(snapshot.version, deltas, tokens={0: 1}, encoding=encoding).is_acknowledged
+
+    assert contains_marker(export_decoded_stripes(cluster, cluster.close_round()))
+    # Entropy coding can hide the marker from a search of the traffic, which is why the decoded deltas are searched too.
+    if encoding == "raw":
+        assert contains_marker(proxy.recordings)
+
+
+def test_marker_that_a_site_sends_in_a_header_is_detected(cluster, proxy):
+    config_path = cluster.get_site_config(0)
+    config = config_path.read_text()
+    config_path.write_text(config.replace(tomllib.loads(config)["token"], MARKER))
+    with pytest.raises(moefed.AuthenticationError), moefed.Site(config_path) as site:
+        site.sync()
+    assert contains_marker(proxy.recordings)
