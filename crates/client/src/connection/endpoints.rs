@@ -123,8 +123,12 @@ impl Endpoints {
         entry.failed_at.is_none() && !is_reported_down
     }
 
-    pub fn find_other_up(&self, excluded: EndpointIndex) -> Option<EndpointIndex> {
-        self.iterate_current().find(|index| *index != excluded && self.is_up(*index))
+    /// Returns up to four other endpoints that are up. They are spread so that they lie in several zones, whether the
+    /// nodes are listed zone by zone or alternately, and are the same each time, so that they add few connections.
+    pub fn list_references(&self, suspect: EndpointIndex) -> Vec<EndpointIndex> {
+        let others: Vec<_> = self.iterate_current().filter(|index| *index != suspect && self.is_up(*index)).collect();
+        let positions = BTreeSet::from([0, 1, others.len() / 2, others.len().saturating_sub(1)]);
+        positions.into_iter().filter_map(|position| others.get(position).copied()).collect()
     }
 
     /// Returns the endpoint for the next attempt at a request, avoiding those in `tried` and those that are down.
@@ -198,6 +202,10 @@ impl Endpoints {
     pub fn set_reported_down(&mut self, nodes: &BTreeSet<NodeId>) {
         if 2 * nodes.len() < self.node_endpoints.len() {
             self.reported_down = Some((Instant::now(), nodes.clone()));
+            // They stay down after the report expires, until they answer a probe.
+            for index in nodes.iter().filter_map(|node| self.node_endpoints.get(node)) {
+                self.entries[*index].failed_at.get_or_insert_with(Instant::now);
+            }
         }
     }
 

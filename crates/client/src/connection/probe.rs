@@ -4,9 +4,12 @@
 //! a silent node and a reference node get the same small request, and the silent one is judged by the other's latency.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use moefed_platform::process::spawn;
 use moefed_platform::{Lane, TransferProgress};
 use moefed_protocol::StripeIndex;
@@ -20,6 +23,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After the reference has answered, the suspect gets this long, plus the round trips of a new connection.
 const GRACE_DURATION: Duration = Duration::from_millis(350);
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+/// After this time, plus a round trip, more references are asked.
+const ESCALATION_DELAY: Duration = Duration::from_millis(250);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Connection {
@@ -34,30 +39,50 @@ impl Connection {
     /// Marks `suspect` as down, in the background, if another node says so or answers much sooner.
     pub(super) fn start_probe(self: &Arc<Self>, suspect: EndpointIndex) {
         let mut endpoints = self.endpoints.lock();
-        let Some(reference) = endpoints.find_other_up(suspect).filter(|_| endpoints.begin_probe(suspect)) else {
+        let references = endpoints.list_references(suspect);
+        if references.is_empty() || !endpoints.begin_probe(suspect) {
             return;
-        };
+        }
         drop(endpoints);
         let connection = self.clone();
         spawn(async move {
-            let comparison = connection.compare_endpoints(suspect, reference);
+            let comparison = connection.compare_endpoints(suspect, &references);
             tokio::join!(biased; comparison, connection.request_liveness(suspect, Lane::Control));
             connection.endpoints.lock().end_probe(suspect);
         });
     }
 
-    async fn compare_endpoints(&self, suspect: EndpointIndex, reference: EndpointIndex) {
+    /// Asks the first reference at once, and the others if it is silent too, as when a whole zone is lost.
+    async fn compare_endpoints(&self, suspect: EndpointIndex, references: &[EndpointIndex]) {
         let started_at = Instant::now();
-        let Some(liveness) = self.request_liveness(reference, Lane::Control).await else {
-            // Either the link or the reference is down. The next probe uses another reference.
-            return self.endpoints.lock().mark_unreachable(reference);
+        let escalation_delay = ESCALATION_DELAY + self.endpoints.lock().get_round_trip();
+        let has_answer = &AtomicBool::new(false);
+        let ask_reference = |position: usize| async move {
+            if position > 0 {
+                sleep(escalation_delay).await;
+                if has_answer.load(Ordering::Relaxed) {
+                    return None;
+                }
+            }
+            let asked_at = Instant::now();
+            Some((self.request_liveness(references[position], Lane::Control).await?, asked_at.elapsed()))
         };
+        let requests: FuturesUnordered<_> = (0..references.len()).map(ask_reference).collect();
+        let mut answers = requests.filter_map(std::future::ready);
+        // Without any answer, the link may be down as well as the nodes.
+        let Some((liveness, latency)) = answers.next().await else { return };
+        has_answer.store(true, Ordering::Relaxed);
+        let asked_count = if started_at.elapsed() < escalation_delay { 1 } else { references.len() };
         self.endpoints.lock().set_reported_down(&liveness.down_nodes);
-        sleep(GRACE_DURATION + HANDSHAKE_ROUND_TRIPS * started_at.elapsed()).await;
+        let grace_duration = GRACE_DURATION + HANDSHAKE_ROUND_TRIPS * latency;
+        // The other requests keep running meanwhile, so that their answers are recorded.
+        _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, answers.count()));
         let mut endpoints = self.endpoints.lock();
-        if !endpoints.has_answered_since(suspect, started_at) {
-            tracing::debug!(address = %endpoints.get_address(suspect), "node does not answer probes");
-            endpoints.mark_unreachable(suspect);
+        for endpoint in references[..asked_count].iter().chain([&suspect]) {
+            if !endpoints.has_answered_since(*endpoint, started_at) {
+                tracing::debug!(address = %endpoints.get_address(*endpoint), "node does not answer probes");
+                endpoints.mark_unreachable(*endpoint);
+            }
         }
     }
 

@@ -202,7 +202,7 @@ impl RequestDriver<'_> {
             }
             let is_down = attempt.was_up
                 && !endpoints.is_up(attempt.endpoint)
-                && endpoints.find_other_up(attempt.endpoint).is_some();
+                && !endpoints.list_references(attempt.endpoint).is_empty();
             let probe_delay = base_probe_delay + 2 * endpoints.get_round_trip();
             let is_silent = attempt.started_at.elapsed() >= probe_delay
                 && !endpoints.has_answered_since(attempt.endpoint, now - probe_delay);

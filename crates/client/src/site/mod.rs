@@ -37,6 +37,7 @@ pub use self::sync::SyncOutcome;
 use crate::connection::{Connection, Direction, Request, create_transport};
 use crate::{ClientError, ClientOptions, Result};
 
+const MAX_CONCURRENT_DECODES: usize = 6;
 const IDENTITY_FILE: &str = "identity";
 const HIGH_WATER_MARK_FILE: &str = "high-water-mark";
 const LAYOUT_FILE: &str = "layout";
@@ -71,6 +72,8 @@ struct SiteState {
     /// Locked while it is written, so that the file never moves backwards.
     durable_high_water_mark: Mutex<Version>,
     download_lock: tokio::sync::Mutex<()>,
+    /// Bounds the memory of downloaded stripes that are being decoded.
+    decode_permits: tokio::sync::Semaphore,
     prepare_lock: tokio::sync::Mutex<()>,
     maintenance_lock: tokio::sync::Mutex<()>,
 }
@@ -120,6 +123,7 @@ impl Site {
             high_water_mark: AtomicU64::new(high_water_mark.0),
             durable_high_water_mark: Mutex::new(high_water_mark),
             download_lock: Default::default(),
+            decode_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODES),
             prepare_lock: Default::default(),
             maintenance_lock: Default::default(),
         };

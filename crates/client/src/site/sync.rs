@@ -279,6 +279,7 @@ impl Site {
                 let (weights, checksum) = key.decode_weights(&layout, &encoded, held_weights.as_deref())?;
                 cache.write_stripe(key, checksum, &weights).map(|()| weights)
             };
+            let _decode_permit = self.state.decode_permits.acquire().await;
             match run_compute(store).await {
                 // The held stripe may have been damaged, so the next request asks for the whole stripe.
                 Err(ClientError::InvalidResponse(_)) if held.is_some() => held = None,

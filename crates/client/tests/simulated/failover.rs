@@ -71,6 +71,22 @@ fn node_that_only_this_site_cannot_reach_is_left() {
 }
 
 #[test]
+fn several_silent_nodes_are_left_together_whichever_they_are() {
+    for reachable_index in 0..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            let north = cluster.create_site("north");
+            let reachable_host = format!("node-{reachable_index}:");
+            north.link.set_shape(20.0, 300);
+            north.link.set_faults(move |request| (!request.contains(&reachable_host)).then_some(Fault::Hang));
+            let (site, started_at) = (north.open().await, Instant::now());
+            site.get_round().await.unwrap();
+            let elapsed = started_at.elapsed();
+            assert!(elapsed < Duration::from_secs(4), "{elapsed:?} when only node {reachable_index} answers");
+        });
+    }
+}
+
+#[test]
 fn request_that_hangs_behind_a_single_address_is_hedged() {
     for pattern in ["POST https://node-0:1/v1/submissions", "PUT", "/commit"] {
         run_with_cluster(async |cluster| {
