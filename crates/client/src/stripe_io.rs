@@ -7,7 +7,7 @@ use moefed_protocol::{ModelLayout, StripeIndex};
 use crate::ClientError;
 
 /// Bounds the f32 bytes of the stripes in progress. Each needs about three buffers of its size.
-const PARALLEL_STRIPE_BYTES: usize = 32 << 20;
+const PARALLEL_STRIPE_BYTES: usize = 16 << 20;
 
 /// Called from several threads at once, in any order, and possibly more than once for a stripe.
 pub trait StripeSource: Send + Sync {
