@@ -19,11 +19,6 @@ use crate::commands::Command;
 use crate::context::Context;
 use crate::exit::ExitStatus;
 
-/// A node frees most buffers on another thread than the one that allocated them. With glibc's allocator it used 14 to
-/// 22% more CPU (journal/round-speed.md).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Fault-tolerant federated training of mixture-of-experts models.
 #[derive(Parser)]
 #[command(name = "moefed", version, after_help = AFTER_HELP)]
@@ -43,6 +38,7 @@ Examples:
 Exit status: 0 success, 1 failure or a failed check, 2 bad usage or input, 3 refused, 4 unavailable until --timeout.";
 
 fn main() -> ExitCode {
+    moefed_platform::configure_allocator();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {

@@ -18,7 +18,7 @@ use crate::peer_api::format_read_operation;
 use crate::peers::Peers;
 
 /// Holds the bases that base-aware chunks are decoded against, and the versions that downloads are encoded from.
-const WEIGHTS_CACHE_BYTES: usize = 192 << 20;
+const WEIGHTS_CACHE_BYTES: usize = 160 << 20;
 
 pub(crate) type Weights = Arc<Vec<f32>>;
 

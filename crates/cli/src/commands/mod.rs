@@ -82,7 +82,7 @@ impl Command {
     }
 }
 
-/// Large computations have their own threads. More async workers only add wake-ups and per-thread allocator memory.
+/// Large computations have their own threads. More async workers only add wake-ups.
 const MAX_WORKER_COUNT: usize = 8;
 
 fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
