@@ -10,7 +10,7 @@ use moefed_provision::site_list::read_site_names;
 use moefed_provision::{Deployment, Description, LockedDeployment};
 use serde_json::json;
 
-use super::cluster_start::StartCommand;
+use super::local_cluster::StartCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::describe::format_list;

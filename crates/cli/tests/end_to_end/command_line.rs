@@ -25,7 +25,7 @@ fn read_node_pids(directory: &Path) -> [Pid; 3] {
 }
 
 #[test]
-fn cluster_start_outlives_a_node_stops_all_on_sigterm_and_starts_the_same_cluster_again() {
+fn local_cluster_outlives_a_node_stops_all_on_sigterm_and_starts_the_same_cluster_again() {
     let directory = tempfile::tempdir().unwrap();
     let (model_path, data_directory) = (directory.path().join("model.safetensors"), directory.path().join("run dir"));
     let model = Model::generate(&mut StdRng::seed_from_u64(1), 0..EXPERT_COUNT, 0.05);

@@ -245,7 +245,7 @@ mod tests {
 
     /// Stripe `s` is on nodes `s`, `s + 1` and `s + 2`. Only node 0 is configured.
     fn create_endpoints(node_count: u32, connect_to_nodes: bool) -> Endpoints {
-        let config = ConnectionConfig { addresses: vec!["node0:1".into()], ca_file: None, connect_to_nodes };
+        let config = ConnectionConfig { addresses: vec!["host-0:1".into()], ca_file: None, connect_to_nodes };
         let mut endpoints = Endpoints::new(&config, 0, 16).unwrap();
         endpoints.set_cluster_info(&ClusterInfo {
             cluster_id: "test".into(),
@@ -253,7 +253,7 @@ mod tests {
                 .map(|id| NodeEndpoint {
                     id: NodeId(id),
                     name: format!("node{id}"),
-                    api_address: format!("node{id}:1"),
+                    api_address: format!("host-{id}:1"),
                 })
                 .collect(),
             placement_epoch: 0,

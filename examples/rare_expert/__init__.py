@@ -1,0 +1,1 @@
+"""The rare-expert experiment: three small clinics among many large sites. See README.md."""
