@@ -21,7 +21,7 @@ use crate::key::{BlobClass, BlobKey};
 use crate::segment::{Extent, RecordHeader, SegmentId, encode_blob_record, get_record_bytes, write_footer};
 use crate::{SharedState, StoreError};
 
-/// A batch ends with the blob that reaches this length. Larger batches add latency and no throughput.
+/// A batch ends with the blob that reaches this length, which the disk writes in about 4 ms.
 const BATCH_BYTES: usize = 4 << 20;
 /// Chunks that follow a commit wait until this long after its start, unless [`MIN_BATCH_BYTES`] are queued. On a fast
 /// disk each would otherwise get its own fsync, which costs more CPU than decoding it (journal/round-speed.md).

@@ -1,7 +1,4 @@
-//! A TCP socket with byte counters and a read buffer.
-//!
-//! rustls reads about 4 KiB at a time, so the buffer replaces many system calls with one. It is allocated only while
-//! data is arriving: an idle connection holds none.
+//! A TCP socket with the options that every connection needs, and byte counters.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,9 +8,6 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-/// Below the size at which the allocator maps fresh pages.
-const READ_BUFFER_BYTES: usize = 120 << 10;
 
 /// Bounds the unsent bytes in the kernel, so that keep-alive pings and progress reports stay timely on a slow link.
 #[cfg(target_os = "linux")]
@@ -27,8 +21,6 @@ pub(super) struct ByteCounters {
 
 pub(super) struct Socket {
     stream: TcpStream,
-    buffer: Vec<u8>,
-    consumed_bytes: usize,
     counters: Arc<ByteCounters>,
 }
 
@@ -37,38 +29,15 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        Ok(Self { stream, buffer: Vec::new(), consumed_bytes: 0, counters })
-    }
-
-    fn poll_fill_buffer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.buffer.clear();
-        self.consumed_bytes = 0;
-        loop {
-            if self.stream.poll_read_ready(context)?.is_pending() {
-                self.buffer = Vec::new();
-                return Poll::Pending;
-            }
-            self.buffer.reserve_exact(READ_BUFFER_BYTES);
-            match self.stream.try_read_buf(&mut self.buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => {
-                    self.counters.received_bytes.fetch_add(result? as u64, Ordering::Relaxed);
-                    return Poll::Ready(Ok(()));
-                }
-            }
-        }
+        Ok(Self { stream, counters })
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.consumed_bytes == self.buffer.len() {
-            ready!(self.poll_fill_buffer(context))?;
-        }
-        let unread = &self.buffer[self.consumed_bytes..];
-        let byte_count = unread.len().min(output.remaining());
-        output.put_slice(&unread[..byte_count]);
-        self.consumed_bytes += byte_count;
+        let previous_bytes = output.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, output))?;
+        self.counters.received_bytes.fetch_add((output.filled().len() - previous_bytes) as u64, Ordering::Relaxed);
         Poll::Ready(Ok(()))
     }
 }
