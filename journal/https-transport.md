@@ -1,0 +1,62 @@
+# The HTTPS transport and link shaping
+
+## Problem
+
+One transport serves two very different links: a site at 20 to 100 Mbps with up to 300 ms of round trip, of which a node
+has thousands, and a peer at gigabits, of which it has a few. Every byte crosses TLS up to six times (one upload and two
+copies, each at both ends), so its CPU cost counts against the server's budget.
+
+hyper's connection API is used directly instead of a pooling client, for three things that a pool hides: a connection per
+lane, so that Raft never waits behind a chunk; errors that name their stage; and a socket that can be shaped below TLS.
+
+## Sizes
+
+| Setting | Value | Reason |
+|---|---|---|
+| Stream window | 5 MiB | The largest chunk needs no window update. The default of 1 MiB allows 28 Mbps at 300 ms. |
+| Connection window | 8 MiB from sites, 64 MiB otherwise | It costs memory only while a handler leaves a body unread. |
+| Frame | 64 KiB from sites, 256 KiB otherwise | The receiver keeps a buffer of one frame per connection. |
+| `TCP_NOTSENT_LOWAT` | 256 KiB | Otherwise a ping waits behind 4 MB of send buffer, which is 32 s at 1 Mbps. |
+| Ping interval and timeout | 3 s between nodes, 15 s from sites | After a partition TCP backs off for as long as the partition lasted; a new connection does not. |
+
+4,000 connections that had each carried 250 KB took 122 KiB each, both ends together.
+
+## What each choice gains
+
+`cargo bench -p moefed-platform` uploads 250 KB bodies over one loopback connection. For this table it ran on two threads
+with glibc's allocator, with one choice changed at a time, in alternation. CPU time is that of client and server together.
+The machine was shared, at a load average of 70 to 250 on 32 cores, so differences under 15% mean little.
+
+| Variant | Runs | Site limits, CPU s/GB | Peer limits, CPU s/GB |
+|---|---|---|---|
+| As chosen | 9 | 2.23 to 2.79, median 2.45 | 1.86 to 2.37, median 2.10 |
+| With a 120 KiB read buffer below TLS | 9 | 2.22 to 2.89, median 2.47 | 1.44 to 2.40, median 2.05 |
+| That, with 16 KiB frames | 3 | 2.81 to 3.40 | 2.57 to 2.90 |
+| That, with AES-256-GCM instead of AES-128-GCM | 3 | 2.83 to 3.19 | 2.19 to 2.29 |
+| That, without `TCP_NOTSENT_LOWAT` | 3 | 2.64 to 3.11 | 1.89 to 2.63 |
+
+- Large frames save about a quarter. AES-128 saves perhaps a tenth. The unsent limit costs nothing.
+- **Wrong guess:** rustls asks for 4 KiB per read, so I expected a read buffer to matter. It cut the `recvfrom` calls from
+  135,000 to 20,000 per 2 GB, and gained nothing, because it adds a copy. It is in commit 9958eb7 and was removed.
+- One connection carried 0.4 to 0.9 GB/s. That is far from loopback's limit and was never measured on an idle machine.
+  In the profile the cipher is 11%, copies in user space 11%, and the kernel 53%, mostly wake-ups, socket copies and page
+  faults. A production node needs 0.25 GB/s over all its peers, so the work stopped here.
+
+## Link shaping
+
+Each direction of a site's link is one FIFO queue with computed departure times, so a late timer delays a packet but does
+not lower the rate, and an idle link earns no burst.
+
+**What failed:** the first version let a socket queue a packet whenever its previous one was due within 60 ms, which needs
+only one timer per packet. The fairness test showed one of four equal transfers ending after 2.6 s instead of 4.1 s.
+Sockets now wait for the queue in FIFO order, at two timers per packet, and packets last 10 ms instead of 5 ms.
+
+| Upload of 5 s, through TLS and HTTP/2 | Ideal | Measured |
+|---|---|---|
+| 20 Mbps, 30 ms | 5.030 s | 5.043 and 5.044 s |
+| 100 Mbps, 300 ms | 5.300 s | 5.475 s, twice |
+| 400 links of 20 Mbps in one process with their server | 5.030 s | 7.2 s on 3.2 cores; 15.1 s on 1.7 cores |
+
+The 3% lost at 100 Mbps is probably the 8 MiB connection window, which is renewed when half of it is used; the link alone
+is exact in the unit tests. The 400 links were short of CPU. They took 4.6 CPU s/GB against about 2.9 unshaped, so shaping
+400 saturated links costs about 1.7 cores.
