@@ -162,7 +162,11 @@ mod tests {
         let flood = reserve_all("flooding");
         assert_eq!(flood.len(), 7);
         let others: Vec<_> = (0..1000).map(|index| reserve_all(&format!("site-{index}"))).collect();
-        assert!(others[..25].iter().all(|reservations| !reservations.is_empty()));
+        // With `free` chunks left, an account gets max(1, (free + 1) / 9) of them, starting from 57.
+        let mut expected_counts = vec![6, 5, 5, 4, 4, 3, 3, 3, 2, 2, 2, 2];
+        expected_counts.extend([1; 16]);
+        expected_counts.resize(others.len(), 0);
+        assert_eq!(others.iter().map(Vec::len).collect::<Vec<_>>(), expected_counts);
         assert_eq!(budget.get_reserved_bytes(), 64 << 20);
         drop((flood, others));
         assert_eq!(budget.get_reserved_bytes(), 0);
