@@ -1,0 +1,354 @@
+"""Checks a history against the promises. Each check yields the evidence of its violations.
+
+The checks use the order of operations on the recording process's clock, and no time that a node reports.
+"""
+
+import bisect
+import itertools
+import math
+import signal
+from collections import Counter, defaultdict
+
+from . import model
+from .cluster import MAX_STALENESS, RETRYABLE_STATUSES
+from .history import select_events
+
+DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
+MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "nonce", "site", "tokens"}
+# An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
+STRIPE_HEADER_BYTES = 10
+MAX_STRIPES_PER_EXPERT = 8
+
+
+def get_input_key(fields):
+    return fields["site"], fields["base_version"], tuple(sorted(fields["tokens"].items()))
+
+
+def get_verdict(receipt):
+    original = receipt.get("original") and receipt["original"]["submission_id"]
+    return *(receipt[key] for key in ("submission_id", "site", "base_version", "status", "round", "reason")), original
+
+
+class Analysis:
+    """Indexes of a history, and the weights that each version must have."""
+
+    def __init__(self, events):
+        self.events = events
+        self.inputs = {event["input_id"]: event for event in self.select_events("input")}
+        self.inputs_by_key = {get_input_key(event): event for event in self.inputs.values()}
+        self.submits = self.select_events("submit")
+        self.decided_submits = [event for event in self.submits if "submission_id" in (event["output"] or {})]
+        self.syncs = self.select_events("sync", exit_status=0)
+        self.reads = self.select_events("read", status=200)
+        self.records = {event["output"]["round"]: event["output"] for event in self.select_events("record", status=200)}
+        self.contributions = [(number, c) for number, record in self.records.items() for c in record["contributions"]]
+        self.rounds_by_id = {contribution["submission_id"]: number for number, contribution in self.contributions}
+        self.revert_rounds = [number for number, record in self.records.items() if record["reverted_to"] is not None]
+        self.begins = self.select_events("begin")
+        self.receipts = [event["output"] for event in self.decided_submits]
+        self.receipts += [receipt for event in self.select_events("receipts") for receipt in event["receipts"]]
+        self.receipts += [event["output"]["receipt"] for event in self.begins if "receipt" in (event["output"] or {})]
+        self.receipts += [receipt["original"] for receipt in self.receipts if receipt.get("original")]
+        self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
+        self.observations = sorted(self.syncs + self.reads, key=lambda event: event["end"])
+        self.highest_versions = list(itertools.accumulate((e["output"]["version"] for e in self.observations), max))
+        self.digests = {version: model.compute_digests(weights) for version, weights in self.compute_versions().items()}
+
+    def select_events(self, kind, **fields):
+        return select_events(self.events, kind, **fields)
+
+    def get_version_before(self, time):
+        """Return the highest version that any client had received at `time`."""
+        index = bisect.bisect_left(self.observations, time, key=lambda event: event["end"])
+        return self.highest_versions[index - 1] if index else 0
+
+    def get_upper_bound(self, key, time):
+        """Return the lowest value of `key` in the linearizable reads that began after `time`."""
+        return min((event["output"][key] for event in self.reads if event["start"] > time), default=math.inf)
+
+    def compute_versions(self):
+        """Merge from version 0 on, from the deltas that the sites wrote, up to the first unusable record."""
+        versions = {0: model.create_initial_weights()}
+        while record := self.records.get(len(versions)):
+            inputs = [self.inputs_by_key.get(get_input_key(contribution)) for contribution in record["contributions"]]
+            if not all(item and item["base_version"] in versions for item in inputs):
+                break
+            contributions = []
+            for item in inputs:
+                deltas = model.create_deltas(item, versions[item["base_version"]])
+                if item["encoding"] == "bf16":
+                    deltas = {name: model.round_to_bf16(tensor) for name, tensor in deltas.items()}
+                contributions.append((item["tokens"], deltas))
+            base = versions.get(record["round"] - 1 if record["reverted_to"] is None else record["reverted_to"])
+            if base is None:
+                break
+            versions[record["round"]] = model.merge_round(base, contributions, record["policy"])
+        return versions
+
+    @property
+    def is_complete(self):
+        return bool(self.select_events("final_status"))
+
+
+def can_base_be_stale(analysis, submit):
+    """Return whether the base of `submit` can have been too old, or reverted, when the command ended."""
+    base, open_round = submit["output"]["base_version"], analysis.get_upper_bound("open_round", submit["end"])
+    return (
+        open_round - 1 - base > MAX_STALENESS
+        or any(base < revert <= open_round for revert in analysis.revert_rounds)
+        or (not analysis.is_complete and open_round not in analysis.records)
+    )
+
+
+def check_acknowledged_submissions(analysis):
+    """P1, P2: an acknowledged submission is in the round on its receipt, and a refused one is in no round."""
+    for receipt in analysis.receipts:
+        expected_round = None if receipt["status"] == "refused" else receipt["round"]
+        actual_round = analysis.rounds_by_id.get(receipt["submission_id"])
+        is_unknown = actual_round is None and expected_round not in analysis.records and not analysis.is_complete
+        if actual_round != expected_round and not is_unknown:
+            yield f"round {actual_round} contains the submission of {receipt}"
+
+
+def check_outages(analysis):
+    """P1: nothing is acknowledged without a majority of replicas, and nothing is read without a quorum."""
+    for outage in analysis.select_events("outage"):
+        successes = [event for event in analysis.first_submits.values() if event["exit_status"] == 0]
+        for event in successes + ([] if outage["has_quorum"] else analysis.observations):
+            if outage["start"] < event["start"] and event["end"] < outage["end"]:
+                yield f"{event} succeeded during {outage}"
+
+
+def check_single_counting(analysis):
+    """P2: a site counts at most once for each base."""
+    counts = Counter((contribution["site"], contribution["base_version"]) for _, contribution in analysis.contributions)
+    yield from (f"(site, base) {key} counts {count} times" for key, count in counts.items() if count > 1)
+
+
+def check_contribution_origins(analysis):
+    """P2: each contribution is an input of its site, with all its counts, and a receipt names the input submitted."""
+    keys_by_id = {}
+    for number, contribution in analysis.contributions:
+        key = keys_by_id[contribution["submission_id"]] = get_input_key(contribution)
+        if key not in analysis.inputs_by_key:
+            yield f"round {number} contains {contribution}, which no site submitted"
+    for event in analysis.decided_submits:
+        key = get_input_key(analysis.inputs[event["input_id"]])
+        if keys_by_id.get(event["output"]["submission_id"], key) != key:
+            yield f"{event} returned the receipt of another input"
+
+
+def check_receipt_stability(analysis):
+    """P2: an id has one verdict, a repeated command prints it again, and so does a repeated begin."""
+    verdicts = defaultdict(set)
+    for receipt in analysis.receipts:
+        verdicts[receipt["submission_id"]].add(get_verdict(receipt))
+    for event in analysis.decided_submits:
+        verdicts[event["input_id"], event["state_generation"]].add(get_verdict(event["output"]))
+    yield from (f"{key} has the verdicts {values}" for key, values in verdicts.items() if len(values) > 1)
+    for event in analysis.begins:
+        receipt = (event["output"] or {}).get("receipt", {})
+        if event["status"] not in RETRYABLE_STATUSES and receipt.get("submission_id") != event["submission_id"]:
+            yield f"a repeated begin did not return the receipt: {event}"
+
+
+def check_permanent_records(analysis):
+    """P2, P5: a round's record never changes, and the cluster lists every verdict that a site received.
+
+    docs/api.md exempts a duplicate with a stale base from the list.
+    """
+    for event in analysis.select_events("record", status=200):
+        if event["output"] != analysis.records[event["output"]["round"]]:
+            yield f"{event} differs from the last record read, {analysis.records[event['output']['round']]}"
+    for listing in analysis.select_events("receipts"):
+        expected_ids = {c["submission_id"] for _, c in analysis.contributions if c["site"] == listing["site"]}
+        expected_ids |= {
+            event["output"]["submission_id"]
+            for event in analysis.decided_submits
+            if event["site"] == listing["site"]
+            and not (event["output"]["reason"] == "duplicate" and can_base_be_stale(analysis, event))
+        }
+        if missing_ids := expected_ids - {receipt["submission_id"] for receipt in listing["receipts"]}:
+            yield f"the receipts of {listing['site']} lack {missing_ids}"
+
+
+def check_weights(analysis):
+    """P3: every download and export is, bit for bit, the requested tensors of one recomputed version."""
+    for event in analysis.syncs + analysis.select_events("export", exit_status=0):
+        version = event["output"]["version"]
+        if version in analysis.digests:
+            names = model.get_shapes(event.get("experts", range(model.EXPERT_COUNT)))
+            expected = {name: analysis.digests[version][name] for name in names}
+            if differing_names := sorted({name for name, _ in expected.items() ^ event["digests"].items()}):
+                yield f"{event['arguments']} has wrong tensors {differing_names} in version {version}"
+        elif analysis.is_complete:
+            yield f"version {version} cannot be recomputed from the records"
+
+
+def check_round_origins(analysis):
+    """P3: a round has submissions or is one requested revert, and has a policy that the operator chose."""
+    policies = [DEFAULT_POLICY] + [event["policy"] for event in analysis.select_events("policy")]
+    reverts = analysis.select_events("revert")
+    request_counts = Counter(event["version"] for event in reverts if event["exit_status"] != 3)
+    if excess := Counter(analysis.records[number]["reverted_to"] for number in analysis.revert_rounds) - request_counts:
+        yield f"the reverts to versions {sorted(excess)} were not requested"
+    for record in analysis.records.values():
+        if record["policy"] not in policies or bool(record["contributions"]) == (record["reverted_to"] is not None):
+            yield f"invalid record {record}"
+    for event in analysis.select_events("revert", exit_status=0):
+        record = analysis.records.get(event["output"]["version"])
+        if record and record["reverted_to"] != event["version"]:
+            yield f"{event} is not in {record}"
+
+
+def check_audits(analysis):
+    """P3: an audit matches, and lists exactly the round's submissions."""
+    for event in analysis.select_events("audit"):
+        if "matches" in (event["output"] or {}) and (record := analysis.records.get(event["version"])):
+            expected_ids = sorted(contribution["submission_id"] for contribution in record["contributions"])
+            if not event["output"]["matches"] or sorted(event["output"]["submission_ids"]) != expected_ids:
+                yield f"{event} does not match the submissions {expected_ids}"
+
+
+def check_monotonic_versions(analysis):
+    """P4: no read or sync returns a version below one that any client received before it began."""
+    for event in analysis.observations:
+        if event["output"]["version"] < (version := analysis.get_version_before(event["start"])):
+            yield f"{event} began after version {version} was observed"
+
+
+def is_verdict_justified(analysis, event):
+    receipt = event["output"]
+    base, number = analysis.inputs[event["input_id"]]["base_version"], receipt["round"]
+    earliest_version = analysis.get_version_before(analysis.first_submits[event["input_id"]]["start"])
+    if receipt["status"] != "refused":
+        staleness = number - 1 - base
+        return (
+            (staleness == 0 if receipt["status"] == "accepted" else 1 <= staleness <= MAX_STALENESS)
+            and earliest_version < number <= analysis.get_upper_bound("open_round", event["end"])
+            and base <= analysis.get_upper_bound("version", event["end"])
+            and not any(base < revert <= number for revert in analysis.revert_rounds)
+        )
+    if receipt["reason"] == "duplicate":
+        original = receipt.get("original")
+        expected = (event["site"], base)
+        return original and original["status"] != "refused" and (original["site"], original["base_version"]) == expected
+    if receipt["reason"] == "unknown_base":
+        return base > earliest_version
+    if receipt["reason"] == "superseded":
+        attempts = {
+            (other["input_id"], other["state_generation"])
+            for other in analysis.submits
+            if other["site"] == event["site"] and analysis.inputs[other["input_id"]]["base_version"] == base
+        }
+        return len(attempts) >= 3
+    return receipt["reason"] in ("stale_base", "expired") and can_base_be_stale(analysis, event)
+
+
+def check_verdicts(analysis):
+    """P5: each verdict follows the table in docs/api.md for some state of the cluster during the command."""
+    for event in analysis.decided_submits:
+        expected_exit_status = 3 if event["output"]["status"] == "refused" else 0
+        if event["exit_status"] != expected_exit_status or not is_verdict_justified(analysis, event):
+            yield f"unjustified verdict {event}"
+
+
+def check_incremental_downloads(analysis):
+    """P6: a sync downloads no expert that its cache holds, and no more bytes than the changed tensors have."""
+    caches = defaultdict(dict)
+    for event in analysis.select_events("sync"):
+        cache = caches[event["site"], event["state_generation"]]
+        if event["exit_status"] != 0:
+            cache.clear()  # An interrupted sync can have replaced any stripe.
+            continue
+        groups = {expert: model.get_expert_shapes(expert) for expert in event["experts"]} | {"gate": model.GATE_SHAPES}
+        changed = {
+            group: shapes
+            for group, shapes in groups.items()
+            if any(cache.get(name) != event["digests"].get(name) for name in shapes)
+        }
+        max_bytes = sum(4 * math.prod(shape) for shapes in changed.values() for shape in shapes.values())
+        max_bytes += len(changed) * MAX_STRIPES_PER_EXPERT * STRIPE_HEADER_BYTES
+        output = event["output"]
+        if not set(output["downloaded_experts"]) <= changed.keys() or output["downloaded_bytes"] > max_bytes:
+            yield f"{event['site']} downloaded {output}, but only {list(changed)} changed ({max_bytes} bytes)"
+        cache.update(event["digests"])
+
+
+def check_access_control(analysis):
+    """P7: a request outside an account's role gets an error."""
+    for event in analysis.select_events("probe"):
+        if event["status"] not in {400, 401, 403, 404} | RETRYABLE_STATUSES:
+            yield f"a forbidden request was not denied: {event}"
+
+
+def check_data_minimization(analysis):
+    """P7: a manifest has only the documented fields, and no node stores a token or a deltas file's metadata."""
+    for event in analysis.select_events("manifest", status=200):
+        if event["output"].keys() != MANIFEST_KEYS:
+            yield f"undocumented manifest fields in {event}"
+    for event in analysis.select_events("scan"):
+        yield from (f"{path} contains the secret of {name}" for path, name in event["matches"])
+
+
+def check_error_kinds(analysis):
+    """Faults cost time only: they cause no final error, no hung command and no exit of a node."""
+    allowed_statuses = {
+        "sync": {0, 4, "killed"},
+        "submit": {0, 4, "killed"},
+        # Retention can release a version before these commands finish.
+        **dict.fromkeys(("export", "audit", "revert"), frozenset({0, 3, 4})),
+        "node_exit": {-signal.SIGKILL},
+        **dict.fromkeys(("read", "record"), RETRYABLE_STATUSES | {200}),
+        "manifest": RETRYABLE_STATUSES | {200, 404, 410},
+    }
+    for event in analysis.events:
+        if event["kind"] in allowed_statuses:
+            is_refusal = event["kind"] == "submit" and (event["output"] or {}).get("status") == "refused"
+            if event.get("exit_status", event.get("status")) not in allowed_statuses[event["kind"]] and not is_refusal:
+                yield f"unexpected result {event}"
+
+
+def check_progress(analysis):
+    """After the faults, every node is ready, every input has a verdict, and every site has the last version."""
+    yield from (event["message"] for event in analysis.select_events("stall"))
+    if not analysis.is_complete:
+        yield "the run did not reach its final state"
+        return
+    if undecided_ids := analysis.inputs.keys() - {event["input_id"] for event in analysis.decided_submits}:
+        yield f"the inputs {sorted(undecided_ids)} have no verdict"
+    status = analysis.select_events("final_status")[0]["status"]
+    last_versions = {event["site"]: event["output"]["version"] for event in analysis.syncs}
+    for site in {event["site"] for event in analysis.inputs.values()}:
+        if last_versions.get(site) != status["version"]:
+            yield f"{site} ended at version {last_versions.get(site)}, expected {status['version']}"
+    node_names = {node["name"] for node in status["nodes"]}
+    for stripe in status["gate"] + [stripe for expert in status["experts"] for stripe in expert["stripes"]]:
+        if len(node_names & set(stripe["replicas"])) < 3:
+            yield f"stripe {stripe} has fewer than 3 replicas among {node_names}"
+
+
+CHECKS = [
+    check_acknowledged_submissions,
+    check_outages,
+    check_single_counting,
+    check_contribution_origins,
+    check_receipt_stability,
+    check_permanent_records,
+    check_weights,
+    check_round_origins,
+    check_audits,
+    check_monotonic_versions,
+    check_verdicts,
+    check_incremental_downloads,
+    check_access_control,
+    check_data_minimization,
+    check_error_kinds,
+    check_progress,
+]
+
+
+def find_violations(events):
+    """Return the evidence of each failed check, by the check's name."""
+    analysis = Analysis(events)
+    return {check.__name__: evidence for check in CHECKS if (evidence := list(check(analysis)))}

@@ -1,0 +1,198 @@
+"""A cluster provisioned as docs/operator-guide.md describes, with its CLI and its HTTP API.
+
+Each run has its own loopback address, so no concurrent run can take the port of a killed node.
+"""
+
+import http.client
+import json
+import os
+import random
+import signal
+import socket
+import ssl
+import subprocess
+import time
+import tomllib
+
+from safetensors.numpy import save_file
+
+from .model import STRIPE_BYTES, create_initial_weights
+from .network import PeerNetwork
+
+INITIAL_NODE_COUNT = 5
+MAX_STALENESS = 1
+# Only a defect exceeds this timeout: recovery takes seconds, also on a loaded machine.
+PROGRESS_TIMEOUT_SECONDS = 240
+RETRYABLE_STATUSES = {None, 429, 503}
+
+
+class ProgressError(Exception):
+    """The cluster did not reach an expected state although no fault was active."""
+
+
+def wait_until(get_result, description):
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise ProgressError(f"timeout after {PROGRESS_TIMEOUT_SECONDS} s waiting for {description}")
+        time.sleep(0.2)
+    return result
+
+
+class Cluster:
+    def __init__(self, binary, directory, history, site_count):
+        self.binary, self.directory, self.history = binary, directory, history
+        self.site_names = [f"site-{index:02}" for index in range(site_count)]
+        self.host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+        self.free_ports = (port for port in range(5000, 10000) if self.is_port_free(port))
+        self.ports = {}
+        self.processes = {}
+        self.network = PeerNetwork(lambda: {name: process.pid for name, process in self.processes.copy().items()})
+        self.settings = ""
+        self.tokens = {}
+
+    def is_port_free(self, port):
+        try:
+            socket.create_server((self.host, port)).close()
+        except OSError:
+            return False
+        return True
+
+    def create_cluster(self, retained_rounds):
+        self.settings = (
+            f'round_duration = "2s"\nreplace_node_after = "6s"\n'
+            f"max_staleness = {MAX_STALENESS}\nretained_rounds = {retained_rounds}\n"
+        )
+        (self.directory / "sites.csv").write_text("\n".join(["site", *self.site_names]))
+        for name in self.provision_nodes(INITIAL_NODE_COUNT):
+            self.start_node(name)
+        admin = tomllib.loads((self.directory / "admin.toml").read_text())
+        self.tokens = {"operator": admin["operator_token"], "auditor": admin["auditor_token"], "anonymous": None}
+        for name in self.site_names:
+            self.tokens[name] = tomllib.loads((self.directory / f"sites/{name}.toml").read_text())["token"]
+        self.tls_context = ssl.create_default_context(cafile=self.directory / "ca.pem")
+        save_file(create_initial_weights(), self.directory / "model.safetensors")
+        self.require_command("cluster", "init", "--model", "model.safetensors", "--stripe-bytes", STRIPE_BYTES)
+
+    def provision_nodes(self, node_count):
+        names = [f"node-{len(self.ports) + offset}" for offset in range(node_count)]
+        for name in names:
+            ports = self.ports[name] = {role: next(self.free_ports) for role in ("api", "relay", "peer")}
+            self.network.add_relay(name, self.host, ports["relay"], ports["peer"])
+        description = f'format = 1\nsites_file = "sites.csv"\n[settings]\n{self.settings}'
+        for name, ports in self.ports.items():
+            description += (
+                f'[[nodes]]\nname = "{name}"\n'
+                f'api_address = "{self.host}:{ports["api"]}"\napi_listen_address = "{self.host}:{ports["api"]}"\n'
+                f'peer_address = "{self.host}:{ports["relay"]}"\npeer_listen_address = "{self.host}:{ports["peer"]}"\n'
+            )
+        (self.directory / "cluster.toml").write_text(description)
+        self.require_command("cluster", "provision", "--description", "cluster.toml")
+        return names
+
+    def get_data_directory(self, name):
+        return self.directory / "nodes" / name / "data"
+
+    def get_running_nodes(self):
+        return sorted(self.processes.copy())
+
+    def start_node(self, name):
+        with (self.directory / f"{name}.log").open("a") as log:
+            command = [self.binary, "node", "--config", f"nodes/{name}/node.toml"]
+            self.processes[name] = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
+
+    def kill_nodes(self, names):
+        processes = {name: self.processes.pop(name) for name in names}
+        for process in processes.values():
+            process.kill()
+        for name, process in processes.items():
+            self.history.record_event("node_exit", node=name, exit_status=process.wait())
+
+    def pause_node(self, name):
+        process = self.processes[name]
+        process.send_signal(signal.SIGSTOP)
+        if process.returncode is None:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume_node(self, name):
+        self.processes[name].send_signal(signal.SIGCONT)
+
+    def stop_cluster(self):
+        self.kill_nodes(self.get_running_nodes())
+        self.network.stop_relays()
+
+    def run_command(self, *arguments, timeout_seconds=20, kill_after_seconds=None):
+        """Run the CLI. `exit_status` is "killed" after `kill_after_seconds`, and "hung" if it ignores its timeout."""
+        arguments = [*map(str, arguments), "--json", "--timeout", f"{timeout_seconds}s"]
+        result = {"arguments": arguments, "start": time.monotonic(), "output": None}
+        try:
+            process = subprocess.run(
+                [self.binary, *arguments],
+                cwd=self.directory,
+                env={name: value for name, value in os.environ.items() if not name.startswith("MOEFED_")}
+                | {"NO_PROXY": self.host},
+                capture_output=True,
+                text=True,
+                timeout=kill_after_seconds or timeout_seconds + PROGRESS_TIMEOUT_SECONDS,
+            )
+            result |= {"exit_status": process.returncode, "output": json.loads(process.stdout or "null")}
+            if process.returncode:
+                result["stderr"] = process.stderr[-1000:]
+        except subprocess.TimeoutExpired:
+            result["exit_status"] = "killed" if kill_after_seconds else "hung"
+        return result | {"end": time.monotonic()}
+
+    def require_command(self, *arguments):
+        result = self.run_command(*arguments, timeout_seconds=PROGRESS_TIMEOUT_SECONDS)
+        self.history.record_event("command", **result)
+        if result["exit_status"] != 0:
+            raise ProgressError(f"command failed: {result}")
+        return result["output"]
+
+    def send_request(self, node, account, method, path, body=None, timeout_seconds=3):
+        """Send one request. `status` is None if no response arrived, and `output` is None unless it is JSON."""
+        result = {"node": node, "account": account, "request": f"{method} {path}", "start": time.monotonic()}
+        headers = {"Authorization": f"Bearer {self.tokens[account]}"} if self.tokens[account] else {}
+        if isinstance(body, dict):
+            body, headers["Content-Type"] = json.dumps(body).encode(), "application/json"
+        port = self.ports[node]["api"]
+        connection = http.client.HTTPSConnection(self.host, port, timeout=timeout_seconds, context=self.tls_context)
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            content = response.read()
+            is_json = "json" in response.getheader("Content-Type", "")
+            result |= {"status": response.status, "output": json.loads(content) if is_json else None}
+        except (OSError, http.client.HTTPException):
+            result |= {"status": None, "output": None}
+        finally:
+            connection.close()
+        return result | {"end": time.monotonic()}
+
+    def require_response(self, node, account, method, path, body=None):
+        def get_final_response():
+            response = self.send_request(node, account, method, path, body, timeout_seconds=30)
+            return None if response["status"] in RETRYABLE_STATUSES else response
+
+        return wait_until(get_final_response, f"{method} {path} on {node}")
+
+    def get_status(self):
+        """Return the status if the ledger has a leader, and otherwise None."""
+        result = self.run_command("status")
+        return result["output"] if result["exit_status"] == 0 and result["output"]["ledger_leader"] else None
+
+    def wait_until_ready(self):
+        """Wait until exactly the running nodes are members and all are ready, and return that status."""
+        last_status = None
+
+        def get_ready_status():
+            nonlocal last_status
+            last_status = self.get_status()
+            readiness = {node["name"]: node["ready"] for node in last_status["nodes"]} if last_status else None
+            return last_status if readiness == dict.fromkeys(self.processes, True) else None
+
+        try:
+            return wait_until(get_ready_status, "every node to be ready")
+        except ProgressError:
+            self.history.record_event("stalled_status", **self.run_command("status"))
+            raise

@@ -1,0 +1,100 @@
+"""One run: a scripted phase that produces each verdict, a concurrent phase with faults, and a final phase."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, ProgressError, wait_until
+from .faults import FaultInjector
+from .history import History, load_events
+from .model import EXPERT_COUNT
+from .observer import Observer
+from .sites import Site
+
+POLLER_COUNT = 3
+
+
+def run_scripted_phase(cluster, sites, observer):
+    """Publish versions 1 to 4 with paused rounds. Version 4 reverts to version 1."""
+
+    def submit_deltas(site, base_version, experts):
+        site.submit_input(site.create_input(base_version, experts))
+        node = cluster.get_running_nodes()[0]
+        cluster.history.record_event("read", **cluster.require_response(node, site.name, "GET", "/v1/round"))
+
+    def close_round(version):
+        cluster.require_command("round", "close")
+        observer.audit_version(version)
+        observer.inspect_round(version, cluster.require_response)
+        first.sync_experts(range(EXPERT_COUNT))
+
+    first, second, third = sites[:3]
+    cluster.require_command("round", "pause")
+    first.sync_experts(range(EXPERT_COUNT))
+    submit_deltas(first, 0, [0, 1])
+    first.submit_input(first.inputs[0])
+    submit_deltas(first, 0, [0])  # duplicate
+    submit_deltas(third, 0, [1, 2])
+    submit_deltas(second, 2, [0])  # unknown_base
+    close_round(1)
+    submit_deltas(second, 0, [0, 3])  # deferred
+    submit_deltas(second, 1, [3])
+    close_round(2)
+    second.submit_input(second.inputs[0])  # The refusal is final although its base is now published.
+    submit_deltas(sites[3], 0, [0])  # stale_base
+    submit_deltas(first, 2, [4])
+    revert = cluster.run_command("model", "revert", "--version", 1, timeout_seconds=PROGRESS_TIMEOUT_SECONDS)
+    cluster.history.record_event("revert", version=1, **revert)
+    submit_deltas(third, 3, [0])  # stale_base, because of the revert
+    first.sync_experts(range(EXPERT_COUNT))
+
+
+def run_fault_phase(cluster, sites, observer, seed, duration_seconds):
+    stop_event = threading.Event()
+    tasks = [site.run_until_stopped for site in sites] + [observer.follow_versions]
+    tasks += [observer.poll_round] * POLLER_COUNT
+    cluster.require_command("round", "resume")
+    with ThreadPoolExecutor(len(tasks)) as executor:
+        futures = [executor.submit(task, stop_event) for task in tasks]
+        try:
+            FaultInjector(cluster, seed).inject_faults(duration_seconds)
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def run_final_phase(cluster, sites, observer):
+    """Require a verdict for every input, and a publication by the round's timer alone."""
+
+    def is_everything_published():
+        status = cluster.get_status()
+        return status and status["acknowledged_count"] == 0 and status["closing_round"] is None
+
+    cluster.require_command("round", "resume")
+    with ThreadPoolExecutor(len(sites)) as executor:
+        list(executor.map(Site.finish_submissions, sites))
+    wait_until(is_everything_published, "the publication of every acknowledged submission")
+    cluster.require_command("round", "pause")
+    for site in sites:
+        site.sync_experts(range(EXPERT_COUNT))
+    observer.collect_final_state()
+
+
+def record_history(binary, directory, seed, site_count, duration_seconds):
+    """Run a cluster in the empty `directory` and return its events. A `duration_seconds` of None injects no faults."""
+    history = History(directory / "history.jsonl")
+    cluster = Cluster(binary, directory, history, site_count)
+    sites = [Site(cluster, name, seed) for name in cluster.site_names]
+    observer = Observer(cluster, seed)
+    try:
+        cluster.create_cluster(retained_rounds=2 + seed % 3)
+        run_scripted_phase(cluster, sites, observer)
+        if duration_seconds is not None:
+            run_fault_phase(cluster, sites, observer, seed, duration_seconds)
+        run_final_phase(cluster, sites, observer)
+    except ProgressError as error:
+        history.record_event("stall", message=str(error))
+    finally:
+        cluster.stop_cluster()
+    observer.scan_node_files()
+    return load_events(history.path)

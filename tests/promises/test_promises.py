@@ -1,0 +1,223 @@
+"""Runs the check with a fixed seed, and shows that each of its checks fails on a history with a planted defect."""
+
+import copy
+import os
+import shutil
+
+import pytest
+
+from . import checks
+from .history import select_events
+from .run import record_history
+
+
+def record_test_history(directory, duration_seconds):
+    binary = shutil.which(os.environ.get("MOEFED_BINARY", "moefed"))
+    assert binary, "MOEFED_BINARY does not name an executable, and moefed is not on the PATH"
+    return record_history(
+        shutil.copy(binary, directory), directory, seed=1, site_count=4, duration_seconds=duration_seconds
+    )
+
+
+def test_promises_hold_under_every_fault(tmp_path):
+    assert checks.find_violations(record_test_history(tmp_path, duration_seconds=0)) == {}
+
+
+@pytest.fixture(scope="module")
+def scripted_events(tmp_path_factory):
+    """A history without faults, whose versions 1 to 4 come from `run_scripted_phase`."""
+    events = record_test_history(tmp_path_factory.mktemp("scripted"), duration_seconds=None)
+    assert checks.find_violations(events) == {}
+    return events
+
+
+def get_records(events, round_number):
+    records = [event["output"] for event in select_events(events, "record", status=200)]
+    return [record for record in records if record["round"] == round_number]
+
+
+def get_submit(events, verdict):
+    submits = select_events(events, "submit")
+    return next(event for event in submits if verdict in (event["output"]["status"], event["output"]["reason"]))
+
+
+def get_sync(events, version):
+    return next(event for event in select_events(events, "sync") if event["output"]["version"] == version)
+
+
+def lose_contribution(events):
+    for record in get_records(events, 1):
+        record["contributions"].pop()
+
+
+def merge_refused_submission(events):
+    for record in get_records(events, 1):
+        record["contributions"][0]["submission_id"] = get_submit(events, "duplicate")["output"]["submission_id"]
+
+
+def count_submission_twice(events):
+    for record in get_records(events, 2):
+        record["contributions"].append(get_records(events, 1)[0]["contributions"][0])
+
+
+def drop_expert_from_contribution(events):
+    for record in get_records(events, 1):
+        record["contributions"][0]["tokens"].popitem()
+
+
+def add_outage(events, operation, has_quorum):
+    times = {"start": operation["start"] - 1e-6, "end": operation["end"] + 1e-6}
+    events.append({"kind": "outage", "has_quorum": has_quorum} | times)
+
+
+def acknowledge_without_replicas(events):
+    add_outage(events, get_submit(events, "accepted"), has_quorum=True)
+
+
+def sync_without_quorum(events):
+    add_outage(events, get_sync(events, 1), has_quorum=False)
+
+
+def change_id_on_retry(events):
+    select_events(events, "submit", input_id="site-00.0")[1]["output"]["submission_id"] = "0" * 64
+
+
+def forget_receipt_on_begin(events):
+    select_events(events, "begin")[0]["output"] = {"state": "pending", "missing_stripes": [0]}
+
+
+def change_record_on_one_node(events):
+    get_records(events, 2)[0]["contributions"].pop()
+
+
+def omit_refusals_from_listing(events):
+    for listing in select_events(events, "receipts"):
+        listing["receipts"] = [receipt for receipt in listing["receipts"] if receipt["status"] != "refused"]
+
+
+def merge_other_deltas(events):
+    select_events(events, "input")[0]["delta_seed"] += 1
+
+
+def weight_router_by_total(events):
+    for record in get_records(events, 1):
+        record["policy"]["gate_weighting"] = "total"
+
+
+def mix_versions(events):
+    get_sync(events, 2)["digests"]["experts.3.bias"] = get_sync(events, 1)["digests"]["experts.3.bias"]
+
+
+def change_unused_expert(events):
+    select_events(events, "export")[-1]["digests"]["experts.9.weight"] = "0"
+
+
+def revert_to_other_version(events):
+    for record in get_records(events, 4):
+        record["reverted_to"] = 2
+
+
+def fail_audit(events):
+    select_events(events, "audit")[0]["output"]["matches"] = False
+
+
+def omit_submission_from_audit(events):
+    select_events(events, "audit")[0]["output"]["submission_ids"].pop()
+
+
+def sync_older_version(events):
+    get_sync(events, 4)["output"]["version"] = 1
+
+
+def read_from_stale_node(events):
+    select_events(events, "read")[-1]["output"]["version"] -= 1
+
+
+def hide_deferral(events):
+    get_submit(events, "deferred")["output"]["status"] = "accepted"
+
+
+def refuse_fresh_base(reason):
+    def refuse_submission(events):
+        submit = get_submit(events, "accepted")
+        submit["exit_status"] = 3
+        submit["output"] |= {"status": "refused", "reason": reason, "round": None}
+
+    refuse_submission.__name__ = f"refuse_fresh_base_as_{reason}"
+    return refuse_submission
+
+
+def defer_across_revert(events):
+    submit = select_events(events, "submit", input_id="site-02.1")[0]
+    submit["exit_status"] = 0
+    submit["output"] |= {"status": "deferred", "reason": None, "round": 5}
+
+
+def download_unchanged_expert(events):
+    get_sync(events, 1)["output"]["downloaded_experts"].append(9)
+
+
+def download_excess_bytes(events):
+    get_sync(events, 1)["output"]["downloaded_bytes"] = get_sync(events, 0)["output"]["downloaded_bytes"]
+
+
+def serve_other_site(events):
+    select_events(events, "probe")[0]["status"] = 200
+
+
+def add_manifest_field(events):
+    select_events(events, "manifest")[0]["output"]["patient_count"] = 7
+
+
+def store_private_marker(events):
+    select_events(events, "scan")[0]["matches"].append(["data/store/0.chunks", "marker"])
+
+
+def crash_node(events):
+    select_events(events, "node_exit")[0]["exit_status"] = 1
+
+
+def fail_submit(events):
+    get_submit(events, "accepted").update(exit_status=1, output={"error": "internal", "kind": "failure"})
+
+
+def withhold_verdict(events):
+    get_submit(events, "deferred").update(exit_status=4, output=None)
+
+
+def stall_cluster(events):
+    events.remove(select_events(events, "final_status")[0])
+
+
+def lose_replica(events):
+    select_events(events, "final_status")[0]["status"]["gate"][0]["replicas"].pop()
+
+
+REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded"]
+MUTATIONS = {
+    checks.check_acknowledged_submissions: [lose_contribution, merge_refused_submission],
+    checks.check_outages: [acknowledge_without_replicas, sync_without_quorum],
+    checks.check_single_counting: [count_submission_twice],
+    checks.check_contribution_origins: [drop_expert_from_contribution],
+    checks.check_receipt_stability: [change_id_on_retry, forget_receipt_on_begin],
+    checks.check_permanent_records: [change_record_on_one_node, omit_refusals_from_listing],
+    checks.check_weights: [merge_other_deltas, weight_router_by_total, mix_versions, change_unused_expert],
+    checks.check_round_origins: [revert_to_other_version, weight_router_by_total],
+    checks.check_audits: [fail_audit, omit_submission_from_audit],
+    checks.check_monotonic_versions: [sync_older_version, read_from_stale_node],
+    checks.check_verdicts: [hide_deferral, defer_across_revert, *map(refuse_fresh_base, REFUSAL_REASONS)],
+    checks.check_incremental_downloads: [download_unchanged_expert, download_excess_bytes],
+    checks.check_access_control: [serve_other_site],
+    checks.check_data_minimization: [add_manifest_field, store_private_marker],
+    checks.check_error_kinds: [crash_node, fail_submit],
+    checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
+}
+
+
+@pytest.mark.parametrize(
+    ("check", "mutate_history"), [(check, mutation) for check in checks.CHECKS for mutation in MUTATIONS[check]]
+)
+def test_check_detects_planted_defect(scripted_events, check, mutate_history):
+    events = copy.deepcopy(scripted_events)
+    mutate_history(events)
+    assert check.__name__ in checks.find_violations(events)
