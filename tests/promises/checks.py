@@ -328,6 +328,18 @@ def check_progress(analysis):
             yield f"stripe {stripe} has fewer than 3 replicas among {node_names}"
 
 
+def check_restore(analysis):
+    """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input."""
+    for event in analysis.select_events("restore"):
+        if (
+            event["version"] <= event["discarded_version"]
+            or event["digests"] != analysis.digests.get(event["backup_version"])
+            or (event["discarded_receipt"] or {}).get("reason") != "stale_base"
+            or (event["new_receipt"] or {}).get("status") != "accepted"
+        ):
+            yield f"wrong state after {event}"
+
+
 CHECKS = [
     check_acknowledged_submissions,
     check_outages,
@@ -345,6 +357,7 @@ CHECKS = [
     check_data_minimization,
     check_error_kinds,
     check_progress,
+    check_restore,
 ]
 
 

@@ -79,6 +79,14 @@ class Cluster:
         for name in names:
             ports = self.ports[name] = {role: next(self.free_ports) for role in ("api", "relay", "peer")}
             self.network.add_relay(name, self.host, ports["relay"], ports["peer"])
+        self.write_description()
+        return names
+
+    def forget_removed_nodes(self, member_names):
+        self.ports = {name: self.ports[name] for name in member_names}
+        self.write_description()
+
+    def write_description(self):
         description = f'format = 1\nsites_file = "sites.csv"\n[settings]\n{self.settings}'
         for name, ports in self.ports.items():
             description += (
@@ -88,7 +96,6 @@ class Cluster:
             )
         (self.directory / "cluster.toml").write_text(description)
         self.require_command("cluster", "provision", "--description", "cluster.toml")
-        return names
 
     def get_data_directory(self, name):
         return self.directory / "nodes" / name / "data"

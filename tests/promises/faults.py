@@ -31,6 +31,7 @@ class FaultInjector:
             self.split_cluster,
             self.block_random_links,
             self.outlast_replacement,
+            self.resume_on_majority,
             self.wipe_disk,
             self.roll_back_disk,
             self.corrupt_stopped_node,
@@ -130,7 +131,7 @@ class FaultInjector:
             self.cluster.resume_node(name)
         return names
 
-    def block_links(self, links, extra_seconds=1.0):
+    def block_links(self, links, extra_seconds=1):
         self.cluster.network.blocked_links = frozenset(links)
         time.sleep(extra_seconds)
         self.hold_fault()
@@ -153,15 +154,47 @@ class FaultInjector:
     def block_random_links(self):
         return self.block_links([link for link in self.list_links() if self.random.random() < 0.35])
 
+    def wait_for_publications(self, description):
+        """Require three more versions. The last one's round opens during the fault."""
+
+        def get_version():
+            status = self.cluster.get_status()
+            return status["version"] if status else 0
+
+        first_version = wait_until(get_version, f"a ledger leader {description}")
+        wait_until(lambda: get_version() > first_version + 2, f"publications {description}")
+
     def outlast_replacement(self):
-        """Keep a node down or isolated for longer than `replace_node_after`."""
-        node = self.choose_node()
-        if self.random.random() < 0.5:
-            return self.block_links([link for link in self.list_links() if node in link], 7)
-        with self.keep_killed([node]):
-            time.sleep(7)
-            self.hold_fault()
-        return node
+        """Keep one node killed, paused or isolated until rounds have gone on and others have taken its stripes."""
+        self.wait_until_healthy()
+        name, mode = self.choose_node(), self.random.choice(["killed", "paused", "isolated"])
+
+        def is_replaced():
+            status = self.cluster.get_status()
+            return status and any(node["name"] == name and node["stripe_count"] == 0 for node in status["nodes"])
+
+        with self.keep_killed([name] if mode == "killed" else []):
+            if mode == "paused":
+                self.cluster.pause_node(name)
+            elif mode == "isolated":
+                self.cluster.network.blocked_links = frozenset(link for link in self.list_links() if name in link)
+            self.wait_for_publications(f"while {name} is {mode}")
+            wait_until(is_replaced, f"the replacement of {name}, which is {mode}")
+            self.cluster.network.blocked_links = frozenset()
+            if mode == "paused":
+                self.cluster.resume_node(name)
+        return name, mode
+
+    def resume_on_majority(self):
+        """Kill all nodes, and resume without one. The last restart ends the nodes' trust in their disks."""
+        self.wait_until_healthy()
+        name = self.choose_node()
+        with self.keep_killed([name]):
+            self.kill_all()
+            self.cluster.require_command("cluster", "resume", "--no-disk-was-restored")
+            self.wait_for_publications(f"after a resume without {name}")
+        self.kill_all()
+        return name
 
     def save_disk_image(self, name):
         image = self.cluster.directory / "images" / name

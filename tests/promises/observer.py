@@ -1,5 +1,6 @@
 """Reads through the HTTP API and the operator's commands, during the faults and after them."""
 
+import contextlib
 import random
 
 from safetensors.numpy import load_file
@@ -109,11 +110,13 @@ class Observer:
         self.history.record_event("final_status", status=status)
 
     def scan_node_files(self):
-        """Search the stopped nodes' data and logs for the sites' private marker and for tokens."""
+        """Search the nodes' data and logs for the sites' private marker and for tokens."""
         secrets = {"marker": PRIVATE_MARKER} | {name: token for name, token in self.cluster.tokens.items() if token}
         paths = [*self.cluster.directory.glob("nodes/*/data/**/*"), *self.cluster.directory.glob("node-*.log")]
         matches = []
-        for path in filter(lambda path: path.is_file(), paths):
-            content = path.read_bytes()
-            matches += [[str(path), name] for name, secret in secrets.items() if secret.encode() in content]
+        for path in paths:
+            # A running node deletes released files concurrently.
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                content = path.read_bytes()
+                matches += [[str(path), name] for name, secret in secrets.items() if secret.encode() in content]
         self.history.record_event("scan", matches=matches)

@@ -1,16 +1,39 @@
-"""One run: a scripted phase that produces each verdict, a concurrent phase with faults, and a final phase."""
+"""One run: a scripted phase that produces each verdict, a concurrent phase with faults, a final phase, a restore."""
 
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, ProgressError, wait_until
 from .faults import FaultInjector
 from .history import History, load_events
-from .model import EXPERT_COUNT
+from .model import EXPERT_COUNT, compute_digests
 from .observer import Observer
 from .sites import Site
 
 POLLER_COUNT = 3
+
+
+def recover_lost_chunks(cluster, contributors):
+    """Delete every copy of round 1's chunks. It must publish once `contributors` sync, which uploads their spools."""
+    names = cluster.get_running_nodes()
+    cluster.kill_nodes(names)
+    if not (paths := list(cluster.directory.glob("nodes/*/data/store/*.chunks"))):
+        raise ProgressError("no file matches nodes/*/data/store/*.chunks")
+    for path in paths:
+        path.unlink()
+    for name in names:
+        cluster.start_node(name)
+
+    def sync_contributors():
+        for site in contributors:
+            site.sync_experts(range(EXPERT_COUNT))
+        return close.done()
+
+    with ThreadPoolExecutor(1) as executor:
+        close = executor.submit(cluster.require_command, "round", "close")
+        wait_until(sync_contributors, "round 1 to publish from the spools")
+        close.result()
 
 
 def run_scripted_phase(cluster, sites, observer):
@@ -21,8 +44,7 @@ def run_scripted_phase(cluster, sites, observer):
         node = cluster.get_running_nodes()[0]
         cluster.history.record_event("read", **cluster.require_response(node, site.name, "GET", "/v1/round"))
 
-    def close_round(version):
-        cluster.require_command("round", "close")
+    def inspect_version(version):
         observer.audit_version(version)
         observer.inspect_round(version, cluster.require_response)
         first.sync_experts(range(EXPERT_COUNT))
@@ -35,10 +57,12 @@ def run_scripted_phase(cluster, sites, observer):
     submit_deltas(first, 0, [0])  # duplicate
     submit_deltas(third, 0, [1, 2])
     submit_deltas(second, 2, [0])  # unknown_base
-    close_round(1)
+    recover_lost_chunks(cluster, [first, third])
+    inspect_version(1)
     submit_deltas(second, 0, [0, 3])  # deferred
     submit_deltas(second, 1, [3])
-    close_round(2)
+    cluster.require_command("round", "close")
+    inspect_version(2)
     second.submit_input(second.inputs[0])  # The refusal is final although its base is now published.
     submit_deltas(sites[3], 0, [0])  # stale_base
     submit_deltas(first, 2, [4])
@@ -80,8 +104,38 @@ def run_final_phase(cluster, sites, observer):
     observer.collect_final_state()
 
 
+def run_restore_phase(cluster, sites, observer):
+    """Back up, publish one more round, lose every disk and restore. Its events have their own history."""
+    [site, *_] = sites
+    cluster.require_command("backup", "create", "backup")
+    backup_version = site.synced_version
+    main_history = cluster.history
+    cluster.history = History(cluster.directory / "restore-history.jsonl")
+    try:
+        site.submit_input(site.create_input(backup_version, [0]))
+        discarded_version = cluster.require_command("round", "close")["version"]
+        site.sync_experts([0])
+        names = cluster.get_running_nodes()
+        cluster.kill_nodes(names)
+        cluster.forget_removed_nodes(names)
+        for name in names:
+            shutil.rmtree(cluster.get_data_directory(name))
+            cluster.start_node(name)
+        cluster.require_command("backup", "restore", "backup")
+        site.sync_experts(range(EXPERT_COUNT))
+        outcome = {"version": site.synced_version, "digests": compute_digests(site.synced_weights)}
+        site.delete_state()
+        outcome["discarded_receipt"] = site.submit_input(site.inputs[-1])["output"]
+        outcome["new_receipt"] = site.submit_input(site.create_input(outcome["version"], [1]))["output"]
+    finally:
+        cluster.history = main_history
+    main_history.record_event("restore", backup_version=backup_version, discarded_version=discarded_version, **outcome)
+    for submission_id in observer.manifests:
+        observer.repeat_begin(names[0], submission_id, cluster.require_response)
+
+
 def record_history(binary, directory, seed, site_count, duration_seconds):
-    """Run a cluster in the empty `directory` and return its events. A `duration_seconds` of None injects no faults."""
+    """Run a cluster in the empty `directory` and return its events. A `duration_seconds` of None skips the faults."""
     history = History(directory / "history.jsonl")
     cluster = Cluster(binary, directory, history, site_count)
     sites = [Site(cluster, name, seed) for name in cluster.site_names]
@@ -92,9 +146,10 @@ def record_history(binary, directory, seed, site_count, duration_seconds):
         if duration_seconds is not None:
             run_fault_phase(cluster, sites, observer, seed, duration_seconds)
         run_final_phase(cluster, sites, observer)
+        observer.scan_node_files()
+        run_restore_phase(cluster, sites, observer)
     except ProgressError as error:
         history.record_event("stall", message=str(error))
     finally:
         cluster.stop_cluster()
-    observer.scan_node_files()
     return load_events(history.path)

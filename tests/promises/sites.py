@@ -124,8 +124,8 @@ class Site:
             self.submit_input(self.random.choice(self.inputs))
 
     def run_until_stopped(self, stop_event):
-        self.timeout_seconds = self.random.choice([2, 20])
         while not stop_event.is_set():
+            self.timeout_seconds = self.random.choice([2, 20])
             self.run_iteration(stop_event)
         self.timeout_seconds = PROGRESS_TIMEOUT_SECONDS
 

@@ -25,7 +25,7 @@ def test_promises_hold_under_every_fault(tmp_path):
 
 @pytest.fixture(scope="module")
 def scripted_events(tmp_path_factory):
-    """A history without faults, whose versions 1 to 4 come from `run_scripted_phase`."""
+    """A history without the fault phase, whose versions 1 to 4 come from `run_scripted_phase`."""
     events = record_test_history(tmp_path_factory.mktemp("scripted"), duration_seconds=None)
     assert checks.find_violations(events) == {}
     return events
@@ -42,7 +42,8 @@ def get_submit(events, verdict):
 
 
 def get_sync(events, version):
-    return next(event for event in select_events(events, "sync") if event["output"]["version"] == version)
+    syncs = select_events(events, "sync", site="site-00")
+    return next(event for event in syncs if event["output"]["version"] == version)
 
 
 def lose_contribution(events):
@@ -193,6 +194,15 @@ def lose_replica(events):
     select_events(events, "final_status")[0]["status"]["gate"][0]["replicas"].pop()
 
 
+def reuse_version_after_restore(events):
+    [restore] = select_events(events, "restore")
+    restore["version"] = restore["discarded_version"]
+
+
+def restore_other_weights(events):
+    select_events(events, "restore")[0]["digests"] = get_sync(events, 1)["digests"]
+
+
 REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded"]
 MUTATIONS = {
     checks.check_acknowledged_submissions: [lose_contribution, merge_refused_submission],
@@ -211,6 +221,7 @@ MUTATIONS = {
     checks.check_data_minimization: [add_manifest_field, store_private_marker],
     checks.check_error_kinds: [crash_node, fail_submit],
     checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
+    checks.check_restore: [reuse_version_after_restore, restore_other_weights],
 }
 
 
