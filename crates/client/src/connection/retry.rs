@@ -80,10 +80,11 @@ impl Connection {
             progressed_at: now,
             last_cause: "no node answered".into(),
         };
-        self.start_rechecks();
         loop {
             driver.max_queued_bytes = driver.max_queued_bytes.max(self.get_queued_bytes(request));
             if driver.is_attempt_due() {
+                // Before every attempt: the nodes that still seem up may all be outside the quorum.
+                self.start_rechecks();
                 driver.start_attempt();
             }
             let check_at = Instant::now() + CHECK_INTERVAL;
