@@ -86,7 +86,7 @@ Each rule was removed from the model, from the code, or from both.
 After correction 3, 800 seeds of each of the three random fault tests passed (0 to 199, 500 to 699, 1000 to 1199 and 1500 to
 1699), as did the three seeds that had failed. Those three fail again when the correction is removed.
 
-## Time to a seat
+## Time to a settled role
 
 Five processes on loopback with TLS and fsync, on a shared 32-core machine at load 40 to 110. A restart of one, two or all five
 takes 0.17 to 0.46 s. Three restarted while the leader ran took 3 s, because the fence waited for its timeout on a leader

@@ -181,7 +181,8 @@ impl Assignment<'_> {
 /// Orders the layers by name, comparing runs of digits as numbers, and gives each the next range of experts.
 fn number_layers(assignments: &[Assignment<'_>], requires_router: bool) -> Result<Vec<MoeLayer>> {
     let mut members = BTreeMap::<&str, Vec<&Assignment<'_>>>::new();
-    for assignment in assignments.iter().filter(|it| is_expert_role(it.role) || it.role == RuleRole::Router) {
+    for assignment in assignments.iter().filter(|member| is_expert_role(member.role) || member.role == RuleRole::Router)
+    {
         members.entry(assignment.captures.layer).or_default().push(assignment);
     }
     let mut members: Vec<_> = members.into_iter().collect();
@@ -213,7 +214,7 @@ fn compute_natural_key(name: &str) -> Vec<(usize, &[u8])> {
 /// Checks that the layer's expert indexes have no gap, and that its fused tensors and routers agree on their count.
 fn count_layer_experts(members: &[&Assignment<'_>]) -> Result<u64> {
     let (separate, stacked): (Vec<&Assignment<'_>>, Vec<_>) =
-        members.iter().partition(|it| it.role == RuleRole::Expert);
+        members.iter().partition(|member| member.role == RuleRole::Expert);
     let indexes: BTreeSet<u64> = separate.iter().map(|member| member.captures.expert).collect();
     if let Some(missing_index) = (0..indexes.len() as u64).find(|index| !indexes.contains(index)) {
         let later = separate.iter().find(|member| member.captures.expert > missing_index).expect("there is a gap");

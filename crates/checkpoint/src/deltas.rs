@@ -11,11 +11,8 @@ use crate::reader::Checkpoint;
 impl Checkpoint {
     /// Checks names, shapes and dtypes: the tensors of the gate and of the experts in `tokens`, and no others.
     pub fn check_deltas(&self, layout: &ModelLayout, tokens: &TokenCounts) -> Result<()> {
-        let expert_count = layout.get_expert_count();
-        if let Some(expert) = tokens.iterate_experts().find(|expert| expert.0 >= expert_count) {
-            let message = format!("the token counts name unknown expert {expert}: expected 0 to {}", expert_count - 1);
-            return Err(CheckpointError::InvalidTokens(message));
-        }
+        let checked = tokens.iterate_experts().try_for_each(|expert| layout.check_expert(expert));
+        checked.map_err(|error| CheckpointError::InvalidTokens(format!("the token counts name {error}")))?;
         // A misspelt name is both unknown and missing. The name that the user wrote is the more useful one.
         if let Some(name) = self.tensors.keys().find(|name| find_tensor(layout, name).is_none()) {
             return Err(CheckpointError::invalid_tensor(name, self.describe_unknown_tensor(layout, tokens)));

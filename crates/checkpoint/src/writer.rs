@@ -58,9 +58,8 @@ impl CheckpointWriter {
     pub fn create(path: impl AsRef<Path>, layout: &ModelLayout, options: ExportOptions) -> Result<Self> {
         let path = path.as_ref();
         let experts = options.experts.unwrap_or_else(|| layout.iterate_experts().collect());
-        if let Some(expert) = experts.last().filter(|expert| expert.0 >= layout.get_expert_count()) {
-            let message = format!("unknown expert {expert}: expected 0 to {}", layout.get_expert_count() - 1);
-            return Err(CheckpointError::InvalidExport(message));
+        if let Some(expert) = experts.last() {
+            layout.check_expert(*expert).map_err(|error| CheckpointError::InvalidExport(error.message))?;
         }
         if path.is_dir() {
             return Err(CheckpointError::invalid_file(path, "the output is a directory, expected a file name"));

@@ -1,9 +1,9 @@
-//! Text for people: tables, quantities, settings and actions.
+//! Text for people: tables, quantities, receipts, settings and actions.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use moefed_protocol::Settings;
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{Receipt, Settings};
 use serde::Serialize;
 
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
@@ -33,6 +33,19 @@ pub fn format_list(values: impl IntoIterator<Item = impl ToString>) -> String {
 /// Returns the name that a unit variant has in JSON.
 pub fn format_variant(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or("-").to_owned()
+}
+
+pub fn format_receipts(receipts: &[Receipt]) -> String {
+    let rows = receipts.iter().map(|receipt| {
+        [
+            receipt.base_version.to_string(),
+            format_variant(receipt.status),
+            format_optional(receipt.round),
+            format_variant(receipt.reason),
+            receipt.submission_id.to_string(),
+        ]
+    });
+    format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], rows)
 }
 
 pub fn list_settings(settings: &Settings) -> [[String; 2]; 8] {

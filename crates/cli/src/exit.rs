@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use moefed_checkpoint::CheckpointError;
 use moefed_client::ClientError;
 use moefed_platform::ConfigError;
+use moefed_protocol::ErrorCode;
 use moefed_protocol::layout::LayoutError;
 use moefed_provision::InputError;
 use moefed_server::NodeError;
@@ -59,8 +60,13 @@ fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatu
         return Some(error.status);
     }
     if let Some(error) = error.downcast_ref::<ClientError>() {
-        let statuses = [ExitStatus::BadInput, ExitStatus::Refused, ExitStatus::Unavailable];
-        return statuses.into_iter().find(|status| *status as u8 == error.get_exit_code());
+        return match (error, error.get_api_code()) {
+            (ClientError::InvalidInput(_), _) | (_, Some(ErrorCode::InvalidInput | ErrorCode::TooLarge)) => {
+                Some(ExitStatus::BadInput)
+            }
+            (ClientError::Unavailable { .. }, _) => Some(ExitStatus::Unavailable),
+            (_, code) => code.map(|_| ExitStatus::Refused),
+        };
     }
     let is_bad_input = error.is::<ConfigError>()
         || error.is::<InputError>()

@@ -39,17 +39,6 @@ impl From<ConfigError> for ClientError {
 }
 
 impl ClientError {
-    /// Returns the exit status of the CLI: 1 other failure, 2 bad input, 3 refused, 4 unavailable.
-    pub fn get_exit_code(&self) -> u8 {
-        match self {
-            Self::InvalidInput(_) => 2,
-            Self::Api(error) if matches!(error.code, ErrorCode::InvalidInput | ErrorCode::TooLarge) => 2,
-            Self::Api(_) => 3,
-            Self::Unavailable { .. } => 4,
-            _ => 1,
-        }
-    }
-
     /// Returns the cluster's error code, if the cluster answered with one.
     pub fn get_api_code(&self) -> Option<ErrorCode> {
         match self {

@@ -21,7 +21,7 @@ pub struct ConsensusStatus {
     pub is_leader: bool,
     /// The node has caught up, holds the whole archive, is in its desired role, and sees no membership change in
     /// progress. It is then safe to restart the next node.
-    pub has_seat: bool,
+    pub has_settled_role: bool,
     /// The nodes without which this restarted node cannot resume, unless [`Consensus::resume_on_majority`] is called.
     pub waiting_for: Vec<u32>,
     /// Empty while the node is recovering.
@@ -123,7 +123,7 @@ impl<M: StateMachine> Consensus<M> {
             member.node_id == node.config.node_id && member.is_voter == status.voters.contains(&member.node_id)
         });
         let committed_index = node.leader.get_contact().and_then(|contact| contact.committed).map_or(0, |id| id.index);
-        status.has_seat = leader.is_some()
+        status.has_settled_role = leader.is_some()
             && node.has_caught_up.load(Ordering::Relaxed)
             && status.applied_index + MAX_LAG_ENTRY_COUNT >= committed_index
             && status.missing_archive_record_count == 0

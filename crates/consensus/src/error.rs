@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use moefed_platform::record::RecordError;
+use moefed_record::RecordError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConsensusError {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_platform::record::{decode_message, encode_message};
+use moefed_record::{decode_message, encode_message};
 use openraft::ReadPolicy;
 use tokio::time::{sleep, timeout};
 

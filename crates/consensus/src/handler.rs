@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use moefed_platform::process;
-use moefed_platform::record::{decode_message, encode_message};
+use moefed_record::{decode_message, encode_message};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use tokio::time::Instant;
 

@@ -74,7 +74,7 @@ impl<M: StateMachine> Node<M> {
             quorum_check_batcher: ReadIndexBatcher::default(),
             partial_snapshot: Mutex::default(),
         });
-        process::spawn(node.clone().run_tasks(raft_config));
+        process::spawn_essential(node.clone().run_tasks(raft_config));
         Ok(node)
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_platform::{Lane, Transport};
+use moefed_record::{decode_message, encode_message};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,

@@ -270,7 +270,7 @@ impl Injector {
             Phase::Publish | Phase::Release => &["Publish"],
             Phase::Move => &["ApplyMovePlan", "CompleteMoves"],
         };
-        let hosts = world.wiretap.wait_for_request(world.choose_item(patterns)).await;
+        let hosts = world.request_monitor.wait_for_request(world.choose_item(patterns)).await;
         if phase == Phase::Release {
             sleep(RELEASE_DELAY).await;
         }
@@ -288,7 +288,8 @@ impl Injector {
 
     async fn pause_before_proposal(&self, duration: Duration) {
         let world = &self.world;
-        let [host, _] = world.wiretap.wait_for_request(world.choose_item(&["confirm-chunks", "report-hashes"])).await;
+        let [host, _] =
+            world.request_monitor.wait_for_request(world.choose_item(&["confirm-chunks", "report-hashes"])).await;
         let Some(process) = world.nodes.iter().find(|node| node.host == host).and_then(Machine::get_process) else {
             return;
         };

@@ -11,9 +11,9 @@ mod history;
 mod machine;
 mod model;
 mod operator;
+mod request_monitor;
 mod scenario;
 mod site;
-mod wiretap;
 mod world;
 
 use std::collections::BTreeMap;

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::history::{Input, SyncRecord};
 use crate::model::{EXPERT_COUNT, Parameters, compute_values_hash};
-use crate::wiretap::create_transport;
+use crate::request_monitor::create_transport;
 use crate::world::{CLUSTER_ID, World, build_token};
 
 /// Runs site `index` until a submission that it began after the faults stopped is acknowledged.

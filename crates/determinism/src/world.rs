@@ -18,8 +18,8 @@ use crate::durability::{DurabilityState, watch_ledger};
 use crate::history::History;
 use crate::machine::Machine;
 use crate::model::Parameters;
+use crate::request_monitor::{self, RequestMonitor};
 use crate::scenario::{Scenario, choose_item};
-use crate::wiretap::{self, Wiretap};
 
 pub const CLUSTER_ID: &str = "simulated";
 pub const OPERATOR: &str = "operator";
@@ -35,7 +35,7 @@ pub struct World {
     pub initial_weights: Parameters,
     pub history: Mutex<History>,
     pub durability: Mutex<DurabilityState>,
-    pub wiretap: Wiretap,
+    pub request_monitor: RequestMonitor,
     pub is_created: watch::Sender<bool>,
     /// Whether the status has shown all nodes ready at least once.
     pub has_been_ready: AtomicBool,
@@ -61,7 +61,7 @@ impl World {
             initial_weights: Parameters::generate(&simulation, 0.05, false),
             history: Mutex::default(),
             durability: Mutex::default(),
-            wiretap: Wiretap::default(),
+            request_monitor: RequestMonitor::default(),
             is_created: watch::Sender::new(false),
             has_been_ready: AtomicBool::new(false),
             have_faults_stopped: watch::Sender::new(false),
@@ -146,7 +146,8 @@ impl World {
             connection: self.build_connection_config(),
         };
         let options = ClientOptions { timeout: RECOVERY_TIMEOUT, ..ClientOptions::default() };
-        Admin::open(config, options, wiretap::create_transport(self, OPERATOR)).expect("the configuration is valid")
+        Admin::open(config, options, request_monitor::create_transport(self, OPERATOR))
+            .expect("the configuration is valid")
     }
 
     pub fn start_nodes(self: &Arc<Self>) {
@@ -164,7 +165,7 @@ impl World {
         let (machine, spec) = (&self.nodes[index], self.build_node_spec(index));
         let process = get_current_process().expect("a node runs in a simulated process");
         let (config, tuning) = (self.build_node_config(index), self.scenario.tuning.clone());
-        let transport = wiretap::create_transport(&self, &machine.host);
+        let transport = request_monitor::create_transport(&self, &machine.host);
         match Node::start_with_tuning(config, tuning, machine.disk.clone(), transport).await {
             Ok(node) => {
                 self.network.serve_router(&spec.api_address, &process, node.get_api_router());

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::admin::{Account, AccountSpec, AccountState, Role};
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode, Hash};
+use moefed_protocol::{ApiError, ErrorCode, Hash, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -22,7 +22,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     /// Adds all of `specs` or none. An account that exists exactly as specified is left as it is.
-    pub fn add(&mut self, specs: &[AccountSpec]) -> Result<(), ApiError> {
+    pub fn add_accounts(&mut self, specs: &[AccountSpec]) -> Result<(), ApiError> {
         let is_new = |spec: &&AccountSpec| self.by_name.get(&spec.name).is_none_or(|account| account.spec != **spec);
         let new_specs: Vec<_> = specs.iter().filter(is_new).collect();
         if self.by_name.len() + new_specs.len() > MAX_ACCOUNT_COUNT {
@@ -39,22 +39,24 @@ impl Accounts {
             }
         }
         for spec in new_specs {
-            self.insert(Account { spec: spec.clone(), state: AccountState::Active });
+            self.insert_account(Account { spec: spec.clone(), state: AccountState::Active });
         }
         Ok(())
     }
 
-    fn insert(&mut self, account: Account) {
+    fn insert_account(&mut self, account: Account) {
         self.names_by_token.insert(account.spec.token_hash, account.spec.name.clone());
         self.by_name.insert(account.spec.name.clone(), account);
     }
 
-    pub fn get(&self, name: &str) -> Result<&Account, ApiError> {
-        self.by_name.get(name).ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown account {name:.80?}")))
+    pub fn get_account(&self, name: &str) -> Result<&Account, ApiError> {
+        self.by_name
+            .get(name)
+            .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown account {}", quote_excerpt(name))))
     }
 
     pub fn check_role(&self, name: &str, role: Role) -> Result<(), ApiError> {
-        let account = self.get(name)?;
+        let account = self.get_account(name)?;
         if account.spec.role != role {
             return Err(ApiError::new(ErrorCode::Forbidden, format!("account {name} lacks the role {role:?}")));
         }
@@ -62,7 +64,7 @@ impl Accounts {
     }
 
     pub fn set_state(&mut self, name: &str, state: AccountState) -> Result<(), ApiError> {
-        let account = self.get(name)?.clone();
+        let account = self.get_account(name)?.clone();
         if account.state == AccountState::Revoked && state != AccountState::Revoked {
             return Err(create_conflict(format!("account {name} is revoked: rotate its token to reinstate it")));
         }
@@ -75,13 +77,13 @@ impl Accounts {
         {
             return Err(create_conflict(format!("account {name} is the only active operator")));
         }
-        self.insert(Account { state, ..account });
+        self.insert_account(Account { state, ..account });
         Ok(())
     }
 
     /// Invalidates the previous token. A revoked account becomes active; a suspended one stays suspended.
     pub fn rotate_token(&mut self, name: &str, token_hash: Hash) -> Result<(), ApiError> {
-        let mut account = self.get(name)?.clone();
+        let mut account = self.get_account(name)?.clone();
         if account.spec.token_hash == token_hash && account.state != AccountState::Revoked {
             return Ok(());
         }
@@ -93,14 +95,14 @@ impl Accounts {
         if account.state == AccountState::Revoked {
             account.state = AccountState::Active;
         }
-        self.insert(account);
+        self.insert_account(account);
         Ok(())
     }
 }
 
 impl Ledger {
     pub fn get_account(&self, name: &str) -> Result<&Account, ApiError> {
-        self.accounts.get(name)
+        self.accounts.get_account(name)
     }
 
     pub fn find_account_by_token(&self, token_hash: &Hash) -> Option<&Account> {

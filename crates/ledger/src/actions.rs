@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use moefed_platform::record::encode_message;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Role};
 use moefed_protocol::{ApiError, Hash, Version};
+use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value, format_action_key};
@@ -86,7 +86,7 @@ impl Ledger {
                 self.pinned_versions.remove(version);
                 self.release_expired_data();
             }
-            AdminAction::AddAccounts { accounts } => self.accounts.add(accounts)?,
+            AdminAction::AddAccounts { accounts } => self.accounts.add_accounts(accounts)?,
             AdminAction::SetAccountState { name, state } => self.accounts.set_state(name, *state)?,
             AdminAction::RotateToken { name, token_hash } => self.accounts.rotate_token(name, *token_hash)?,
             AdminAction::AddNode { node } => self.add_node(node)?,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use moefed_platform::record::{RecordError, decode_record, encode_record};
 use moefed_protocol::Version;
+use moefed_record::{RecordError, decode_record, encode_record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use moefed_platform::record::encode_message;
 use moefed_protocol::admin::{AccountSpec, Genesis, Role};
 use moefed_protocol::backup::{Backup, Restore};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
 use moefed_protocol::{ApiError, Hash, Receipt, RefusalReason, Version};
+use moefed_record::encode_message;
 
 use crate::archive::{
     ArchiveRecords, SiteHistories, decode_value, encode_value, format_action_key, format_history_key, format_round_key,
@@ -19,7 +19,7 @@ use crate::receipts::create_refusal;
 use crate::state::{check_hash_count, create_conflict};
 use crate::{BaseHistory, Ledger, Outcome, Response};
 
-/// Leaves room for later rounds, and keeps versions exact in JSON parsers that use f64.
+/// Leaves version numbers for later rounds, and keeps versions exact in JSON parsers that use f64.
 const MAX_RESTORED_VERSION: Version = Version(1 << 52);
 
 impl Ledger {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, StripeIndex};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, StripeIndex, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::count_zone_peers;
@@ -52,7 +52,7 @@ fn validate_address(kind: &str, address: &str) -> Result<(), ApiError> {
     if is_valid {
         return Ok(());
     }
-    Err(ApiError::invalid_input(format!("{kind} {address:.80?} is not of the form host:port")))
+    Err(ApiError::invalid_input(format!("{kind} {} is not of the form host:port", quote_excerpt(address))))
 }
 
 impl Ledger {
@@ -104,7 +104,8 @@ impl Ledger {
         let replica_count = self.placement.stripes.iter().map(|stripe| stripe.replicas.len()).max().unwrap_or(1);
         let other_count = self.nodes.values().filter(|other| other.is_eligible() && other.spec.name != name).count();
         let record = self.nodes.values_mut().find(|record| record.spec.name == name);
-        let record = record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown node {name:.80?}")))?;
+        let record = record
+            .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown node {}", quote_excerpt(name))))?;
         if record.state == NodeState::Active && other_count < replica_count {
             return Err(create_conflict(format!(
                 "without node {name}, {other_count} nodes are in service for {replica_count} replicas: add a node first"

@@ -38,31 +38,31 @@ pub struct Planner {
 struct Loads(BTreeMap<NodeId, isize>);
 
 impl Loads {
-    fn count(stripes: &[StripePlacement]) -> Self {
+    fn count_stripes(stripes: &[StripePlacement]) -> Self {
         let mut loads = Self::default();
         for stripe in stripes {
-            stripe.replicas.iter().for_each(|node| loads.add(*node, 1));
+            stripe.replicas.iter().for_each(|node| loads.add_load(*node, 1));
             stripe.replica_move.into_iter().for_each(|replica_move| loads.apply_move(replica_move));
         }
         loads
     }
 
-    fn get(&self, node: NodeId) -> isize {
+    fn get_load(&self, node: NodeId) -> isize {
         self.0.get(&node).copied().unwrap_or(0)
     }
 
-    fn add(&mut self, node: NodeId, stripe_count: isize) {
+    fn add_load(&mut self, node: NodeId, stripe_count: isize) {
         *self.0.entry(node).or_default() += stripe_count;
     }
 
     fn apply_move(&mut self, ReplicaMove { outgoing, incoming }: ReplicaMove) {
-        self.add(incoming, 1);
-        self.add(outgoing, -isize::from(outgoing != incoming));
+        self.add_load(incoming, 1);
+        self.add_load(outgoing, -isize::from(outgoing != incoming));
     }
 
     /// Returns how much more the outgoing node holds than the incoming one.
     fn get_difference(&self, replica_move: ReplicaMove) -> isize {
-        self.get(replica_move.outgoing) - self.get(replica_move.incoming)
+        self.get_load(replica_move.outgoing) - self.get_load(replica_move.incoming)
     }
 }
 
@@ -75,12 +75,12 @@ impl Planner {
 
     pub fn plan_moves(&self) -> MovePlan {
         let mut changes = Vec::new();
-        let mut total_loads = Loads::count(&self.placement.stripes);
+        let mut total_loads = Loads::count_stripes(&self.placement.stripes);
         let stripes: Vec<_> = self.layout.iterate_stripes().collect();
         let get_group = |stripe: &StripeIndex| self.layout.get_stripe(*stripe).group;
         for group_stripes in stripes.chunk_by(|left, right| get_group(left) == get_group(right)) {
             let placements = &self.placement.stripes[group_stripes[0].to_usize()..][..group_stripes.len()];
-            let mut group_loads = Loads::count(placements);
+            let mut group_loads = Loads::count_stripes(placements);
             for (index, stripe) in group_stripes.iter().zip(placements) {
                 if stripe.replica_move.is_some() {
                     changes.extend(self.is_move_obsolete(stripe).then_some((*index, None)));
@@ -119,7 +119,7 @@ impl Planner {
     fn is_fullest_in_zone(&self, node: NodeId, loads: &Loads) -> bool {
         let zone = &self.nodes[&node].spec.zone;
         let mut zone_nodes = self.nodes.values().filter(|other| other.is_eligible() && other.spec.zone == *zone);
-        zone_nodes.all(|other| loads.get(other.spec.id) <= loads.get(node))
+        zone_nodes.all(|other| loads.get_load(other.spec.id) <= loads.get_load(node))
     }
 
     fn choose_move(&self, stripe: &StripePlacement, group_loads: &Loads, total_loads: &Loads) -> Option<ReplicaMove> {
@@ -132,7 +132,7 @@ impl Planner {
             (self.count_added_zone_conflicts(stripe, *replica_move), Reverse(differences))
         };
         if stripe.replicas.len() < REPLICA_COUNT
-            && let Some(incoming) = targets.clone().min_by_key(|node| total_loads.get(*node))
+            && let Some(incoming) = targets.clone().min_by_key(|node| total_loads.get_load(*node))
         {
             return Some(ReplicaMove { outgoing: incoming, incoming });
         }

@@ -111,7 +111,7 @@ impl Ledger {
     }
 
     pub(crate) fn record_stale_refusal(&mut self, site: &str, id: SubmissionId, base_version: Version) -> Response {
-        self.accounts.get(site)?;
+        self.accounts.get_account(site)?;
         let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
         if base_version < self.min_base && !is_recorded {
             let refusal = create_refusal(site, id, base_version, RefusalReason::StaleBase);

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use moefed_platform::record::encode_message;
 use moefed_protocol::admin::{Genesis, Role};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode, Hash, ModelLayout, NodeId, Placement, Settings, SubmissionId, Version};
+use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
@@ -107,7 +107,7 @@ impl Ledger {
             versions: BTreeMap::from([(Version(0), genesis.stripe_hashes.as_slice().into())]),
             ..Self::default()
         };
-        ledger.accounts.add(&genesis.accounts)?;
+        ledger.accounts.add_accounts(&genesis.accounts)?;
         for node in &genesis.nodes {
             ledger.insert_node(node.clone())?;
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use moefed_protocol::admin::Role;
 use moefed_protocol::limits::MAX_PENDING_PER_BASE;
-use moefed_protocol::{ApiError, Manifest, Receipt, RefusalReason, SubmissionId, Verdict, Version};
+use moefed_protocol::{ApiError, Manifest, Receipt, RefusalReason, SubmissionId, Verdict, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::create_refusal;
@@ -44,8 +44,9 @@ impl Ledger {
         let layout = self.layout.as_ref().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?;
         if manifest.cluster_id != self.cluster_id {
             return Err(ApiError::invalid_input(format!(
-                "the manifest is for cluster {:.80?}, but this is cluster {:?}",
-                manifest.cluster_id, self.cluster_id
+                "the manifest is for cluster {}, but this is cluster {:?}",
+                quote_excerpt(&manifest.cluster_id),
+                self.cluster_id
             )));
         }
         manifest.validate(layout, self.settings.max_token_count)

@@ -66,6 +66,6 @@ pub trait FileSystem: Send + Sync {
 }
 
 /// Returns the directory that holds the entry of `path`.
-pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

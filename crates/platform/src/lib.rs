@@ -10,7 +10,6 @@ pub mod file_system;
 mod https;
 mod os_file_system;
 pub mod process;
-pub mod record;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 pub mod transport;

@@ -3,9 +3,11 @@
 //! Inside a simulation, each function acts on the simulated process whose task calls it.
 
 use std::future::Future;
+use std::panic::AssertUnwindSafe;
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
@@ -32,6 +34,17 @@ where
 {
     return_if_simulated!(process => process.spawn(future));
     tokio::spawn(future)
+}
+
+/// Spawns a task without which a node cannot work. If it panics the process stops, so that the other nodes fail over:
+/// a node that only lost the task would keep answering heartbeats.
+pub fn spawn_essential(future: impl Future<Output = ()> + Send + 'static) {
+    return_if_simulated!(process => drop(process.spawn(future)));
+    tokio::spawn(async move {
+        if AssertUnwindSafe(future).catch_unwind().await.is_err() {
+            abort_process("an essential task panicked");
+        }
+    });
 }
 
 /// Runs file-system calls off the async workers. `work` completes even if the caller is cancelled.

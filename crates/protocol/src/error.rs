@@ -3,6 +3,15 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// Quotes the first 80 characters of `text` for an error message. `{:.80?}` does not truncate a string.
+pub fn quote_excerpt(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 80;
+    match text.char_indices().nth(MAX_CHARACTER_COUNT) {
+        Some((offset, _)) => format!("{:?}...", &text[..offset]),
+        None => format!("{text:?}"),
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -70,5 +79,22 @@ impl ApiError {
 
     pub fn with_retry_after_ms(self, retry_after_ms: u64) -> Self {
         Self { retry_after_ms: Some(retry_after_ms), ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn excerpt_is_escaped_and_ends_at_a_character_boundary() {
+        assert_eq!(quote_excerpt("a\nb"), r#""a\nb""#);
+        assert_eq!(quote_excerpt(&"é".repeat(100_000)), format!("\"{}\"...", "é".repeat(80)));
+    }
+
+    #[test]
+    fn error_for_an_oversized_name_is_short() {
+        let error = crate::limits::validate_name("site", &"x".repeat(100_000)).unwrap_err();
+        assert!(error.message.len() < 300, "the message has {} bytes", error.message.len());
     }
 }

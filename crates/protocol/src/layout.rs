@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_EXPERT_COUNT, MAX_STRIPE_BYTES, MAX_STRIPE_COUNT, MAX_TENSOR_COUNT};
-use crate::{ExpertIndex, StripeIndex, TensorInfo, TensorRole};
+use crate::{ApiError, ExpertIndex, StripeIndex, TensorInfo, TensorRole};
 
 pub const LAYOUT_FORMAT: u32 = 1;
 
@@ -251,6 +251,14 @@ impl ModelLayout {
 
     pub fn get_expert_count(&self) -> u32 {
         self.spec.expert_count
+    }
+
+    pub fn check_expert(&self, expert: ExpertIndex) -> Result<(), ApiError> {
+        let last_expert = self.spec.expert_count - 1;
+        if expert.0 > last_expert {
+            return Err(ApiError::invalid_input(format!("unknown expert {expert}: expected 0 to {last_expert}")));
+        }
+        Ok(())
     }
 
     pub fn iterate_experts(&self) -> impl ExactSizeIterator<Item = ExpertIndex> + use<> {

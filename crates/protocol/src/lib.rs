@@ -15,7 +15,7 @@ pub mod status;
 pub mod submission;
 pub mod tensor;
 
-pub use error::{ApiError, ErrorCode};
+pub use error::{ApiError, ErrorCode, quote_excerpt};
 pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, Version};
 pub use layout::{Group, ModelLayout};
 pub use placement::{NodeSpec, Placement, StripePlacement};

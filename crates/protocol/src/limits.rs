@@ -1,6 +1,6 @@
 //! Fixed limits on input. Anything beyond them is refused before it is processed.
 
-use crate::ApiError;
+use crate::{ApiError, quote_excerpt};
 
 /// A delta's magnitude must be below this value.
 pub const MAX_ABS_DELTA: f32 = 1024.0;
@@ -29,7 +29,8 @@ pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
         return Ok(());
     }
     Err(ApiError::invalid_input(format!(
-        "{kind} name {name:.80?} must have 1 to {MAX_NAME_LENGTH} characters from A-Z, a-z, 0-9, '-', '_' and '.', \
-         and begin with a letter or digit"
+        "{kind} name {} must have 1 to {MAX_NAME_LENGTH} characters from A-Z, a-z, 0-9, '-', '_' and '.', \
+         and begin with a letter or digit",
+        quote_excerpt(name)
     )))
 }

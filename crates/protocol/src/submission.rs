@@ -46,10 +46,7 @@ impl TokenCounts {
             return Err(ApiError::invalid_input("the token counts name no expert"));
         }
         for (expert, count) in &self.0 {
-            if expert.0 >= layout.get_expert_count() {
-                let last_expert = layout.get_expert_count() - 1;
-                return Err(ApiError::invalid_input(format!("unknown expert {expert}: expected 0 to {last_expert}")));
-            }
+            layout.check_expert(*expert)?;
             if !(1..=max_token_count).contains(count) {
                 return Err(ApiError::invalid_input(format!(
                     "the token count of expert {expert} is {count}, expected 1 to {max_token_count}"

@@ -8,6 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
 use moefed_protocol::Hash;
 use moefed_protocol::admin::{AccountSpec, Role};
@@ -17,7 +18,7 @@ use moefed_protocol::limits::validate_name;
 use crate::authority::Listener;
 use crate::deployment::{get_admin_config_path, get_site_config_path};
 use crate::description::TrustAnchor;
-use crate::files::{get_parent_directory, read_input, write_private_file, write_toml};
+use crate::files::{read_input, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
 pub(crate) const OPERATOR_NAME: &str = "operator";

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use moefed_client::{Admin, ClusterSpec, StripeSource};
+use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
 use moefed_protocol::admin::{AccountSpec, Role};
 use moefed_protocol::{ModelLayout, NodeId, NodeSpec};
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::authority::{Authority, Listener};
 use crate::description::NodeDescription;
-use crate::files::{create_private_directory, get_parent_directory, write_private_file, write_toml};
+use crate::files::{create_private_directory, write_private_file, write_toml};
 use crate::{Description, ensure_input};
 
 pub const DEFAULT_VALID_DAYS: u16 = 397;

@@ -5,13 +5,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
 use moefed_protocol::Settings;
 use moefed_protocol::config::{ConfigFormat, NodeResources};
 use moefed_protocol::limits::{REPLICA_COUNT, validate_name};
 use serde::{Deserialize, Serialize};
 
-use crate::files::get_parent_directory;
 use crate::{InputError, ensure_input};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

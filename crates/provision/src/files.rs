@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use moefed_platform::file_system::get_parent_directory;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -39,8 +40,4 @@ pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> 
 
 pub fn write_toml(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
     write_private_file(path, format!("# {comment}\n{}", toml::to_string(value)?))
-}
-
-pub fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -173,10 +173,6 @@ impl LocalCluster {
         node.map(|(_, process)| process).with_context(|| format!("the cluster has no node named {name:?}"))
     }
 
-    pub fn get_node_pid(&self, name: &str) -> Option<u32> {
-        self.get_node(name).ok()?.get_pid()
-    }
-
     pub fn get_node_data_directory(&self, name: &str) -> PathBuf {
         get_node_directory(&self.directory, name).join("data")
     }
@@ -187,14 +183,6 @@ impl LocalCluster {
 
     pub fn start_node(&self, name: &str) -> Result<()> {
         self.get_node(name)?.start()
-    }
-
-    pub fn pause_node(&self, name: &str) -> Result<()> {
-        self.get_node(name)?.pause()
-    }
-
-    pub fn resume_node(&self, name: &str) -> Result<()> {
-        self.get_node(name)?.resume()
     }
 
     /// Kills every node. Everything acknowledged is already durable, so there is nothing to flush.

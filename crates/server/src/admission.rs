@@ -76,7 +76,7 @@ impl ByteBudget {
     }
 
     /// An account's first reservation may exceed its share, so that every site progresses while any memory is free.
-    pub fn try_reserve(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
+    pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
         let mut usage = self.usage.lock();
         let free_bytes = self.capacity_bytes - usage.total_bytes;
@@ -94,11 +94,15 @@ impl ByteBudget {
         Ok(Reservation { budget: self.clone(), account: account.clone(), size_bytes })
     }
 
-    /// Waits briefly for room. Only for requests without a body: the connection would buffer a body meanwhile.
-    pub async fn reserve(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
+    /// Waits briefly for capacity. Only for requests without a body: the connection would buffer a body meanwhile.
+    pub async fn reserve_bytes(
+        self: &Arc<Self>,
+        account: &Arc<str>,
+        size_bytes: usize,
+    ) -> Result<Reservation, ApiError> {
         let deadline = Instant::now() + RESERVE_TIMEOUT;
         loop {
-            match self.try_reserve(account, size_bytes) {
+            match self.try_reserve_bytes(account, size_bytes) {
                 Err(_) if Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
                 result => return result,
             }
@@ -157,7 +161,7 @@ mod tests {
         let budget = ByteBudget::new("upload_memory_bytes", 64 << 20).unwrap();
         let reserve_all = |account: &str| {
             let account = account.into();
-            std::iter::from_fn(|| budget.try_reserve(&account, CHUNK_BYTES).ok()).collect::<Vec<_>>()
+            std::iter::from_fn(|| budget.try_reserve_bytes(&account, CHUNK_BYTES).ok()).collect::<Vec<_>>()
         };
         let flood = reserve_all("flooding");
         assert_eq!(flood.len(), 7);

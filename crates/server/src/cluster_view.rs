@@ -1,6 +1,6 @@
 //! What the ledger leader knows of all nodes, as its heartbeats deliver it. It affects timing only, never a result.
 //!
-//! Silence is measured in this node's own ticks, not in elapsed time, so a node that was paused accuses nobody.
+//! Silence is measured in this node's own ticks, not in elapsed time, so a pause of this node marks no other as down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,7 +37,7 @@ impl ClusterView {
         self.lost_chunks.iter().filter(|chunk| chunk.submission_id == id).map(|chunk| chunk.stripe).collect()
     }
 
-    /// Fails unless a majority of each stripe's replicas has room for its part of `manifest`, which must be valid.
+    /// Fails unless a majority of each stripe's replicas has disk space for its part of `manifest`, which must be valid.
     pub fn check_disk_space(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
         let placements = manifest.chunks.iter().map(|chunk| ledger.get_placement().get_stripe(chunk.stripe));
         let mut full_nodes = self.unreserved_bytes.clone();

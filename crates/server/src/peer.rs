@@ -8,9 +8,9 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::post;
 use bytes::Bytes;
 use moefed_consensus::MAX_PEER_BODY_BYTES;
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_platform::{Lane, TransportError};
 use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec};
+use moefed_record::{decode_message, encode_message};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@ use moefed_ledger::Ledger;
 use moefed_protocol::{ModelLayout, NodeId, StripePlacement};
 
 use crate::cluster_view::ClusterView;
-use crate::status::{Probe, Survey};
+use crate::status::{NodeProbes, Probe};
 
 const MAX_LISTED_COUNT: usize = 12;
 
@@ -22,40 +22,40 @@ fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
 }
 
 /// Returns the most severe problems first.
-pub(crate) fn list_problems(ledger: &Ledger, survey: &Survey, view: &ClusterView) -> Vec<String> {
-    let mut problems = Vec::from_iter(describe_ledger(ledger, survey));
+pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterView) -> Vec<String> {
+    let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
     if let Some(layout) = ledger.get_layout() {
-        let is_reachable = |node| survey.find_probe(node).is_some();
-        if let Some(description) = describe_missing_majority(ledger, survey, is_reachable) {
+        let is_reachable = |node| probes.find_probe(node).is_some();
+        if let Some(description) = describe_missing_majority(ledger, probes, is_reachable) {
             problems.push(format!("There is {description}. Submissions and rounds that need them wait."));
         }
-        problems.extend(describe_lost_chunks(ledger, layout, survey));
+        problems.extend(describe_lost_chunks(ledger, layout, probes));
     }
     if let (Some(round), Some(cause)) = (ledger.get_closing_round(), &view.publication_delay) {
         problems.push(format!("Round {round} is closed but not published: {cause}."));
     }
-    for (node, result) in survey.0.values() {
+    for (node, result) in probes.0.values() {
         match result {
-            Ok(probe) if ledger.is_open() => problems.extend(describe_node(&node.name, probe, survey)),
+            Ok(probe) if ledger.is_open() => problems.extend(describe_node(&node.name, probe, probes)),
             Ok(_) => {}
             Err(cause) => problems.push(format!("{} is down ({cause}).", node.name)),
         }
         let certificates = result.iter().flat_map(|probe| &probe.certificates);
         problems.extend(certificates.filter_map(|certificate| certificate.format_warning(&node.name)));
     }
-    problems.extend(describe_placement(ledger, survey));
+    problems.extend(describe_placement(ledger, probes));
     if ledger.is_paused() {
         problems.push("Rounds are paused: the open round closes only on an operator's command.".to_owned());
     }
     problems
 }
 
-fn describe_ledger(ledger: &Ledger, survey: &Survey) -> Option<String> {
-    if survey.find_leader().is_some() {
+fn describe_ledger(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
+    if probes.find_leader().is_some() {
         return (!ledger.is_open())
             .then(|| "The cluster is not open: the import of its model has not finished.".to_owned());
     }
-    let statuses = || survey.iterate_probes().map(|(_, probe)| &probe.report.consensus);
+    let statuses = || probes.iterate_probes().map(|(_, probe)| &probe.report.consensus);
     let awaited_nodes: BTreeSet<_> = statuses().flat_map(|status| &status.waiting_for).map(|id| NodeId(*id)).collect();
     Some(if statuses().all(|status| status.term == 0) {
         "No node that answers has a ledger: create the cluster, or start the nodes that hold it.".to_owned()
@@ -66,7 +66,7 @@ fn describe_ledger(ledger: &Ledger, survey: &Survey) -> Option<String> {
         format!(
             "The ledger has no leader: the restarted voters wait for {}. Start the missing nodes or, if no disk was \
              restored from an older image, run `moefed cluster resume`.",
-            format_list(awaited_nodes.into_iter().map(|node| survey.get_name(node)))
+            format_list(awaited_nodes.into_iter().map(|node| probes.get_name(node)))
         )
     })
 }
@@ -74,7 +74,7 @@ fn describe_ledger(ledger: &Ledger, survey: &Survey) -> Option<String> {
 /// Names the groups with a stripe for which `is_available` does not hold on a majority, and the nodes at fault.
 pub(crate) fn describe_missing_majority(
     ledger: &Ledger,
-    survey: &Survey,
+    probes: &NodeProbes,
     is_available: impl Fn(NodeId) -> bool,
 ) -> Option<String> {
     let (mut groups, mut nodes) = (BTreeSet::new(), BTreeSet::new());
@@ -84,12 +84,12 @@ pub(crate) fn describe_missing_majority(
             nodes.extend(placement.iterate_holders().filter(|node| !is_available(*node)));
         }
     }
-    let node_names = format_list(nodes.into_iter().map(|node| survey.get_name(node)));
+    let node_names = format_list(nodes.into_iter().map(|node| probes.get_name(node)));
     (!groups.is_empty()).then(|| format!("no majority of replicas for {} without {node_names}", format_list(groups)))
 }
 
-fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, survey: &Survey) -> Vec<String> {
-    let chunks: BTreeSet<_> = survey.iterate_probes().flat_map(|(_, probe)| &probe.report.shard.lost_chunks).collect();
+fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, probes: &NodeProbes) -> Vec<String> {
+    let chunks: BTreeSet<_> = probes.iterate_probes().flat_map(|(_, probe)| &probe.report.shard.lost_chunks).collect();
     let chunks = Vec::from_iter(chunks);
     let submissions = chunks.chunk_by(|left, right| left.submission_id == right.submission_id);
     let descriptions = submissions.filter_map(|chunks| {
@@ -107,9 +107,9 @@ fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, survey: &Survey) 
     descriptions.take(MAX_LISTED_COUNT).collect()
 }
 
-fn describe_node(name: &str, probe: &Probe, survey: &Survey) -> Vec<String> {
+fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> {
     let (shard, mut problems) = (&probe.report.shard, Vec::new());
-    if survey.find_leader().is_some() && !(probe.has_quorum && probe.report.consensus.has_seat) {
+    if probes.find_leader().is_some() && !(probe.has_quorum && probe.report.consensus.has_settled_role) {
         problems.push(format!("{name} has not caught up with the ledger or taken its role in it."));
     }
     if shard.missing_blob_count > 0 {
@@ -132,7 +132,7 @@ fn describe_node(name: &str, probe: &Probe, survey: &Survey) -> Vec<String> {
     problems
 }
 
-fn describe_placement(ledger: &Ledger, survey: &Survey) -> Vec<String> {
+fn describe_placement(ledger: &Ledger, probes: &NodeProbes) -> Vec<String> {
     let stripes = &ledger.get_placement().stripes;
     let is_stuck_on = |node, stripe: &StripePlacement| stripe.replica_move.is_none() && stripe.is_held_by(node);
     let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
@@ -145,7 +145,7 @@ fn describe_placement(ledger: &Ledger, survey: &Survey) -> Vec<String> {
         .map(|node| {
             format!(
                 "{} is out of service but still holds stripes: add a node if there is no spare.",
-                survey.get_name(node)
+                probes.get_name(node)
             )
         })
         .collect()

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
 use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key};
 use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
-use moefed_platform::process::{get_unix_millis, spawn};
+use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::{ApiError, ErrorCode, Version};
 use moefed_shard::LedgerView;
 use parking_lot::Mutex;
@@ -76,7 +76,7 @@ impl ReplicatedLedger {
             latest_version: watch::Sender::default(),
             cached_histories: Mutex::default(),
         });
-        spawn(ledger.clone().track_latest_version());
+        spawn_essential(ledger.clone().track_latest_version());
         ledger
     }
 

@@ -39,15 +39,15 @@ pub(crate) struct Probe {
 
 impl Probe {
     pub fn is_ready(&self) -> bool {
-        self.has_quorum && self.report.consensus.has_seat && self.report.shard.is_reconciled
+        self.has_quorum && self.report.consensus.has_settled_role && self.report.shard.is_reconciled
     }
 }
 
 /// The nodes that were probed, each with its answer or the reason why there is none.
-pub(crate) struct Survey(pub BTreeMap<NodeId, (NodeSpec, Result<Probe, String>)>);
+pub(crate) struct NodeProbes(pub BTreeMap<NodeId, (NodeSpec, Result<Probe, String>)>);
 
-impl Survey {
-    pub async fn collect(context: &NodeContext) -> Self {
+impl NodeProbes {
+    pub async fn probe_nodes(context: &NodeContext) -> Self {
         let probe_node = |node: NodeSpec| async move {
             let result = call_node(context, &node, NodeRequest::Probe, PROBE_TIMEOUT).await;
             (node.id, (node, result.map_err(|error| error.to_string())))
@@ -104,32 +104,32 @@ pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
 
 /// If this node's ledger may be out of date and another node's is not, that node builds the status.
 pub(crate) async fn build_status(context: &NodeContext) -> ClusterStatus {
-    let survey = collect_current_survey(context).await;
-    if !survey.find_probe(context.config.node_id).is_some_and(|probe| probe.has_quorum)
-        && let Some((node, _)) = survey.iterate_probes().find(|(_, probe)| probe.has_quorum)
+    let probes = collect_current_probes(context).await;
+    if !probes.find_probe(context.config.node_id).is_some_and(|probe| probe.has_quorum)
+        && let Some((node, _)) = probes.iterate_probes().find(|(_, probe)| probe.has_quorum)
         && let Ok(status) = call_node(context, node, NodeRequest::BuildStatus, 2 * PROBE_TIMEOUT).await
     {
         return status;
     }
-    context.ledger.read(|ledger| assemble_status(context, ledger, &survey))
+    context.ledger.read(|ledger| assemble_status(context, ledger, &probes))
 }
 
 pub(crate) async fn build_local_status(context: &NodeContext) -> ClusterStatus {
-    let survey = collect_current_survey(context).await;
-    context.ledger.read(|ledger| assemble_status(context, ledger, &survey))
+    let probes = collect_current_probes(context).await;
+    context.ledger.read(|ledger| assemble_status(context, ledger, &probes))
 }
 
 /// Probing this node catches its ledger up, which may reveal other nodes than the ones probed.
-async fn collect_current_survey(context: &NodeContext) -> Survey {
-    let survey = Survey::collect(context).await;
-    let is_current = BTreeSet::from_iter(context.list_nodes().iter().map(|node| node.id)).iter().eq(survey.0.keys());
-    if is_current { survey } else { Survey::collect(context).await }
+async fn collect_current_probes(context: &NodeContext) -> NodeProbes {
+    let probes = NodeProbes::probe_nodes(context).await;
+    let is_current = BTreeSet::from_iter(context.list_nodes().iter().map(|node| node.id)).iter().eq(probes.0.keys());
+    if is_current { probes } else { NodeProbes::probe_nodes(context).await }
 }
 
-fn assemble_status(context: &NodeContext, ledger: &Ledger, survey: &Survey) -> ClusterStatus {
+fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) -> ClusterStatus {
     let list_stripes = |group| {
         let stripes = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_group_stripes(group));
-        stripes.map(|stripe| survey.build_stripe_status(ledger.get_placement().get_stripe(stripe))).collect()
+        stripes.map(|stripe| probes.build_stripe_status(ledger.get_placement().get_stripe(stripe))).collect()
     };
     let experts = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_experts());
     ClusterStatus {
@@ -143,20 +143,20 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, survey: &Survey) -> C
         retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
         pinned_versions: ledger.get_pinned_versions().iter().copied().collect(),
         settings: ledger.get_settings().clone(),
-        ledger_leader: survey.find_leader().map(|node| survey.get_name(node)),
-        nodes: list_node_statuses(ledger, survey),
+        ledger_leader: probes.find_leader().map(|node| probes.get_name(node)),
+        nodes: list_node_statuses(ledger, probes),
         gate: list_stripes(Group::Gate),
         experts: experts.map(|index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) }).collect(),
-        problems: list_problems(ledger, survey, &context.view.get_current()),
+        problems: list_problems(ledger, probes, &context.view.get_current()),
     }
 }
 
-fn list_node_statuses(ledger: &Ledger, survey: &Survey) -> Vec<NodeStatus> {
+fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes) -> Vec<NodeStatus> {
     let mut stripe_counts = BTreeMap::<NodeId, usize>::new();
     for node in ledger.get_placement().stripes.iter().flat_map(StripePlacement::iterate_holders) {
         *stripe_counts.entry(node).or_default() += 1;
     }
-    let statuses = survey.0.values().map(|(spec, result)| {
+    let statuses = probes.0.values().map(|(spec, result)| {
         let (probe, record) = (result.as_ref().ok(), ledger.iterate_nodes().find(|record| record.spec.id == spec.id));
         NodeStatus {
             id: spec.id,

@@ -26,14 +26,14 @@ pub struct RoundHashes {
     pub hashes: Vec<Hash>,
 }
 
-struct Tally {
+struct HashReports {
     /// The previous version, in which each agreed hash replaces its predecessor.
     result: RoundHashes,
     undecided: BTreeMap<StripeIndex, StripePlacement>,
-    reports: BTreeMap<NodeId, BTreeMap<StripeIndex, Hash>>,
+    by_node: BTreeMap<NodeId, BTreeMap<StripeIndex, Hash>>,
 }
 
-impl Tally {
+impl HashReports {
     fn new(ledger: &Ledger, round: Version) -> Option<Self> {
         let submissions = &ledger.get_round(round).filter(|_| ledger.get_closing_round() == Some(round))?.submissions;
         let records = submissions.iter().filter_map(|submission| ledger.get_submission(submission));
@@ -43,13 +43,13 @@ impl Tally {
         Some(Self {
             result: RoundHashes { placement_epoch: placement.epoch, hashes },
             undecided: stripes.into_iter().map(|stripe| (stripe, placement.get_stripe(stripe).clone())).collect(),
-            reports: BTreeMap::new(),
+            by_node: BTreeMap::new(),
         })
     }
 
     fn record_report(&mut self, node: NodeId, report: BTreeMap<StripeIndex, Hash>) {
         let hashes = report.clone();
-        self.reports.insert(node, report);
+        self.by_node.insert(node, report);
         for (stripe, hash) in hashes {
             let Some(placement) = self.undecided.get(&stripe) else { continue };
             if placement.has_majority(|node| self.find_hash(stripe, node) == Some(hash)) {
@@ -60,7 +60,7 @@ impl Tally {
     }
 
     fn find_hash(&self, stripe: StripeIndex, node: NodeId) -> Option<Hash> {
-        self.reports.get(&node)?.get(&stripe).copied()
+        self.by_node.get(&node)?.get(&stripe).copied()
     }
 
     /// Returns the undecided stripes for which `node` and another replica reported different hashes.
@@ -81,28 +81,28 @@ impl Shard {
     /// Returns the next version once a majority of each touched stripe's replicas has made the same weights durable.
     /// Otherwise it fails after about two seconds, naming the experts and nodes that it waits for.
     pub async fn collect_round_hashes(&self, round: Version) -> Result<RoundHashes, ApiError> {
-        let tally = self.ledger.read(|ledger| Tally::new(ledger, round));
-        let mut tally = tally.ok_or_else(|| ApiError::unavailable(format!("round {round} is not closing")))?;
+        let reports = self.ledger.read(|ledger| HashReports::new(ledger, round));
+        let mut reports = reports.ok_or_else(|| ApiError::unavailable(format!("round {round} is not closing")))?;
         let poll = |node, delay: Option<Duration>, stripes_to_rebuild| async move {
             if let Some(delay) = delay {
                 sleep(delay).await;
             }
             (node, self.call_replica(node, REPORT_HASHES, &ReportRequest { round, stripes_to_rebuild }).await)
         };
-        let nodes: BTreeSet<_> = tally.undecided.values().flat_map(StripePlacement::iterate_holders).collect();
+        let nodes: BTreeSet<_> = reports.undecided.values().flat_map(StripePlacement::iterate_holders).collect();
         let mut polls: FuturesUnordered<_> = nodes.into_iter().map(|node| poll(node, None, BTreeSet::new())).collect();
         let deadline = Instant::now() + COLLECT_TIMEOUT;
         while let Ok(Some((node, result))) = timeout_at(deadline, polls.next()).await {
             if let Ok(report) = result {
-                tally.record_report(node, report);
+                reports.record_report(node, report);
             }
-            if tally.undecided.is_empty() {
-                return Ok(tally.result);
+            if reports.undecided.is_empty() {
+                return Ok(reports.result);
             }
-            polls.push(poll(node, Some(POLL_DELAY), tally.list_disputed_stripes(node)));
+            polls.push(poll(node, Some(POLL_DELAY), reports.list_disputed_stripes(node)));
         }
-        let stripes: Vec<_> = tally.undecided.keys().copied().collect();
-        let has_reported = |stripe, node| tally.find_hash(stripe, node).is_some();
+        let stripes: Vec<_> = reports.undecided.keys().copied().collect();
+        let has_reported = |stripe, node| reports.find_hash(stripe, node).is_some();
         Err(ApiError::unavailable(self.ledger.read(|ledger| describe_missing_majority(ledger, &stripes, has_reported))))
     }
 }
@@ -116,20 +116,20 @@ mod tests {
     #[test]
     fn different_hashes_are_disputed_until_a_majority_agrees() {
         let placement = StripePlacement { replicas: [0, 1, 2].map(NodeId).to_vec(), replica_move: None, epoch: 0 };
-        let mut tally = Tally {
+        let mut reports = HashReports {
             result: RoundHashes { placement_epoch: 0, hashes: vec![Hash::default()] },
             undecided: [(STRIPE, placement)].into(),
-            reports: BTreeMap::new(),
+            by_node: BTreeMap::new(),
         };
         let (correct_hash, wrong_hash) = (Hash::compute(b"correct"), Hash::compute(b"wrong"));
-        tally.record_report(NodeId(0), [(STRIPE, correct_hash)].into());
-        tally.record_report(NodeId(3), [(STRIPE, correct_hash)].into());
-        assert!(tally.list_disputed_stripes(NodeId(0)).is_empty());
-        tally.record_report(NodeId(1), [(STRIPE, wrong_hash)].into());
-        assert_eq!(tally.list_disputed_stripes(NodeId(1)), [STRIPE].into());
-        assert_eq!(tally.result.hashes, [Hash::default()]);
-        tally.record_report(NodeId(2), [(STRIPE, correct_hash)].into());
-        assert!(tally.undecided.is_empty());
-        assert_eq!(tally.result.hashes, [correct_hash]);
+        reports.record_report(NodeId(0), [(STRIPE, correct_hash)].into());
+        reports.record_report(NodeId(3), [(STRIPE, correct_hash)].into());
+        assert!(reports.list_disputed_stripes(NodeId(0)).is_empty());
+        reports.record_report(NodeId(1), [(STRIPE, wrong_hash)].into());
+        assert_eq!(reports.list_disputed_stripes(NodeId(1)), [STRIPE].into());
+        assert_eq!(reports.result.hashes, [Hash::default()]);
+        reports.record_report(NodeId(2), [(STRIPE, correct_hash)].into());
+        assert!(reports.undecided.is_empty());
+        assert_eq!(reports.result.hashes, [correct_hash]);
     }
 }

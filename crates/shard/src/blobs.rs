@@ -42,7 +42,7 @@ impl BlobId {
         }
     }
 
-    pub async fn verify(&self, data: &Bytes) -> Result<(), ApiError> {
+    pub async fn verify_hash(&self, data: &Bytes) -> Result<(), ApiError> {
         let data = data.clone();
         match run_sized_compute(data.len(), move || Hash::compute(&data)).await {
             actual if actual == self.hash => Ok(()),
@@ -87,7 +87,7 @@ impl Blobs {
     }
 
     /// Stores `data`, which has been verified against `blob.hash`, durably.
-    pub async fn put(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+    pub async fn put_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
         self.store.put(blob.get_key(), blob.hash, data).await.map_err(|error| {
             let code = if matches!(error, StoreError::DiskFull) { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
             ApiError::new(code, format!("node {} cannot store {blob}: {error}", self.node_id))
@@ -96,7 +96,7 @@ impl Blobs {
 
     pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
         self.weights_cache.insert(hash, 4 * weights.len(), weights.clone());
-        self.put(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
+        self.put_blob(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
     }
 
     /// Makes the weights `hash` the first to leave the cache.
@@ -104,25 +104,25 @@ impl Blobs {
         self.weights_cache.demote(hash);
     }
 
-    pub async fn load(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+    pub async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         if let Some(data) = self.store.get(&blob.get_key()).await {
             return Ok(data);
         }
-        let data = self.fetch(blob).await?;
+        let data = self.fetch_blob(blob).await?;
         if self.ledger.read(|ledger| ledger.get_placement().get_stripe(blob.stripe).is_held_by(self.node_id)) {
             // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
-            let _ = self.restore(blob, data.clone()).await;
+            let _ = self.restore_blob(blob, data.clone()).await;
         }
         Ok(data)
     }
 
     /// Reads `blob` from another replica.
-    pub async fn fetch(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+    pub async fn fetch_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         let placement = self.ledger.read(|ledger| ledger.get_placement().get_stripe(blob.stripe).clone());
         let operation = &format_read_operation(blob);
         let read = |node| async move {
-            let data = self.peers.send(node, operation, Bytes::new(), Lane::Bulk).await?;
-            blob.verify(&data).await?;
+            let data = self.peers.send_request(node, operation, Bytes::new(), Lane::Bulk).await?;
+            blob.verify_hash(&data).await?;
             Ok(data)
         };
         let result = self.peers.read_from_any(&placement, read).await;
@@ -130,8 +130,8 @@ impl Blobs {
     }
 
     /// Stores a blob that this node should have held already.
-    pub async fn restore(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
-        self.put(blob, data).await?;
+    pub async fn restore_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        self.put_blob(blob, data).await?;
         self.repaired_count.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
@@ -139,7 +139,7 @@ impl Blobs {
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
         let parameter_count = self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
         let load = async {
-            let data = self.load(BlobId::for_weights(stripe, hash)).await?;
+            let data = self.load_blob(BlobId::for_weights(stripe, hash)).await?;
             Ok(Arc::new(run_sized_compute(data.len(), move || bytemuck::pod_collect_to_vec(&data)).await))
         };
         self.weights_cache.get_or_load(hash, 4 * parameter_count, load).await

@@ -48,7 +48,7 @@ impl Chunk {
     }
 
     /// Decodes `encoded` and passes the deltas to `consume` on the same core, while they are in its cache.
-    pub async fn decode<T: Send + 'static>(
+    pub async fn decode_deltas<T: Send + 'static>(
         &self,
         encoded: Bytes,
         layout: &ModelLayout,

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use moefed_ledger::Ledger;
 use moefed_platform::Lane;
 use moefed_platform::process::{run_sized_compute, spawn};
-use moefed_platform::record::encode_message;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex};
+use moefed_record::encode_message;
 use moefed_store::BlobKey;
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,7 @@ impl Shard {
             self.load_download(request).await?
         } else {
             let body = Bytes::from(encode_message(&request));
-            let forward = |node| self.peers.send(node, ENCODE_WEIGHTS, body.clone(), Lane::Bulk);
+            let forward = |node| self.peers.send_request(node, ENCODE_WEIGHTS, body.clone(), Lane::Bulk);
             self.peers.read_from_any(&placement, forward).await?
         };
         self.reporter.served_weights_bytes.fetch_add(encoded.len() as u64, Ordering::Relaxed);

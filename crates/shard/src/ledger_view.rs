@@ -92,7 +92,7 @@ impl HeldStripes {
         self.0[stripe.to_usize()]
     }
 
-    pub fn iterate(&self) -> impl Iterator<Item = StripeIndex> {
+    pub fn iterate_stripes(&self) -> impl Iterator<Item = StripeIndex> {
         (0..self.0.len() as u32).map(StripeIndex).filter(|stripe| self.contains(*stripe))
     }
 }

@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use moefed_platform::Transport;
-use moefed_platform::process::spawn;
+use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use moefed_protocol::config::NodeResources;
 use moefed_store::Store;
@@ -82,16 +82,16 @@ impl Shard {
             ledger,
             peers,
         };
-        spawn(shard.clone().run_background_tasks(resources));
+        spawn_essential(shard.clone().run_background_tasks(resources));
         shard
     }
 
     async fn run_background_tasks(self, resources: NodeResources) {
         // A restarted node's ledger may lack entries that its store already reflects.
         self.ledger.wait_until_current().await;
-        spawn(self.clone().run_publisher());
-        spawn(self.clone().run_release());
-        spawn(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
+        spawn_essential(self.clone().run_publisher());
+        spawn_essential(self.clone().run_release());
+        spawn_essential(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
         self.run_repair(resources).await;
     }
 

@@ -6,8 +6,8 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use moefed_platform::Lane;
-use moefed_platform::record::{decode_message, encode_message};
-use moefed_protocol::{ApiError, ErrorCode, NodeId};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, quote_excerpt};
+use moefed_record::{decode_message, encode_message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -35,14 +35,14 @@ fn format_blob(blob: BlobId) -> String {
 }
 
 fn parse_blob(stripe: &str, hash: &str, submission: &[&str]) -> Result<BlobId, ApiError> {
-    fn parse<T: FromStr>(segment: &str) -> Result<T, ApiError> {
-        segment.parse().map_err(|_| ApiError::invalid_input(format!("invalid path segment {segment:.80?}")))
+    fn parse_segment<T: FromStr>(segment: &str) -> Result<T, ApiError> {
+        segment.parse().map_err(|_| ApiError::invalid_input(format!("invalid path segment {}", quote_excerpt(segment))))
     }
-    let submission = submission.first().map(|segment| parse(segment)).transpose()?;
-    Ok(BlobId { stripe: parse(stripe)?, hash: parse(hash)?, submission })
+    let submission = submission.first().map(|segment| parse_segment(segment)).transpose()?;
+    Ok(BlobId { stripe: parse_segment(stripe)?, hash: parse_segment(hash)?, submission })
 }
 
-fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     decode_message(body).map_err(|error| ApiError::unavailable(error.to_string()))
 }
 
@@ -58,14 +58,16 @@ impl Shard {
                 let data = self.store.get(&blob.get_key()).await;
                 data.ok_or_else(|| ApiError::unavailable(format!("no reachable replica holds {blob}")))
             }
-            [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode(&body)?).await?).into()),
-            [REPORT_HASHES] => Ok(encode_message(&self.report_hashes(decode(&body)?).await?).into()),
+            [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode_body(&body)?).await?).into()),
+            [REPORT_HASHES] => Ok(encode_message(&self.report_hashes(decode_body(&body)?).await?).into()),
             [REPORT_MAGNITUDES] => {
-                let round = decode(&body)?;
+                let round = decode_body(&body)?;
                 Ok(encode_message(&self.ledger.read(|ledger| self.magnitudes.select_round(ledger, round))).into())
             }
-            [ENCODE_WEIGHTS] => self.serve_forwarded_download(decode(&body)?).await,
-            _ => Err(ApiError::new(ErrorCode::NotFound, format!("unknown shard operation {operation:.80?}"))),
+            [ENCODE_WEIGHTS] => self.serve_forwarded_download(decode_body(&body)?).await,
+            _ => {
+                Err(ApiError::new(ErrorCode::NotFound, format!("unknown shard operation {}", quote_excerpt(operation))))
+            }
         }
     }
 
@@ -80,8 +82,8 @@ impl Shard {
         let response = if node == self.node_id {
             self.handle_peer_request(operation, body).await?
         } else {
-            self.peers.send(node, operation, body, Lane::Control).await?
+            self.peers.send_request(node, operation, body, Lane::Control).await?
         };
-        decode(&response)
+        decode_body(&response)
     }
 }

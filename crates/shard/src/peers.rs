@@ -48,7 +48,13 @@ impl Peers {
         window.acquire_many_owned(payload_bytes as u32).await.expect("send windows are never closed")
     }
 
-    pub async fn send(&self, node: NodeId, operation: &str, body: Bytes, lane: Lane) -> Result<Bytes, ApiError> {
+    pub async fn send_request(
+        &self,
+        node: NodeId,
+        operation: &str,
+        body: Bytes,
+        lane: Lane,
+    ) -> Result<Bytes, ApiError> {
         let spec = self.ledger.read(|ledger| ledger.get_node(node).cloned());
         let spec = spec.ok_or_else(|| ApiError::unavailable(format!("node {node} has been removed")))?;
         let create_error = |cause: &dyn std::fmt::Display| ApiError::unavailable(format!("{}: {cause}", spec.name));

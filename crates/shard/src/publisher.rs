@@ -134,7 +134,7 @@ impl Shard {
     ) {
         target.retain(|_, chunk| self.store.contains(&chunk.get_blob().get_key()));
         let sum =
-            if target.is_empty() { self.sums.find(stripe) } else { self.sums.get_or_create(layout, stripe, round) };
+            if target.is_empty() { self.sums.find_sum(stripe) } else { self.sums.get_or_create(layout, stripe, round) };
         let Some(sum) = sum else { return };
         // Keep what has arrived since the plan was made.
         let mut added_chunks = sum.lock().list_chunks();
@@ -159,10 +159,10 @@ impl Shard {
         let operations = sum.lock().plan_operations(target);
         let apply_operation = |(operation, chunk): (Operation, Chunk)| async move {
             let result = async {
-                let encoded = self.blobs.load(chunk.get_blob()).await?;
+                let encoded = self.blobs.load_blob(chunk.get_blob()).await?;
                 let (sum, applied_chunk) = (sum.clone(), chunk.clone());
-                let apply = move |deltas: &[f32]| sum.lock().apply(round, operation, applied_chunk, deltas);
-                chunk.decode(encoded, layout, &self.blobs, apply).await
+                let apply = move |deltas: &[f32]| sum.lock().apply_operation(round, operation, applied_chunk, deltas);
+                chunk.decode_deltas(encoded, layout, &self.blobs, apply).await
             }
             .await;
             if result.is_err() && operation == Operation::Subtract {
@@ -282,7 +282,7 @@ impl Shard {
         for stripe in request.stripes_to_rebuild {
             let discard_hash =
                 |results: &mut Results| results.round == request.round && results.hashes.remove(&stripe).is_some();
-            if let Some(sum) = self.sums.find(stripe) {
+            if let Some(sum) = self.sums.find_sum(stripe) {
                 sum.lock().clear();
                 self.sums.request_catch_up();
             }

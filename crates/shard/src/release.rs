@@ -14,7 +14,7 @@ use crate::ledger_view::find_retained_weights;
 
 /// Releases that publish no version, such as a superseded submission, are noticed within this time.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// Keeps deletion away from the rush of downloads that follows a publication.
+/// Keeps deletion away from the burst of downloads that follows a publication.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
 const KEYS_PER_LEDGER_READ: usize = 512;
 

@@ -108,7 +108,7 @@ impl Shard {
 
     pub(crate) async fn copy_from_peer(&self, blob: BlobId) -> Result<(), ApiError> {
         if !self.store.contains(&blob.get_key()) {
-            self.blobs.restore(blob, self.blobs.fetch(blob).await?).await?;
+            self.blobs.restore_blob(blob, self.blobs.fetch_blob(blob).await?).await?;
             self.sums.request_catch_up();
         }
         Ok(())
@@ -148,7 +148,7 @@ impl Shard {
             state.complete_versions.clear();
         }
         let are_weights_complete = state.complete_versions.iter().eq(versions.keys());
-        for stripe in held_stripes.iterate() {
+        for stripe in held_stripes.iterate_stripes() {
             let length = 4 * layout.get_stripe(stripe).parameter_count as u64;
             inventory.reserved_bytes += length;
             let mut previous_hash = None;

@@ -1,7 +1,7 @@
 //! The running sum of each stripe, together with the set of chunks that it contains.
 //!
 //! A sum and its set change under one lock, and weights are computed only when the set equals the round's. Adding a
-//! chunk on arrival is therefore only a guess that saves time at the close: a wrong guess is subtracted again.
+//! chunk on arrival is therefore speculative, to save time at the close: a chunk outside the round is subtracted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl RunningSum {
     }
 
     /// Does nothing if the sum has moved to another round, or if the operation has been applied already.
-    pub fn apply(&mut self, round: Version, operation: Operation, chunk: Chunk, deltas: &[f32]) {
+    pub fn apply_operation(&mut self, round: Version, operation: Operation, chunk: Chunk, deltas: &[f32]) {
         if round != self.round.round || self.chunks.contains_key(&chunk.submission) == (operation == Operation::Add) {
             return;
         }
@@ -167,12 +167,12 @@ impl Sums {
         Some(sum)
     }
 
-    pub fn find(&self, stripe: StripeIndex) -> Option<SharedSum> {
+    pub fn find_sum(&self, stripe: StripeIndex) -> Option<SharedSum> {
         self.table.lock().sums.get(&stripe).map(|(_, sum)| sum.clone())
     }
 
     pub fn contains_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> bool {
-        self.find(stripe).is_some_and(|sum| sum.lock().chunks.contains_key(&submission))
+        self.find_sum(stripe).is_some_and(|sum| sum.lock().chunks.contains_key(&submission))
     }
 
     pub fn list_stripes(&self) -> Vec<StripeIndex> {
@@ -182,6 +182,6 @@ impl Sums {
     /// Returns whether the chunk was added.
     pub fn add_on_arrival(&self, layout: &Arc<ModelLayout>, round: Version, chunk: Chunk, deltas: &[f32]) -> bool {
         let sum = self.get_or_create(layout, chunk.get_info().stripe, round);
-        sum.map(|sum| sum.lock().apply(round, Operation::Add, chunk, deltas)).is_some()
+        sum.map(|sum| sum.lock().apply_operation(round, Operation::Add, chunk, deltas)).is_some()
     }
 }

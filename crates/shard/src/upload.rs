@@ -72,7 +72,7 @@ impl Shard {
             )));
         }
         let placement = self.ledger.read(|ledger| ledger.get_placement().get_stripe(stripe).clone());
-        self.replicate(blob, data, placement).await
+        self.replicate_blob(blob, data, placement).await
     }
 
     /// Takes the raw f32 weights of a stripe whose hash the ledger lists.
@@ -87,12 +87,12 @@ impl Shard {
                 data.len()
             )));
         }
-        self.replicate(blob, data, placement).await
+        self.replicate_blob(blob, data, placement).await
     }
 
     /// Returns a stored chunk, from whichever replica has it.
     pub async fn read_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Bytes, ApiError> {
-        self.blobs.load(self.find_chunk(submission, stripe)?.get_blob()).await
+        self.blobs.load_blob(self.find_chunk(submission, stripe)?.get_blob()).await
     }
 
     fn find_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Chunk, ApiError> {
@@ -100,8 +100,8 @@ impl Shard {
         Ok(arrival.ok_or_else(|| create_released_error(submission))??.chunk)
     }
 
-    async fn replicate(&self, blob: BlobId, data: Bytes, placement: StripePlacement) -> Result<(), ApiError> {
-        blob.verify(&data).await?;
+    async fn replicate_blob(&self, blob: BlobId, data: Bytes, placement: StripePlacement) -> Result<(), ApiError> {
+        blob.verify_hash(&data).await?;
         let (result_sender, mut results) = mpsc::channel(placement.iterate_holders().count());
         for node in placement.iterate_holders() {
             spawn(self.clone().send_to_replica(node, blob, data.clone(), result_sender.clone()));
@@ -152,14 +152,14 @@ impl Shard {
         let result = if node == self.node_id {
             self.store_verified_blob(blob, data).await
         } else {
-            self.peers.send(node, &format_store_operation(blob), data, Lane::Bulk).await.map(drop)
+            self.peers.send_request(node, &format_store_operation(blob), data, Lane::Bulk).await.map(drop)
         };
         let _ = results.send((node, result)).await;
     }
 
     pub(crate) async fn accept_replicated_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
         // The sender verified the same bytes, so a mismatch is not the site's fault.
-        blob.verify(&data).await.map_err(|error| ApiError::unavailable(error.message))?;
+        blob.verify_hash(&data).await.map_err(|error| ApiError::unavailable(error.message))?;
         self.store_verified_blob(blob, data).await
     }
 
@@ -170,7 +170,7 @@ impl Shard {
         let Some(submission) = blob.submission else {
             let find_weights = |ledger: &Ledger| find_retained_weights(ledger, blob.stripe, blob.hash).map(drop);
             self.ledger.wait_for_entry("the weights", find_weights).await?;
-            return self.blobs.put(blob, data).await;
+            return self.blobs.put_blob(blob, data).await;
         };
         let Arrival { chunk, round, max_abs_delta } = self
             .ledger
@@ -184,10 +184,10 @@ impl Shard {
                 Ok::<_, ApiError>((magnitude, sums.add_on_arrival(&layout, round, chunk, deltas)))
             }
         };
-        let (magnitude, is_added) = chunk.decode(data.clone(), &layout, &self.blobs, validate_and_add).await??;
+        let (magnitude, is_added) = chunk.decode_deltas(data.clone(), &layout, &self.blobs, validate_and_add).await??;
         self.magnitudes.record_chunk(submission, magnitude);
         self.reporter.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
-        self.blobs.put(blob, data).await?;
+        self.blobs.put_blob(blob, data).await?;
         if !is_added {
             self.sums.request_catch_up();
         }

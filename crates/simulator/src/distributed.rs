@@ -21,7 +21,7 @@ use crate::observer::{IDLE_ROUND_DURATION, Observer, has_run_started};
 use crate::progress::ProgressTracker;
 use crate::share::Share;
 use crate::site::{SiteGroup, SiteOptions};
-use crate::synthetic::{Recipe, build_layout};
+use crate::synthetic::{SyntheticGenerator, build_layout};
 use crate::workload::{FaultAction, Workload};
 
 /// The interval at which the cluster is polled while a close, a fault or the start depends on the answer.
@@ -40,7 +40,6 @@ pub struct DistributedRun {
 impl DistributedRun {
     /// `directory` is the output of provisioning. Its sites must be named `site-000`, `site-001` and so on.
     pub fn open(workload: Workload, directory: &Path, timeout: Duration) -> anyhow::Result<Self> {
-        // An open deployment locks its directory against the other roles on this machine, so it is not kept.
         let deployment = Deployment::open(directory)?;
         let (cluster_id, nodes) = (deployment.get_cluster_id().to_owned(), deployment.list_nodes());
         workload.validate_node_count(nodes.len()).map_err(|error| InputError(error.to_string()))?;
@@ -66,8 +65,7 @@ impl DistributedRun {
             accounts: deployment.list_accounts(),
             settings: Settings { round_duration: IDLE_ROUND_DURATION, ..deployment.get_description().settings.clone() },
         };
-        drop(deployment);
-        Ok(self.admin.create_cluster(spec, Arc::new(Recipe { seed: self.workload.seed })).await?)
+        Ok(self.admin.create_cluster(spec, Arc::new(SyntheticGenerator { seed: self.workload.seed })).await?)
     }
 
     /// Waits for the observer for any length of time. Until the cluster has been created, every request fails.

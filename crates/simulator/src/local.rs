@@ -22,7 +22,7 @@ use crate::progress::ProgressTracker;
 use crate::report::Report;
 use crate::share::Share;
 use crate::site::{SiteGroup, SiteOptions};
-use crate::synthetic::{Recipe, build_layout};
+use crate::synthetic::{SyntheticGenerator, build_layout};
 use crate::verification::Recomputation;
 use crate::workload::{FaultAction, Workload};
 
@@ -76,7 +76,7 @@ impl LocalSimulation {
             timeout: options.sites.timeout,
             ..LocalClusterOptions::new(&options.sites.binary, &directory)
         };
-        let model = Arc::new(Recipe { seed: workload.seed });
+        let model = Arc::new(SyntheticGenerator { seed: workload.seed });
         let cluster = LocalCluster::start(cluster_options, build_layout(&workload.model)?, model).await?;
         Ok(Self { workload, options, directory, cluster, relays, _temporary_directories: temporary_directories })
     }

@@ -43,11 +43,11 @@ pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Recipe {
+pub struct SyntheticGenerator {
     pub seed: u64,
 }
 
-impl Recipe {
+impl SyntheticGenerator {
     pub fn fill_initial_weights(self, stripe: StripeIndex, output: &mut [f32]) {
         fill_normal(derive_key(&[self.seed, 0, stripe.0.into()]), INITIAL_DEVIATION, output);
     }
@@ -76,7 +76,7 @@ impl Recipe {
 }
 
 /// The model that a cluster imports as version 0.
-impl StripeSource for Recipe {
+impl StripeSource for SyntheticGenerator {
     fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
         self.fill_initial_weights(stripe, output);
         Ok(())
@@ -154,12 +154,12 @@ mod tests {
 
     #[test]
     fn deltas_of_two_sites_have_the_specified_deviation_and_correlation() {
-        let (recipe, stripe, round) = (Recipe { seed: 3 }, StripeIndex(5), Version(1));
+        let (generator, stripe, round) = (SyntheticGenerator { seed: 3 }, StripeIndex(5), Version(1));
         let [mut base, mut shared, mut first, mut second] = [(); 4].map(|()| vec![0.0; LENGTH]);
-        recipe.fill_initial_weights(stripe, &mut base);
-        recipe.fill_shared_update(round, stripe, &mut shared);
-        recipe.fill_delta(round, 0, stripe, &base, &shared, &mut first);
-        recipe.fill_delta(round, 1, stripe, &base, &shared, &mut second);
+        generator.fill_initial_weights(stripe, &mut base);
+        generator.fill_shared_update(round, stripe, &mut shared);
+        generator.fill_delta(round, 0, stripe, &base, &shared, &mut first);
+        generator.fill_delta(round, 1, stripe, &base, &shared, &mut second);
         let products: Vec<f32> = first.iter().zip(&second).map(|(first, second)| first * second).collect();
         assert!((compute_moment(&base, 2).sqrt() / 0.02 - 1.0).abs() < 0.01);
         assert!((compute_moment(&first, 2).sqrt() / 0.0004 - 1.0).abs() < 0.01);

@@ -8,8 +8,8 @@ use std::io;
 use std::path::Path;
 
 use moefed_platform::file_system::BLOCK_BYTES;
-use moefed_platform::record::RecordError;
 use moefed_platform::{File, FileSystem, OpenMode};
+use moefed_record::RecordError;
 
 use crate::StoreError;
 use crate::index::{Index, Location};

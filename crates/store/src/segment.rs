@@ -5,7 +5,7 @@
 //! footer = zeros | all headers | length (u32), ending at a block boundary
 //! ```
 //!
-//! Headers and the footer are versioned and checksummed by `moefed_platform::record`. Both hold the segment's random
+//! Headers and the footer are versioned and checksummed by `moefed_record`. Both hold the segment's random
 //! salt, so a payload that imitates one is never mistaken for it. A footer is written only after the records that it
 //! lists are durable. No block is written twice, so a torn write cannot damage an earlier record.
 
@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use moefed_platform::File;
 use moefed_platform::file_system::BLOCK_BYTES;
-use moefed_platform::record::{RecordError, decode_record, encode_record};
 use moefed_protocol::Hash;
+use moefed_record::{RecordError, decode_record, encode_record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::OpenMode;
-use moefed_platform::process::{abort_process, generate_random_u64, run_blocking, spawn};
+use moefed_platform::process::{abort_process, generate_random_u64, run_blocking, spawn_essential};
 use moefed_protocol::Hash;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -129,7 +129,7 @@ impl SharedState {
             queue.writer_count += 1;
             let (state, buffer) = (self.clone(), queue.idle_buffers.pop().unwrap_or_default());
             drop(queue);
-            spawn(state.run_writer(class, buffer));
+            spawn_essential(state.run_writer(class, buffer));
         }
         Some(receiver)
     }

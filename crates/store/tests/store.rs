@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use moefed_platform::OsFileSystem;
-use moefed_platform::record::encode_record;
 use moefed_protocol::{Hash, StripeIndex, SubmissionId};
+use moefed_record::encode_record;
 use moefed_store::{BlobKey, Store, StoreError, StoreOptions};
 
 const PAYLOAD_BYTES: usize = 10_000;

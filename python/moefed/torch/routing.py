@@ -161,7 +161,8 @@ class RoutingObserver:
         def read_selection(arguments: Arguments, keywords: Keywords) -> Tensor:
             """Return the layer's expert indexes as [tokens, k]. The index `len(experts)` means no expert."""
             values = [*arguments, *keywords.values()][1:]
-            indexes = next((it for it in values if isinstance(it, Tensor) and it.dtype in INDEX_DTYPES), None)
+            tensors = (value for value in values if isinstance(value, Tensor))
+            indexes = next((tensor for tensor in tensors if tensor.dtype in INDEX_DTYPES), None)
             if indexes is None:
                 raise ModelMismatchError(f"module {path!r} was called without expert indexes; {MANUAL_ADVICE}")
             if is_one_hot:

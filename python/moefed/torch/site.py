@@ -86,7 +86,8 @@ class Site:
         """
         self.resumed_receipts += self.client.resume_submissions()
         receipts = self.client.list_receipts()
-        min_version = max((it.base_version + 1 for it in receipts if it.is_acknowledged or it.original), default=0)
+        counted_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged or receipt.original]
+        min_version = max(counted_bases, default=-1) + 1
         upload: Upload | None = None
         for _ in itertools.count() if round_count is None else range(round_count):
             if upload is not None and self._wait_for_upload_or_version(upload, min_version):

@@ -57,7 +57,7 @@ impl AuditCommand {
             );
         }
         let rows = report.experts.iter().filter(|shares| self.experts.contains(&shares.expert)).flat_map(|shares| {
-            sort_by_share(shares).into_iter().map(|site| {
+            shares.contributors.iter().map(|site| {
                 [shares.expert.to_string(), site.site.clone(), site.token_count.to_string(), format_share(site)]
             })
         });
@@ -65,18 +65,12 @@ impl AuditCommand {
     }
 }
 
-fn sort_by_share(shares: &ExpertShares) -> Vec<&SiteShare> {
-    let mut sites: Vec<_> = shares.contributors.iter().collect();
-    sites.sort_by(|left, right| right.share.total_cmp(&left.share));
-    sites
-}
-
 fn format_share(site: &SiteShare) -> String {
     format!("{:.1}%", 100.0 * site.share)
 }
 
 fn summarize_expert(shares: &ExpertShares) -> [String; 4] {
-    let sites = sort_by_share(shares);
+    let sites = &shares.contributors;
     let token_count: u64 = sites.iter().map(|site| u64::from(site.token_count)).sum();
     let largest = sites.iter().take(SUMMARY_SITE_COUNT).map(|site| format!("{} {}", site.site, format_share(site)));
     [shares.expert.to_string(), sites.len().to_string(), token_count.to_string(), format_list(largest)]

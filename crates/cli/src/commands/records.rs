@@ -1,12 +1,12 @@
 //! `moefed receipts` and `moefed actions`: the ledger's permanent records.
 
 use anyhow::Result;
-use moefed_protocol::{Receipt, Version};
+use moefed_protocol::Version;
 use serde_json::json;
 
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
-use crate::describe::{describe_action, format_optional, format_table, format_time, format_variant};
+use crate::describe::{describe_action, format_receipts, format_table, format_time};
 use crate::exit::ExitStatus;
 
 /// List the verdicts on a site's submissions
@@ -36,21 +36,9 @@ impl ReceiptsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let receipts =
             self.admin.connect(context)?.list_receipts(&self.site, self.from_version, self.to_version).await?;
-        context.print_result(&json!({"receipts": receipts}), || {
-            format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], receipts.iter().map(format_receipt))
-        })?;
+        context.print_result(&json!({"receipts": receipts}), || format_receipts(&receipts))?;
         Ok(ExitStatus::Success)
     }
-}
-
-fn format_receipt(receipt: &Receipt) -> [String; 5] {
-    [
-        receipt.base_version.to_string(),
-        format_variant(receipt.status),
-        format_optional(receipt.round),
-        format_variant(receipt.reason),
-        receipt.submission_id.to_string(),
-    ]
 }
 
 impl ActionsCommand {

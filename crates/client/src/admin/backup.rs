@@ -14,10 +14,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_platform::process::{get_unix_millis, run_blocking};
-use moefed_platform::record::{decode_record, encode_record};
 use moefed_platform::{File, FileSystem, OpenMode};
 use moefed_protocol::backup::{Backup, Restore, RestoreOutcome};
 use moefed_protocol::{Hash, ModelLayout, NodeSpec, StripeIndex, Version};
+use moefed_record::{decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;

@@ -29,7 +29,7 @@ pub(crate) use self::request::{Direction, Request, build_path, parse_json, parse
 use self::window::RateEstimate;
 use crate::{ClientError, ClientOptions, Event, Result};
 
-/// A long poll returns at least this often, which is when a waiting site looks after its spool.
+/// A long poll returns at least this often, which is when a waiting site maintains its spool.
 const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct Connection {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::Method;
 use http::header::RETRY_AFTER;
 use moefed_platform::Lane;
-use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
+use moefed_protocol::{ApiError, ErrorCode, StripeIndex, quote_excerpt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -99,6 +99,8 @@ pub(crate) fn parse_response(request: &Request, response: http::Response<Bytes>)
             let retry_after_ms = seconds.map(|seconds| 1000 * u64::from(seconds));
             Err(ApiError { retry_after_ms, ..ApiError::unavailable(message) }.into())
         }
-        _ => Err(ClientError::InvalidResponse(format!("{message}: {:.200?}", String::from_utf8_lossy(&body)))),
+        _ => {
+            Err(ClientError::InvalidResponse(format!("{message}: {}", quote_excerpt(&String::from_utf8_lossy(&body)))))
+        }
     }
 }

@@ -135,7 +135,7 @@ impl Connection {
             let rate = estimate.lock().get_peak_rate();
             let horizon = WINDOW_HORIZON + 2 * self.endpoints.lock().get_round_trip();
             let max_window_bytes = ((rate * horizon.as_secs_f64()) as u64).min(MAX_WINDOW_BYTES);
-            let has_room = running.len() < MIN_TRANSFER_COUNT
+            let has_capacity = running.len() < MIN_TRANSFER_COUNT
                 || (running.len() < MAX_TRANSFER_COUNT && window_bytes < max_window_bytes);
             let pacing_delay = Duration::from_secs_f64(last_bytes as f64 / (PACING_GAIN * rate));
             let is_paced = !running.is_empty() && pacing_delay >= MIN_PACING_DELAY;
@@ -147,7 +147,7 @@ impl Connection {
             let finished = tokio::select! {
                 biased;
                 Some(finished) = running.next() => Some(finished),
-                () = wait_for_turn, if has_room && items.len() > 0 => None,
+                () = wait_for_turn, if has_capacity && items.len() > 0 => None,
             };
             if let Some(finished) = finished {
                 let (expected_bytes, actual_bytes): (u64, u64) = finished?;

@@ -1,4 +1,4 @@
-//! Looks after the spool whenever the site syncs, waits or submits.
+//! Maintains the spool whenever the site syncs, waits or submits.
 //!
 //! A round that has closed without publishing may be blocked on a chunk that every replica lost, so its submissions
 //! ask which chunks to send again. At all other times maintenance sends no request.
@@ -27,8 +27,8 @@ impl Site {
     }
 
     /// Maintenance as a side effect of another call, which its failure must not fail.
-    pub(super) async fn maintain_spool_quietly(&self, round: &RoundInfo) {
-        self.maintain_quietly(self.spool.list_submissions(), round).await;
+    pub(super) async fn maintain_spool_best_effort(&self, round: &RoundInfo) {
+        self.maintain_submissions_best_effort(self.spool.list_submissions(), round).await;
     }
 
     pub(super) async fn maintain_other_submissions(&self, excluded: &Arc<SpooledSubmission>) {
@@ -36,10 +36,10 @@ impl Site {
         self.observe_round(&round);
         let mut submissions = self.spool.list_submissions();
         submissions.retain(|submission| !Arc::ptr_eq(submission, excluded));
-        self.maintain_quietly(submissions, &round).await;
+        self.maintain_submissions_best_effort(submissions, &round).await;
     }
 
-    async fn maintain_quietly(&self, submissions: Vec<Arc<SpooledSubmission>>, round: &RoundInfo) {
+    async fn maintain_submissions_best_effort(&self, submissions: Vec<Arc<SpooledSubmission>>, round: &RoundInfo) {
         let Ok(_maintenance_guard) = self.state.maintenance_lock.try_lock() else { return };
         for submission in submissions {
             if let Err(error) = self.maintain_submission(&submission, round).await {

@@ -162,7 +162,8 @@ impl Site {
     /// Waits until `minimum` is published, for as long as the cluster answers.
     pub async fn wait_for_version(&self, minimum: Version) -> Result<RoundInfo> {
         let round = self.poll_until(minimum, |minimum| self.connection.poll_round(minimum), |round| round).await?;
-        let (persisted, ()) = tokio::join!(biased; self.persist_high_water_mark(), self.maintain_spool_quietly(&round));
+        let (persisted, ()) =
+            tokio::join!(biased; self.persist_high_water_mark(), self.maintain_spool_best_effort(&round));
         persisted.map(|()| round)
     }
 
@@ -187,7 +188,7 @@ impl Site {
                 if round.version >= minimum {
                     return Ok(response);
                 }
-                self.maintain_spool_quietly(round).await;
+                self.maintain_spool_best_effort(round).await;
             } else if current_at.elapsed() >= timeout {
                 let cause =
                     format!("the cluster is at version {}, but this site has seen {high_water_mark}", round.version);

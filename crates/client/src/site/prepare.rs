@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
-use moefed_platform::record::encode_message;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::{
     ChunkInfo, Encoding, Hash, Manifest, ModelLayout, Receipt, StripeIndex, SubmissionId, TokenCounts, Version,
 };
+use moefed_record::encode_message;
 
 use super::Site;
 use super::spool::{ChunkWriter, LargestDelta, SpoolEntry, SpooledSubmission};

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use moefed_platform::process::run_blocking;
-use moefed_platform::record::{RecordError, decode_record, encode_record};
 use moefed_platform::{File, FileSystem, OpenMode};
+use moefed_record::{RecordError, decode_record, encode_record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -32,14 +32,14 @@ pub struct SyncOutcome {
 
 /// What one call has downloaded, across restarts.
 #[derive(Default)]
-struct Tally(Mutex<(BTreeSet<ExpertIndex>, u64)>);
+struct DownloadTotals(Mutex<(BTreeSet<ExpertIndex>, u64)>);
 
-impl Tally {
+impl DownloadTotals {
     fn add_stripe(&self, group: Group, byte_count: u64) {
-        let mut tally = self.0.lock();
-        tally.1 += byte_count;
+        let mut totals = self.0.lock();
+        totals.1 += byte_count;
         if let Group::Expert(expert) = group {
-            tally.0.insert(expert);
+            totals.0.insert(expert);
         }
     }
 
@@ -62,7 +62,7 @@ impl Site {
         minimum: Version,
         experts: Option<&BTreeSet<ExpertIndex>>,
     ) -> Result<SyncOutcome> {
-        let (tally, mut released_version) = (Tally::default(), None);
+        let (totals, mut released_version) = (DownloadTotals::default(), None);
         loop {
             let (layout, manifest) =
                 tokio::try_join!(biased; self.prepare_download(experts), self.poll_manifest(minimum, experts))?;
@@ -72,12 +72,12 @@ impl Site {
                 if version < self.get_high_water_mark() {
                     return Ok(false);
                 }
-                let fetch = self.fetch_stripes(&layout, version, &hashes, &tally);
+                let fetch = self.fetch_stripes(&layout, version, &hashes, &totals);
                 tokio::try_join!(biased; fetch, self.persist_high_water_mark())?;
                 self.switch_version(version, hashes).await.map(|()| true)
             };
-            match tokio::join!(biased; download, self.maintain_spool_quietly(&manifest.round)).0 {
-                Ok(true) => return Ok(tally.into_outcome(version)),
+            match tokio::join!(biased; download, self.maintain_spool_best_effort(&manifest.round)).0 {
+                Ok(true) => return Ok(totals.into_outcome(version)),
                 Ok(false) => {}
                 Err(error) if error.get_api_code() == Some(ErrorCode::Released) && released_version < Some(version) => {
                     released_version = Some(version);
@@ -91,7 +91,7 @@ impl Site {
     /// Adds `experts` to the synced version, which must be `version`, even if later versions are published. Fails
     /// with [`ErrorCode::Released`] once the cluster no longer retains it.
     pub async fn fetch_experts(&self, version: Version, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
-        let (layout, tally) = (self.prepare_download(Some(experts)).await?, Tally::default());
+        let (layout, totals) = (self.prepare_download(Some(experts)).await?, DownloadTotals::default());
         let _download_guard = self.state.download_lock.lock().await;
         if self.get_synced_version() != Some(version) {
             return Err(self.build_unsynced_error(version, "further experts"));
@@ -105,15 +105,15 @@ impl Site {
                 collect_hashes(&layout, &manifest, Some(experts))?
             }
         };
-        self.fetch_stripes(&layout, version, &hashes, &tally).await?;
+        self.fetch_stripes(&layout, version, &hashes, &totals).await?;
         self.switch_version(version, hashes).await?;
-        Ok(tally.into_outcome(version))
+        Ok(totals.into_outcome(version))
     }
 
     /// Fills the cache with `experts` of the latest version without changing the synced version, so that a later sync
     /// needs only differences. It stops early if this site sees a later version meanwhile.
     pub async fn prefetch(&self, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
-        let (layout, tally) = (self.prepare_download(Some(experts)).await?, Tally::default());
+        let (layout, totals) = (self.prepare_download(Some(experts)).await?, DownloadTotals::default());
         let manifest = self.poll_manifest(Version(0), Some(experts)).await?;
         let hashes: Vec<_> = collect_hashes(&layout, &manifest, Some(experts))?.into_iter().collect();
         for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
@@ -121,10 +121,10 @@ impl Site {
             if manifest.version < self.get_high_water_mark() {
                 break;
             }
-            self.fetch_stripes(&layout, manifest.version, &batch.iter().copied().collect(), &tally).await?;
+            self.fetch_stripes(&layout, manifest.version, &batch.iter().copied().collect(), &totals).await?;
         }
         self.persist_high_water_mark().await?;
-        Ok(tally.into_outcome(manifest.version))
+        Ok(totals.into_outcome(manifest.version))
     }
 
     pub fn get_synced_version(&self) -> Option<Version> {
@@ -177,9 +177,8 @@ impl Site {
     /// Checks `experts` and starts to open the connections that their stripes need.
     async fn prepare_download(&self, experts: Option<&BTreeSet<ExpertIndex>>) -> Result<Arc<ModelLayout>> {
         let layout = self.get_layout().await?;
-        if let Some(expert) = experts.and_then(BTreeSet::last).filter(|expert| expert.0 >= layout.get_expert_count()) {
-            let last_expert = layout.get_expert_count() - 1;
-            return Err(ClientError::InvalidInput(format!("unknown expert {expert}: expected 0 to {last_expert}")));
+        if let Some(expert) = experts.and_then(BTreeSet::last) {
+            layout.check_expert(*expert).map_err(|error| ClientError::InvalidInput(error.message))?;
         }
         self.connection.start_connecting(&list_model_stripes(&layout, experts));
         Ok(layout)
@@ -212,7 +211,7 @@ impl Site {
         layout: &Arc<ModelLayout>,
         version: Version,
         hashes: &StripeHashes,
-        tally: &Tally,
+        totals: &DownloadTotals,
     ) -> Result<()> {
         let get_key = |stripe| StripeKey::new(layout, stripe, hashes[&stripe], self.connection.options.weights_format);
         let list_stripes = |verification: Option<bool>| -> Vec<_> {
@@ -223,7 +222,7 @@ impl Site {
                 .collect()
         };
         let download_missing =
-            || self.download_stripes(layout, version, list_stripes(None).into_iter().map(get_key).collect(), tally);
+            || self.download_stripes(layout, version, list_stripes(None).into_iter().map(get_key).collect(), totals);
         let verify = map_stripes(layout, list_stripes(Some(false)), |stripe| {
             let read = self.read_cached(layout, get_key(stripe));
             async move { Ok(read.await.is_some()) }
@@ -240,7 +239,7 @@ impl Site {
         layout: &Arc<ModelLayout>,
         version: Version,
         mut keys: Vec<StripeKey>,
-        tally: &Tally,
+        totals: &DownloadTotals,
     ) -> Result<()> {
         if keys.is_empty() {
             return Ok(());
@@ -253,7 +252,7 @@ impl Site {
         let items = keys.into_iter().map(|key| (key, key.estimate_encoded_bytes(layout))).collect();
         let transfer = |key: StripeKey| async move {
             let (_, byte_count) = self.download_stripe(layout, version, key).await?;
-            tally.add_stripe(layout.get_stripe(key.stripe).group, byte_count);
+            totals.add_stripe(layout.get_stripe(key.stripe).group, byte_count);
             Ok(byte_count)
         };
         self.connection.run_transfers(Direction::Download, items, transfer).await?;

@@ -88,8 +88,12 @@ impl Site {
             run_blocking(move || spool.persist_submission(&submission))
         };
         let first_upload = async {
-            let (state, ()) =
-                tokio::try_join!(biased; self.begin_submission(submission), self.check_delta_limit(submission))?;
+            let check_limit = async { Ok(self.check_delta_limit(submission).await) };
+            let (state, limit_result) = tokio::try_join!(biased; self.begin_submission(submission), check_limit)?;
+            // The limit may have been lowered after a commit whose reply was lost. That submission counts.
+            if matches!(state, SubmissionState::Pending { .. }) {
+                limit_result?;
+            }
             self.upload_missing(submission, state).await
         };
         let (mut decision, ()) = tokio::try_join!(biased; first_upload, persist)?;

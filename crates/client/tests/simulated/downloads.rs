@@ -103,7 +103,10 @@ fn further_experts_come_from_the_synced_version_until_it_is_released() {
         let outcome = site.fetch_experts(Version(0), &select_experts([4])).await.unwrap();
         assert_eq!((outcome.version, outcome.downloaded_experts), (Version(0), vec![ExpertIndex(4)]));
         cluster.verify_weights(&site, 0, Some(&select_experts([4]))).await;
-        assert_eq!(site.fetch_experts(Version(1), &select_experts([4])).await.unwrap_err().get_exit_code(), 2);
+        assert!(matches!(
+            site.fetch_experts(Version(1), &select_experts([4])).await.unwrap_err(),
+            ClientError::InvalidInput(_)
+        ));
         for _ in 0..5 {
             cluster.publish_round([5]).await;
         }

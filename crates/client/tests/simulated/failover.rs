@@ -146,7 +146,7 @@ fn timeout_limits_the_time_without_progress_and_names_the_cause() {
         assert!(started_at.elapsed() > 10 * north.options.timeout);
         north.link.set_faults(|_| Some(Fault::Refuse));
         let error = site.get_round().await.unwrap_err();
-        assert_eq!(error.get_exit_code(), 4);
+        assert!(matches!(error, moefed_client::ClientError::Unavailable { .. }));
         assert!(error.to_string().contains("no progress for 3s: TCP connection failed: the link is down"), "{error}");
     });
 }

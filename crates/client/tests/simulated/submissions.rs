@@ -51,7 +51,7 @@ fn spool_survives_a_power_loss_and_resumes_without_the_deltas() {
         let north = cluster.create_site("north");
         north.link.disconnect_after("PUT", 25);
         let site = north.open().await;
-        assert_eq!(site.submit(create_input(0, 0..10, 1)).await.unwrap_err().get_exit_code(), 4);
+        assert!(matches!(site.submit(create_input(0, 0..10, 1)).await.unwrap_err(), ClientError::Unavailable { .. }));
         north.disk.lose_power();
         let site = north.reopen(site).await;
         let receipts = site.resume_submissions().await.unwrap();
@@ -232,4 +232,18 @@ fn damage_matches(disk: &dyn FileSystem, path: &Path, marker: &[u8]) -> usize {
     let Some(offset) = contents.windows(marker.len()).position(|window| window == marker) else { return 0 };
     disk.open(path, OpenMode::Existing).unwrap().write_all_at(&vec![0; marker.len()], offset as u64).unwrap();
     1
+}
+
+#[test]
+fn acknowledged_submission_whose_reply_was_lost_keeps_its_receipt_after_the_delta_limit_is_lowered() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        north.link.set_faults(|request| request.contains("/commit").then_some(Fault::DropReply));
+        let site = north.open().await;
+        assert!(matches!(site.submit(create_input(0, [3], 1)).await, Err(ClientError::Unavailable { .. })));
+        let settings = Settings { max_abs_delta: 1e-6, ..cluster.admin.get_round().await.unwrap().settings };
+        cluster.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
+        let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
+        cluster.verify_round(&receipts[0]).await;
+    });
 }

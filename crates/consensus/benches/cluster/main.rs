@@ -9,8 +9,8 @@ use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_platform::{HttpsTransport, Transport};
+use moefed_record::{decode_message, encode_message};
 use node::{Latencies, Load, NodeStatus};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -44,7 +44,7 @@ impl Cluster {
         while cluster.call_node(0, "create", &node_count).await != Some(true) {
             sleep(POLL_INTERVAL).await;
         }
-        cluster.wait_for_seats().await;
+        cluster.wait_for_settled_roles().await;
         cluster
     }
 
@@ -70,11 +70,11 @@ impl Cluster {
         self.get_status(0).await.unwrap().consensus.leader.unwrap()
     }
 
-    async fn wait_for_seats(&self) -> Duration {
+    async fn wait_for_settled_roles(&self) -> Duration {
         let started_at = Instant::now();
         for node_id in 0..self.processes.len() as u32 {
-            while !self.get_status(node_id).await.is_some_and(|status| status.consensus.has_seat) {
-                assert!(started_at.elapsed() < Duration::from_secs(60), "node {node_id} has no seat");
+            while !self.get_status(node_id).await.is_some_and(|status| status.consensus.has_settled_role) {
+                assert!(started_at.elapsed() < Duration::from_secs(60), "node {node_id} has no settled role");
                 sleep(POLL_INTERVAL).await;
             }
         }
@@ -122,13 +122,16 @@ async fn measure_failover() {
         print_latencies(name, latencies.unwrap());
         cluster.processes[leader_id as usize] = None;
         cluster.start_stopped_nodes();
-        println!("    seat after restart: {:.2?}", cluster.wait_for_seats().await);
+        println!("    settled after restart: {:.2?}", cluster.wait_for_settled_roles().await);
     }
     for restart_count in [1, 2, 3, 5].repeat(3) {
         let leader_id = cluster.get_leader().await as usize;
         (1..=restart_count).for_each(|offset| cluster.processes[(leader_id + offset) % 5] = None);
         cluster.start_stopped_nodes();
-        println!("{restart_count} of 5 restarted, followers first: seats after {:.2?}", cluster.wait_for_seats().await);
+        println!(
+            "{restart_count} of 5 restarted, followers first: settled after {:.2?}",
+            cluster.wait_for_settled_roles().await
+        );
     }
 }
 

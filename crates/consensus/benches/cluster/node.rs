@@ -10,8 +10,8 @@ use axum::routing::post;
 use bytes::Bytes;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusStatus, MAX_PEER_BODY_BYTES, Member, StateMachine};
 use moefed_platform::process::generate_random_u64;
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem, ServerTls, serve_https};
+use moefed_record::{decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

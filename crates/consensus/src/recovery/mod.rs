@@ -241,7 +241,8 @@ impl<M: StateMachine> Node<M> {
             return Ok(());
         }
         if !rule::has_complete_quorum(&reports) {
-            let complete_ids: Vec<_> = reports.values().filter(|r| r.is_complete).map(|r| r.node_id).collect();
+            let complete_ids: Vec<_> =
+                reports.values().filter(|report| report.is_complete).map(|report| report.node_id).collect();
             return Err(ConsensusError::Unavailable(format!(
                 "nodes {complete_ids:?} have their ledger, which is no majority of the voters; nodes {:?} are missing",
                 rule::list_missing_nodes(&reports)

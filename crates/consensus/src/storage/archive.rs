@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use moefed_platform::process;
-use moefed_platform::record::{decode_record, encode_record};
+use moefed_record::{decode_record, encode_record};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 

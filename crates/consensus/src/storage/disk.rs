@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_platform::record::RecordError;
 use moefed_platform::{File, FileSystem, OpenMode, process};
+use moefed_record::RecordError;
 
 use crate::ConsensusError;
 

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use moefed_platform::record::{RecordError, decode_record, encode_record};
 use moefed_platform::{File, OpenMode};
+use moefed_record::{RecordError, decode_record, encode_record};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 

@@ -56,7 +56,7 @@ impl LogStore {
         let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
         let shared = Shared { state, file_bytes, ballot_saved_at, ..Shared::default() };
         let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
-        process::spawn(store.clone().run_writer(writer));
+        process::spawn_essential(store.clone().run_writer(writer));
         store
     }
 

@@ -13,8 +13,8 @@ mod state_store;
 
 use std::sync::Arc;
 
-use moefed_platform::record::RecordError;
 use moefed_platform::{FileSystem, process};
+use moefed_record::RecordError;
 
 pub(crate) use self::archive::{Archive, RecordHash};
 use self::disk::Directory;
@@ -46,7 +46,7 @@ impl<M: StateMachine> Storage<M> {
             Ok::<_, ConsensusError>((directory_lock, Archive::load(root.open_subdirectory("archive")?)?, loaded))
         })
         .await?;
-        process::spawn(archive.clone().run_writer());
+        process::spawn_essential(archive.clone().run_writer());
         let log = LogStore::start(loaded.log_state, loaded.writer);
         let state = StateStore::new(loaded.directory, loaded.snapshot, log.clone(), archive.clone());
         Ok(Self { log, state, archive, _directory_lock: directory_lock })

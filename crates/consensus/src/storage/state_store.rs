@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use moefed_platform::process;
-use moefed_platform::record::{RecordError, decode_message, decode_record, encode_message, encode_record};
+use moefed_record::{RecordError, decode_message, decode_record, encode_message, encode_record};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};

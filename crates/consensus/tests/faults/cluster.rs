@@ -120,7 +120,7 @@ impl Cluster {
         self.start_stopped_nodes().await;
         let command = self.build_members_command(0..self.disks.len(), &(0..voter_count).collect());
         self.call_node(0, |node| async move { node.create_cluster(command).await }).await.unwrap().unwrap();
-        self.wait_for_seats().await;
+        self.wait_for_settled_roles().await;
         self
     }
 
@@ -220,9 +220,12 @@ impl Cluster {
         node.process.run(call(node.consensus)).await
     }
 
-    pub async fn wait_for_seats(&self) {
+    pub async fn wait_for_settled_roles(&self) {
         for node_id in self.list_running_nodes() {
-            wait_until(&format!("node {node_id} has its seat"), || self.get_status(node_id).has_seat).await;
+            wait_until(&format!("node {node_id} has settled in its role"), || {
+                self.get_status(node_id).has_settled_role
+            })
+            .await;
         }
     }
 
@@ -284,9 +287,9 @@ impl Cluster {
         self.call_node(node_id, |node| async move { node.read_archive(&value.to_string()).await }).await.unwrap()
     }
 
-    /// Checks that every running node gets its seat, accepts a proposal, and has all acknowledged values and records.
+    /// Checks that every running node settles, accepts a proposal, and has all acknowledged values and records.
     pub async fn check_running_nodes(&self) {
-        self.wait_for_seats().await;
+        self.wait_for_settled_roles().await;
         for node_id in self.list_running_nodes() {
             self.add_values(node_id, 1).await;
             assert!(self.try_check_node(node_id).await, "{:?}", self.get_status(node_id));

@@ -28,7 +28,10 @@ fn an_isolated_leader_serves_no_read_and_reports_no_leader() {
         let leader_id = cluster.get_leader();
         cluster.isolate_node(leader_id);
         assert!(!cluster.try_check_node(leader_id).await);
-        assert_eq!((cluster.get_status(leader_id).leader, cluster.get_status(leader_id).has_seat), (None, false));
+        assert_eq!(
+            (cluster.get_status(leader_id).leader, cluster.get_status(leader_id).has_settled_role),
+            (None, false)
+        );
         cluster.add_values((leader_id + 1) % 3, 3).await;
         cluster.network.heal_partitions();
         cluster.check_running_nodes().await;

@@ -17,7 +17,7 @@ const CLIENT_COUNT: usize = 3;
 struct FaultInjector<'a> {
     cluster: &'a Cluster,
     voter_count: usize,
-    /// Nodes whose disk was damaged and that have had no seat since. They stay a minority of the voters.
+    /// Nodes whose disk was damaged and that have not settled since. They stay a minority of the voters.
     damaged_ids: BTreeSet<usize>,
     images: BTreeMap<usize, DiskSnapshot>,
 }
@@ -32,7 +32,7 @@ impl FaultInjector<'_> {
 
     async fn damage_disk(&mut self, node_id: usize) {
         let (cluster, disk) = (self.cluster, &self.cluster.disks[node_id]);
-        self.damaged_ids.retain(|node_id| !cluster.get_status(*node_id).has_seat);
+        self.damaged_ids.retain(|node_id| !cluster.get_status(*node_id).has_settled_role);
         if !self.damaged_ids.contains(&node_id) && 2 * (self.damaged_ids.len() + 1) >= self.voter_count {
             return;
         }
@@ -40,7 +40,7 @@ impl FaultInjector<'_> {
         cluster.crash_node(node_id);
         match cluster.simulation.choose_index(4) {
             0 => disk.wipe(),
-            // The archive is left out: only its scrub finds damage, so the seat does not show that it is repaired.
+            // The archive is left out: only its scrub finds damage, so a settled role does not imply its repair.
             1 => drop(disk.corrupt_random_file(|path| !path.to_string_lossy().contains("archive"))),
             _ => disk.restore_snapshot(&self.images[&node_id]),
         }
@@ -123,7 +123,10 @@ async fn run_random_faults(simulation: Simulation, node_count: usize, voter_coun
         is_done.set(true);
     };
     tokio::join!(biased; futures::future::join_all((0..CLIENT_COUNT).map(run_client)), inject_faults);
-    wait_until("all nodes have seats at once", || (0..node_count).all(|id| cluster.get_status(id).has_seat)).await;
+    wait_until("all nodes have settled roles at once", || {
+        (0..node_count).all(|id| cluster.get_status(id).has_settled_role)
+    })
+    .await;
     cluster.check_running_nodes().await;
 }
 

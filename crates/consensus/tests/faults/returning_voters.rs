@@ -40,7 +40,7 @@ fn every_node_in_turn_returns_with_an_intact_empty_old_or_corrupt_disk() {
                     _ => assert!(disk.corrupt_random_file(|path| path.to_string_lossy().contains("raft-")).is_some()),
                 }
                 cluster.start_node(node_id).await;
-                cluster.wait_for_seats().await;
+                cluster.wait_for_settled_roles().await;
             }
             cluster.check_running_nodes().await;
         }

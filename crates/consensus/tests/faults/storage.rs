@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use moefed_consensus::{ConsensusConfig, ConsensusError};
 use moefed_platform::FileSystem;
-use moefed_platform::record::encode_record;
 use moefed_platform::simulation::ProcessExit;
+use moefed_record::encode_record;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, DIRECTORY, create_archive_value, wait_until};
@@ -190,7 +190,7 @@ fn an_emptied_node_receives_an_archive_of_several_pages() {
         cluster.crash_node(2);
         cluster.disks[2].wipe();
         cluster.start_node(2).await;
-        cluster.wait_for_seats().await;
+        cluster.wait_for_settled_roles().await;
         assert!(cluster.try_check_node(2).await);
         cluster.isolate_node(2);
         for value in cluster.list_archived_values() {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use moefed_ledger::archive::{SiteHistories, decode_value, format_history_key, format_round_key};
 use moefed_ledger::planner::{MovePlan, Planner};
 use moefed_ledger::{Command, Ledger, Operation, Outcome, Response, SubmissionLookup};
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::layout::Striping;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::*;
+use moefed_record::{decode_message, encode_message};
 
 pub const PERIOD_MS: u64 = 10_000;
 pub const STRIPES_PER_EXPERT: u64 = 4;

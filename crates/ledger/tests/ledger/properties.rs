@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_ledger::{Ledger, Operation};
-use moefed_platform::record::{decode_message, encode_message};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{Manifest, NodeId, Receipt, SubmissionId, Version};
+use moefed_record::{decode_message, encode_message};
 use proptest::prelude::*;
 
 use crate::harness::{Harness, PERIOD_MS, create_genesis, create_node};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use moefed_ledger::{Operation, Outcome};
-use moefed_platform::record::encode_message;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, GateWeighting, RefusalReason, Version};
+use moefed_record::encode_message;
 
 use crate::harness::{Harness, PERIOD_MS, assert_error};
 

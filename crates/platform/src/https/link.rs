@@ -111,7 +111,7 @@ impl Direction {
         Self { bytes_per_second, packet_bytes, delay, last_departure: Mutex::new(Instant::now()) }
     }
 
-    /// Waits for room in the queue, adds `byte_count` bytes to it and returns their delivery time.
+    /// Waits for capacity in the queue, adds `byte_count` bytes to it and returns their delivery time.
     async fn enqueue_packet(&self, byte_count: usize) -> Instant {
         let mut last_departure = self.last_departure.lock().await;
         let now = Instant::now();

@@ -10,7 +10,7 @@ use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
-use moefed_protocol::{ApiError, Hash, NodeSpec, StripeIndex};
+use moefed_protocol::{ApiError, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use tokio::time::{Instant, sleep};
 
 use super::authentication::{Caller, Operator, WithoutQuorum};
@@ -19,7 +19,7 @@ use super::extractors::{Binary, Path, get_stripe_bytes, read_body, read_json};
 use crate::node::NodeContext;
 use crate::problems::describe_missing_majority;
 use crate::replicated_ledger::convert_consensus_error;
-use crate::status::Survey;
+use crate::status::NodeProbes;
 
 const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,8 +31,10 @@ pub(super) fn check_membership(context: &NodeContext, cluster_id: &str, nodes: &
         return Ok(());
     }
     Err(ApiError::invalid_input(format!(
-        "this is node {} of cluster {}, which the request for cluster {cluster_id:.80?} does not list",
-        config.node_id, config.cluster_id
+        "this is node {} of cluster {}, which the request for cluster {} does not list",
+        config.node_id,
+        config.cluster_id,
+        quote_excerpt(cluster_id)
     )))
 }
 
@@ -73,9 +75,9 @@ pub(super) async fn import_weights(
 pub(super) async fn open_cluster(_: Caller<Operator>, State(context): State<NodeContext>) -> HttpResult<StatusCode> {
     let deadline = Instant::now() + IMPORT_CHECK_TIMEOUT;
     while !context.ledger.read(Ledger::is_open) {
-        let survey = Survey::collect(&context).await;
-        let has_weights = |node| survey.find_probe(node).is_some_and(|probe| probe.report.shard.is_reconciled);
-        match context.ledger.read(|ledger| describe_missing_majority(ledger, &survey, has_weights)) {
+        let probes = NodeProbes::probe_nodes(&context).await;
+        let has_weights = |node| probes.find_probe(node).is_some_and(|probe| probe.report.shard.is_reconciled);
+        match context.ledger.read(|ledger| describe_missing_majority(ledger, &probes, has_weights)) {
             None => {
                 context.ledger.propose(Operation::OpenCluster).await?;
                 break;

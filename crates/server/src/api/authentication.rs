@@ -67,7 +67,7 @@ impl<A: Access> Caller<A> {
         if self.role == Role::Site { limiter.admit_request(&self.name) } else { Ok(()) }
     }
 
-    fn identify(context: &NodeContext, ledger: &Ledger, token_hash: Hash) -> Result<Self, ApiError> {
+    fn identify_caller(context: &NodeContext, ledger: &Ledger, token_hash: Hash) -> Result<Self, ApiError> {
         if ledger.get_layout().is_none() {
             if !A::REQUIRES_CURRENT_LEDGER && token_hash == context.config.bootstrap_token_hash {
                 return Ok(Self { name: BOOTSTRAP_NAME.into(), role: Role::Operator, access: PhantomData });
@@ -91,7 +91,8 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
         if A::REQUIRES_CURRENT_LEDGER {
             context.ledger.wait_for_client_index(parse_log_index(parts)?).await?;
         }
-        let caller = context.ledger.read_or_catch_up(|ledger| Self::identify(context, ledger, token_hash)).await?;
+        let caller =
+            context.ledger.read_or_catch_up(|ledger| Self::identify_caller(context, ledger, token_hash)).await?;
         if !A::ROLES.contains(&caller.role) {
             let message =
                 format!("account {} has the role {:?}, but this needs one of {:?}", caller.name, caller.role, A::ROLES);

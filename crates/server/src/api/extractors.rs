@@ -63,7 +63,7 @@ pub(super) async fn read_body(
         return Err(create_size_error());
     }
     let capacity_bytes = declared_bytes.map_or(max_bytes, |declared_bytes| declared_bytes as usize);
-    let reservation = context.admission.uploads.try_reserve(account, capacity_bytes)?;
+    let reservation = context.admission.uploads.try_reserve_bytes(account, capacity_bytes)?;
     let (mut frames, mut data) = (body.into_data_stream(), Vec::with_capacity(capacity_bytes));
     loop {
         let cause = match timeout(BODY_PROGRESS_TIMEOUT, frames.next()).await {
@@ -104,9 +104,9 @@ pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Re
     size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
 }
 
-pub(super) struct ReservedBytes {
-    pub data: Bytes,
-    pub _reservation: Reservation,
+struct ReservedBytes {
+    data: Bytes,
+    _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for ReservedBytes {
@@ -127,6 +127,6 @@ pub(super) async fn load_stripe_response(
     stripe: StripeIndex,
     load: impl Future<Output = Result<Bytes, ApiError>>,
 ) -> Result<Bytes, ApiError> {
-    let reservation = context.admission.downloads.reserve(account, get_stripe_bytes(context, stripe)?).await?;
+    let reservation = context.admission.downloads.reserve_bytes(account, get_stripe_bytes(context, stripe)?).await?;
     Ok(attach_reservation(load.await?, reservation))
 }

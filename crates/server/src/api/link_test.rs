@@ -1,4 +1,4 @@
-//! Takes and returns bytes that mean nothing, so that `moefed site check` can measure a site's link.
+//! Discards and returns filler bytes, so that `moefed site check` can measure a site's link.
 
 use axum::body::Body;
 use axum::extract::State;
@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller};
 use super::error::HttpResult;
-use super::extractors::{Binary, Query, ReservedBytes, read_body};
+use super::extractors::{Binary, Query, attach_reservation, read_body};
 use crate::node::NodeContext;
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -40,8 +40,8 @@ pub(super) async fn test_link(
         return Err(ApiError::invalid_input(message).into());
     }
     read_body(&context, &caller.name, body, MAX_BODY_BYTES).await?;
-    let reservation = context.admission.downloads.reserve(&caller.name, response_bytes).await?;
+    let reservation = context.admission.downloads.reserve_bytes(&caller.name, response_bytes).await?;
     let mut data = vec![0; response_bytes];
     blake3::Hasher::new().finalize_xof().fill(&mut data);
-    Ok(Bytes::from_owner(ReservedBytes { data: data.into(), _reservation: reservation }))
+    Ok(attach_reservation(data.into(), reservation))
 }

@@ -12,7 +12,7 @@ use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, RoundInfo, VersionManifest, WeightsFormat};
 use moefed_protocol::layout::LayoutSpec;
-use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
+use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version, quote_excerpt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -165,8 +165,9 @@ pub(super) async fn get_version(
 ) -> HttpResult<Json<VersionManifest>> {
     caller.check_rate(&context.admission.metadata_requests)?;
     let requested = (version != "latest").then(|| version.parse()).transpose();
-    let requested = requested
-        .map_err(|_| ApiError::invalid_input(format!("version is {version:.40?}, expected a number or \"latest\"")))?;
+    let requested = requested.map_err(|_| {
+        ApiError::invalid_input(format!("version is {}, expected a number or \"latest\"", quote_excerpt(&version)))
+    })?;
     let experts = context.ledger.read(|ledger| experts_query.parse_experts(get_layout_of(ledger)?))?;
     wait_query.wait_for_version(&context, requested).await?;
     context.ledger.read(|ledger| {

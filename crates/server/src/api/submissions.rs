@@ -12,7 +12,9 @@ use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::limits::MAX_REQUEST_BYTES;
-use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{
+    ApiError, ErrorCode, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version, quote_excerpt,
+};
 use moefed_shard::Durability;
 use serde::Deserialize;
 use tokio::time::Instant;
@@ -51,7 +53,7 @@ fn create_unknown_error(site: &str, id: SubmissionId) -> ApiError {
 }
 
 impl Submission<'_> {
-    fn look_up(&self) -> SubmissionLookup {
+    fn look_up_state(&self) -> SubmissionLookup {
         self.context.ledger.read(|ledger| ledger.look_up_submission(self.site, self.id, self.base_version))
     }
 
@@ -63,7 +65,7 @@ impl Submission<'_> {
                 Err(error) => error,
             };
             // The submission may have been decided during the check, or this node may not have applied its begin.
-            lookup = self.look_up();
+            lookup = self.look_up_state();
             if matches!(lookup, SubmissionLookup::Pending | SubmissionLookup::Unknown) {
                 return Err(if error.code.is_retryable() { error } else { ApiError::unavailable(error.message) });
             }
@@ -90,7 +92,7 @@ impl Submission<'_> {
     }
 
     /// Returns `None` if the ledger's answer is not a lookup: a new registration, or a changed placement.
-    async fn propose(&self, operation: Operation) -> Result<Option<SubmissionLookup>, ApiError> {
+    async fn propose_operation(&self, operation: Operation) -> Result<Option<SubmissionLookup>, ApiError> {
         let Outcome::Submission(lookup) = self.context.ledger.propose(operation).await? else { return Ok(None) };
         if let SubmissionLookup::Decided(receipt) = &lookup {
             self.report_verdict(receipt);
@@ -104,11 +106,12 @@ impl Submission<'_> {
         tracing::info!(site = self.site, submission = %self.id, ?verdict, ?reason, round, "submission decided");
     }
 
-    async fn begin(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
-        let mut lookup = self.look_up();
+    async fn begin_submission(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
+        let mut lookup = self.look_up_state();
         if lookup == SubmissionLookup::Unknown {
             self.context.ledger.read_or_catch_up(|ledger| self.check_admission(ledger, &manifest)).await?;
-            let Some(ledger_lookup) = self.propose(Operation::BeginSubmission(manifest.clone())).await? else {
+            let Some(ledger_lookup) = self.propose_operation(Operation::BeginSubmission(manifest.clone())).await?
+            else {
                 let missing_stripes = manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
                 return Ok(SubmissionState::Pending { missing_stripes });
             };
@@ -146,18 +149,18 @@ impl Submission<'_> {
         Ok(receipt)
     }
 
-    async fn commit(&self) -> Result<Progress, ApiError> {
-        if self.look_up() == SubmissionLookup::Unknown {
+    async fn commit_submission(&self) -> Result<Progress, ApiError> {
+        if self.look_up_state() == SubmissionLookup::Unknown {
             self.context.ledger.wait_for_barrier().await?;
         }
         for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
-            let placement_epoch = match self.resolve_lookup(self.look_up()).await? {
+            let placement_epoch = match self.resolve_lookup(self.look_up_state()).await? {
                 Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability.placement_epoch,
                 progress => return Ok(progress),
             };
             let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
             if let Some(lookup) =
-                self.propose(Operation::CommitSubmission { site, id, base_version, placement_epoch }).await?
+                self.propose_operation(Operation::CommitSubmission { site, id, base_version, placement_epoch }).await?
             {
                 return self.resolve_lookup(lookup).await;
             }
@@ -179,12 +182,19 @@ pub(super) async fn begin_submission(
     caller.check_rate(&context.admission.submission_requests)?;
     let (manifest, _reservation) = read_json::<Manifest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
     if manifest.site != *caller.name {
-        let message =
-            format!("the manifest names site {:.80?}, but the token belongs to {}", manifest.site, caller.name);
+        let message = format!(
+            "the manifest names site {}, but the token belongs to {}",
+            quote_excerpt(&manifest.site),
+            caller.name
+        );
         return Err(ApiError::new(ErrorCode::Forbidden, message).into());
     }
     let (id, base_version) = (manifest.compute_id(), manifest.base_version);
-    Ok(Json(Submission { context: &context, site: &caller.name, id, base_version }.begin(Arc::new(manifest)).await?))
+    Ok(Json(
+        Submission { context: &context, site: &caller.name, id, base_version }
+            .begin_submission(Arc::new(manifest))
+            .await?,
+    ))
 }
 
 /// Upload one chunk
@@ -228,7 +238,7 @@ pub(super) async fn commit_submission(
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
     let submission = Submission { context: &context, site: &caller.name, id, base_version };
-    Ok(Json(submission.build_state(submission.commit().await?)))
+    Ok(Json(submission.build_state(submission.commit_submission().await?)))
 }
 
 /// Look up a submission, however old
@@ -244,8 +254,8 @@ pub(super) async fn get_submission(
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
     let submission = Submission { context: &context, site: &caller.name, id, base_version };
-    if matches!(submission.look_up(), SubmissionLookup::Unknown | SubmissionLookup::Pending) {
+    if matches!(submission.look_up_state(), SubmissionLookup::Unknown | SubmissionLookup::Pending) {
         context.ledger.wait_for_barrier().await?;
     }
-    Ok(Json(submission.build_state(submission.resolve_lookup(submission.look_up()).await?)))
+    Ok(Json(submission.build_state(submission.resolve_lookup(submission.look_up_state()).await?)))
 }

@@ -10,7 +10,7 @@ mod rounds;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use moefed_platform::process::spawn;
+use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use parking_lot::Mutex;
 
@@ -30,9 +30,9 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
     });
-    spawn(controller.clone().run_heartbeats());
-    spawn(controller.clone().run_rounds());
-    spawn(controller.run_membership());
+    spawn_essential(controller.clone().run_heartbeats());
+    spawn_essential(controller.clone().run_rounds());
+    spawn_essential(controller.run_membership());
 }
 
 impl Controller {

@@ -108,7 +108,8 @@ fn summarize_site(
     magnitudes: &BTreeMap<SubmissionId, f32>,
 ) -> SiteActivity {
     let (name, is_open) = (&account.spec.name, round == ledger.get_open_round());
-    let is_current_base = |base: Version| base.get_next() == round || (is_open && base >= round);
+    // A refused base can be `u64::MAX`, which has no successor.
+    let is_current_base = |base: Version| Some(base) == round.get_previous() || (is_open && base >= round);
     let histories = ledger.iterate_histories(name).filter(|(base, _)| is_current_base(*base));
     let refusal_reasons: Vec<_> =
         histories.flat_map(|(_, history)| &history.refusals).filter_map(|receipt| receipt.reason).collect();

@@ -1,4 +1,4 @@
-//! Metrics, and the warning before a certificate expires.
+//! Metrics, the dashboard's data, and the warning before a certificate expires.
 
 use std::path::Path;
 use std::time::Duration;
@@ -64,5 +64,15 @@ fn certificate_near_its_expiry_is_reported_until_its_file_is_renewed() {
         cluster.wait_for_problem("The api certificate of node-2 has expired").await;
         write_api_certificate(&node, 365 * DAY);
         cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn round_activity_lists_a_refusal_for_the_largest_base_version() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let node = cluster.get_node(0);
+        RawSubmission::new(&cluster, 0, u64::MAX, &[1]).submit(&node).await.unwrap();
+        let activity: serde_json::Value = node.call_json("operator", "GET /v1/rounds/1/activity", ()).await.unwrap();
+        assert_eq!(activity["sites"][0]["refusal_reasons"], serde_json::json!(["unknown_base"]));
     });
 }

@@ -48,12 +48,12 @@ impl<'a> SupervisedNode<'a> {
     }
 
     fn kill(&self) -> anyhow::Result<()> {
-        self.meter.lock().update(self.process.get_pid());
+        self.meter.lock().update_usage(self.process.get_pid());
         self.process.kill()
     }
 
     async fn take_sample(&self, version: Version) -> anyhow::Result<NodeSample> {
-        let usage = self.meter.lock().update(self.process.get_pid());
+        let usage = self.meter.lock().update_usage(self.process.get_pid());
         let data_directory: PathBuf = self.config.data_directory.clone();
         let measure_disk = move || {
             let ledger_directory = data_directory.join(LEDGER_DIRECTORY);

@@ -43,7 +43,7 @@ impl UsageMeter {
         Self { total: Usage::default(), last_reading }
     }
 
-    pub fn update(&mut self, pid: Option<u32>) -> Usage {
+    pub fn update_usage(&mut self, pid: Option<u32>) -> Usage {
         self.total.rss_bytes = 0;
         if let Some((pid, usage)) = pid.zip(pid.and_then(read_usage)) {
             let previous = self.last_reading.replace((pid, usage.cpu_seconds));

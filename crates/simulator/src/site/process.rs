@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use moefed_client::{ClientOptions, Event as ClientEvent, Observer, Site, SubmissionInput};
-use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem, load_config};
-use moefed_protocol::config::SiteConfig;
+use moefed_client::{ClientOptions, Event as ClientEvent, Observer, Site, SubmissionInput, load_site_config};
+use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem};
 use moefed_protocol::{ModelLayout, Receipt, Version};
 use parking_lot::Mutex;
 
@@ -17,7 +16,7 @@ use super::training::{TrainedDeltas, TrainingInput, generate_deltas};
 use super::transport::{Exchange, PendingCrash, RecordingTransport};
 use super::{SitePlan, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
-use crate::synthetic::Recipe;
+use crate::synthetic::SyntheticGenerator;
 use crate::workload::SubmissionPlan;
 
 /// Bounds the threads of a site, so that hundreds of sites fit one machine.
@@ -46,12 +45,6 @@ pub fn run_site_process() -> anyhow::Result<()> {
         start_receiver.await.context("the supervisor has exited")?;
         site.run_submissions().await
     })
-}
-
-pub(super) fn load_site_config(path: &Path) -> anyhow::Result<SiteConfig> {
-    let mut config: SiteConfig = load_config(path)?;
-    config.resolve_paths(path.parent().unwrap_or(path));
-    Ok(config)
 }
 
 /// Records when the client first learns of a version that is at least the awaited one.
@@ -132,10 +125,10 @@ impl<'a> SimulatedSite<'a> {
         let base_version = sync.version;
         let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
         let delta_bytes = stripes.iter().map(|stripe| 4 * self.layout.get_stripe(*stripe).parameter_count as u64).sum();
-        let (recipe, encoding) = (Recipe { seed: self.plan.seed }, self.plan.encoding);
+        let (generator, encoding) = (SyntheticGenerator { seed: self.plan.seed }, self.plan.encoding);
         let state_directory = &self.state_directory;
         let input =
-            TrainingInput { recipe, key, base_version, stripes: &stripes, delta_bytes, encoding, state_directory };
+            TrainingInput { generator, key, base_version, stripes: &stripes, delta_bytes, encoding, state_directory };
         let deltas = generate_deltas(&self.client, input).await?;
         sync.weights_digest = deltas.weights_digest;
         sync.generation_seconds = training_started_at.elapsed().as_secs_f64();

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
+use moefed_client::load_site_config;
 use moefed_protocol::Encoding;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{ChildStdin, ChildStdout};
 
 use super::SitePlan;
-use super::process::load_site_config;
 use crate::history::{Event, SiteEvent};
 use crate::share::Share;
 use crate::workload::Workload;

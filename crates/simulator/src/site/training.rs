@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tempfile::SpooledTempFile;
 
 use crate::history::SubmissionKey;
-use crate::synthetic::Recipe;
+use crate::synthetic::SyntheticGenerator;
 
 /// Larger deltas go to an unlinked file, so that many full-size sites fit one machine's memory.
 const MAX_MEMORY_BYTES: usize = 64 << 20;
@@ -27,7 +27,7 @@ pub(super) struct TrainedDeltas {
 }
 
 pub(super) struct TrainingInput<'a> {
-    pub recipe: Recipe,
+    pub generator: SyntheticGenerator,
     pub key: SubmissionKey,
     pub base_version: Version,
     pub stripes: &'a [StripeIndex],
@@ -37,7 +37,7 @@ pub(super) struct TrainingInput<'a> {
 }
 
 pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> anyhow::Result<TrainedDeltas> {
-    let TrainingInput { recipe, key, .. } = input;
+    let TrainingInput { generator, key, .. } = input;
     let mut storage = SpooledTempFile::new_in(MAX_MEMORY_BYTES, input.state_directory);
     storage.set_len(input.delta_bytes)?;
     let mut offsets = BTreeMap::new();
@@ -48,8 +48,8 @@ pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> an
         base_hashes.push(Hash::compute(bytemuck::cast_slice(&base)));
         shared.resize(base.len(), 0.0);
         delta.resize(base.len(), 0.0);
-        recipe.fill_shared_update(key.round, stripe, &mut shared);
-        recipe.fill_delta(key.round, key.site, stripe, &base, &shared, &mut delta);
+        generator.fill_shared_update(key.round, stripe, &mut shared);
+        generator.fill_delta(key.round, key.site, stripe, &base, &shared, &mut delta);
         offsets.insert(stripe, storage.stream_position()?);
         storage.write_all(bytemuck::cast_slice(&delta))?;
     }

@@ -37,7 +37,11 @@ pub(super) fn check_receipts(history: &History, violations: &mut Vec<Violation>)
     }
 }
 
-fn require(is_satisfied: bool, promise: Promise, format_evidence: impl FnOnce() -> String) -> Result<(), Violation> {
+fn check_condition(
+    is_satisfied: bool,
+    promise: Promise,
+    format_evidence: impl FnOnce() -> String,
+) -> Result<(), Violation> {
     if is_satisfied { Ok(()) } else { Err(promise.create_violation(format_evidence())) }
 }
 
@@ -58,21 +62,21 @@ fn check_submission(
     }
     let prepared_base =
         submission.iterate_preparations().last().map(|record| (record.submission_id, record.base_version));
-    require(prepared_base == Some((submission_id, base_version)), Promise::ExactlyOnce, || {
+    check_condition(prepared_base == Some((submission_id, base_version)), Promise::ExactlyOnce, || {
         format!("the site prepared {prepared_base:?} but received {receipt:?}")
     })?;
     for event in &submission.events {
         if let SiteEvent::Replied(reply) = event {
-            require(reply.submission_id != submission_id || reply == receipt, Promise::ExactlyOnce, || {
+            check_condition(reply.submission_id != submission_id || reply == receipt, Promise::ExactlyOnce, || {
                 format!("one submission has two receipts: {reply:?} and {receipt:?}")
             })?;
         }
     }
-    require(is_verdict_justified(history, receipt, earlier_id), Promise::Explicit, || {
+    check_condition(is_verdict_justified(history, receipt, earlier_id), Promise::Explicit, || {
         format!("the history does not justify {receipt:?}")
     })?;
     let Some(round) = receipt.round else { return Ok(()) };
-    require(earlier_id.is_none(), Promise::ExactlyOnce, || {
+    check_condition(earlier_id.is_none(), Promise::ExactlyOnce, || {
         format!("a second submission for base version {base_version} was acknowledged")
     })?;
     check_listings(submission, submission_id, round, &listed)
@@ -113,14 +117,14 @@ fn check_listings(
     listed: &[(Version, &Contribution)],
 ) -> Result<(), Violation> {
     let listed_rounds: Vec<u64> = listed.iter().map(|(round, _)| round.0).collect();
-    require(!listed.is_empty(), Promise::Durable, || {
+    check_condition(!listed.is_empty(), Promise::Durable, || {
         format!("submission {submission_id:.16} was acknowledged for round {round}, but no published round counts it")
     })?;
-    require(listed_rounds == [round.0], Promise::ExactlyOnce, || {
+    check_condition(listed_rounds == [round.0], Promise::ExactlyOnce, || {
         format!("submission {submission_id:.16} was acknowledged for round {round}, but counts in {listed_rounds:?}")
     })?;
     let (sent_tokens, counted_tokens) = (&submission.plan.tokens, &listed[0].1.tokens);
-    require(sent_tokens == counted_tokens, Promise::ExactlyOnce, || {
+    check_condition(sent_tokens == counted_tokens, Promise::ExactlyOnce, || {
         format!("submission {submission_id:.16} sent {sent_tokens:?}, but round {round} counts {counted_tokens:?}")
     })
 }

@@ -8,16 +8,16 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use moefed_platform::record::{decode_record, encode_record};
 use moefed_protocol::layout::Slice;
 use moefed_protocol::{Encoding, GateWeighting, Group, Hash, MergePolicy, StripeIndex, TokenCounts, Version};
+use moefed_record::{decode_record, encode_record};
 use multiversion::multiversion;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, SubmissionKey};
 use crate::share::Share;
-use crate::synthetic::Recipe;
+use crate::synthetic::SyntheticGenerator;
 
 const RECOMPUTATION_FORMAT: u32 = 1;
 const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
@@ -132,14 +132,14 @@ impl ExpectedVersions {
 }
 
 fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> Vec<Hash> {
-    let recipe = Recipe { seed: history.start.workload.seed };
+    let generator = SyntheticGenerator { seed: history.start.workload.seed };
     let description = history.layout.get_stripe(stripe);
     let uses_stripe = |contribution: &&Contribution| match description.group {
         Group::Expert(expert) => contribution.tokens.0.contains_key(&expert),
         _ => true,
     };
     let [mut weights, mut shared, mut delta] = [(); 3].map(|()| vec![0.0f32; description.parameter_count]);
-    recipe.fill_initial_weights(stripe, &mut weights);
+    generator.fill_initial_weights(stripe, &mut weights);
     let mut hashes = vec![Hash::compute(bytemuck::cast_slice(&weights))];
     let mut bases = BTreeMap::new();
     let mut shared_round = None;
@@ -152,10 +152,10 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
             for contribution in selected {
                 let SubmissionKey { round: workload_round, site } = contribution.key;
                 if shared_round.replace(workload_round) != Some(workload_round) {
-                    recipe.fill_shared_update(workload_round, stripe, &mut shared);
+                    generator.fill_shared_update(workload_round, stripe, &mut shared);
                 }
                 let base = &bases[&contribution.base_version];
-                recipe.fill_delta(workload_round, site, stripe, base, &shared, &mut delta);
+                generator.fill_delta(workload_round, site, stripe, base, &shared, &mut delta);
                 quantize_delta(&mut delta, contribution.encoding);
                 sum.add(&delta, |slice| get_weight(description.group, slice, &contribution.tokens, inputs.policy));
             }

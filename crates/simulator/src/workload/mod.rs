@@ -14,7 +14,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use moefed_protocol::{ExpertIndex, Hash, TokenCounts, Version};
+use moefed_protocol::{ExpertIndex, Hash, TokenCounts, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 pub use builtin::{BuiltinOptions, BuiltinWorkload, CLINIC_COUNT};
@@ -149,7 +149,8 @@ impl TryFrom<String> for FaultTarget {
             _ => None,
         };
         target.ok_or_else(|| {
-            format!("target is {text:.80?}, expected shard_leader:<expert>, control_leader, node:<index> or all")
+            let text = quote_excerpt(&text);
+            format!("target is {text}, expected shard_leader:<expert>, control_leader, node:<index> or all")
         })
     }
 }

@@ -8,7 +8,7 @@ use moefed_protocol::{Encoding, Group, Hash, MergePolicy, Receipt, Settings, Sub
 use moefed_simulator::history::*;
 use moefed_simulator::report::Report;
 use moefed_simulator::share::Share;
-use moefed_simulator::synthetic::{Recipe, build_layout};
+use moefed_simulator::synthetic::{SyntheticGenerator, build_layout};
 use moefed_simulator::verification::Recomputation;
 use moefed_simulator::workload::Workload;
 
@@ -38,11 +38,11 @@ pub fn create_key(round: u64, site: usize) -> SubmissionKey {
 /// to commit. Every version is seen 0.25 s after its deadline.
 pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, Group) -> usize) -> Vec<Event> {
     let workload = create_workload();
-    let (layout, recipe) = (build_layout(&workload.model).unwrap(), Recipe { seed: workload.seed });
+    let (layout, generator) = (build_layout(&workload.model).unwrap(), SyntheticGenerator { seed: workload.seed });
     let create_stripe = |stripe| vec![0.0f32; layout.get_stripe(stripe).parameter_count];
     let hash_weights = |weights: &Vec<f32>| Hash::compute(bytemuck::cast_slice(weights));
     let mut weights: Vec<Vec<f32>> = layout.iterate_stripes().map(create_stripe).collect();
-    layout.iterate_stripes().for_each(|stripe| recipe.fill_initial_weights(stripe, &mut weights[stripe.to_usize()]));
+    layout.iterate_stripes().for_each(|stripe| generator.fill_initial_weights(stripe, &mut weights[stripe.to_usize()]));
     let settings = Settings { policy, ..Settings::default() };
     let start = RunStart { workload: workload.clone(), settings, node_count: 3, time: 0.0 };
     let mut events = vec![Event::Started(Box::new(start))];
@@ -58,8 +58,8 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
             for stripe in layout.list_submission_stripes(submission.tokens.iterate_experts()) {
                 let (base, mut shared, mut delta) =
                     (&weights[stripe.to_usize()], create_stripe(stripe), create_stripe(stripe));
-                recipe.fill_shared_update(round, stripe, &mut shared);
-                recipe.fill_delta(round, key.site, stripe, base, &shared, &mut delta);
+                generator.fill_shared_update(round, stripe, &mut shared);
+                generator.fill_delta(round, key.site, stripe, base, &shared, &mut delta);
                 for _ in 0..count_additions(key, layout.get_stripe(stripe).group) {
                     sums[stripe.to_usize()].add(&submission.tokens, &delta);
                 }

@@ -17,7 +17,7 @@ use serde_json::json;
 
 use self::progress::ProgressObserver;
 use crate::context::Context;
-use crate::describe::{format_optional, format_table, format_variant};
+use crate::describe::format_receipts;
 use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
@@ -83,17 +83,6 @@ fn create_client_options(context: &Context) -> ClientOptions {
 
 fn print_receipts(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
     let receipts = read_receipts(&load_site_config(&option.config)?, Arc::new(OsFileSystem))?;
-    context.print_result(&json!({"receipts": receipts}), || {
-        let rows = receipts.iter().map(|receipt| {
-            [
-                receipt.base_version.to_string(),
-                format_variant(receipt.status),
-                format_optional(receipt.round),
-                format_variant(receipt.reason),
-                receipt.submission_id.to_string(),
-            ]
-        });
-        format_table(["BASE", "STATUS", "ROUND", "REASON", "SUBMISSION"], rows)
-    })?;
+    context.print_result(&json!({"receipts": receipts}), || format_receipts(&receipts))?;
     Ok(ExitStatus::Success)
 }

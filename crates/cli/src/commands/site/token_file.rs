@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use moefed_protocol::limits::MAX_REQUEST_BYTES;
-use moefed_protocol::{ExpertIndex, TokenCounts};
+use moefed_protocol::{ExpertIndex, TokenCounts, quote_excerpt};
 use serde::Deserializer;
 use serde::de::{MapAccess, Visitor};
 use serde_json::Value;
@@ -41,7 +41,7 @@ fn parse_token_counts(contents: &[u8]) -> Result<TokenCounts, String> {
     let mut tokens = TokenCounts::default();
     for (key, value) in entries.map_err(|error| format!("invalid JSON: {error}"))? {
         let expert: ExpertIndex =
-            key.trim().parse().map_err(|_| format!("key {:?} is not an expert index", format!("{key:.40}")))?;
+            key.trim().parse().map_err(|_| format!("key {} is not an expert index", quote_excerpt(&key)))?;
         // A script that sums in floating point writes 1200.0.
         let is_valid = |count: &f64| count.fract() == 0.0 && (1.0..=f64::from(u32::MAX)).contains(count);
         let Some(count) = value.as_f64().filter(is_valid) else {

@@ -17,11 +17,11 @@ struct Trigger {
 }
 
 #[derive(Default)]
-pub struct Wiretap {
+pub struct RequestMonitor {
     triggers: Mutex<Vec<Trigger>>,
 }
 
-impl Wiretap {
+impl RequestMonitor {
     /// Returns the source and destination hosts of the next request whose path or body contains `pattern`.
     pub async fn wait_for_request(&self, pattern: &'static str) -> [String; 2] {
         let (sender, receiver) = oneshot::channel();
@@ -42,19 +42,23 @@ impl Wiretap {
 }
 
 pub fn create_transport(world: &Arc<World>, host: &str) -> Arc<dyn Transport> {
-    Arc::new(TappedTransport { world: world.clone(), host: host.into(), inner: world.network.create_transport(host) })
+    Arc::new(MonitoredTransport {
+        world: world.clone(),
+        host: host.into(),
+        inner: world.network.create_transport(host),
+    })
 }
 
-struct TappedTransport {
+struct MonitoredTransport {
     world: Arc<World>,
     host: String,
     inner: Arc<dyn Transport>,
 }
 
 #[async_trait::async_trait]
-impl Transport for TappedTransport {
+impl Transport for MonitoredTransport {
     async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
-        self.world.wiretap.observe_request(&self.host, &request);
+        self.world.request_monitor.observe_request(&self.host, &request);
         let uri = request.uri().clone();
         tracing::trace!(method = %request.method(), %uri, "request");
         let result = self.inner.send(request).await;

@@ -40,3 +40,28 @@ pub fn decode_record<T: DeserializeOwned>(format_version: u32, encoded: &[u8]) -
         actual => Err(RecordError::UnsupportedFormat { actual, expected: format_version }),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_truncation_and_every_flipped_bit_is_reported_as_corruption() {
+        let encoded = encode_record(1, &("round", 7));
+        assert_eq!(decode_record::<(String, u32)>(1, &encoded).unwrap(), ("round".into(), 7));
+        for index in 0..encoded.len() {
+            assert!(matches!(decode_record::<(String, u32)>(1, &encoded[..index]), Err(RecordError::Corrupt)));
+            for bit_index in 0..8 {
+                let mut damaged = encoded.clone();
+                damaged[index] ^= 1 << bit_index;
+                assert!(matches!(decode_record::<(String, u32)>(1, &damaged), Err(RecordError::Corrupt)));
+            }
+        }
+    }
+
+    #[test]
+    fn intact_record_of_another_format_is_not_reported_as_corruption() {
+        let result = decode_record::<u32>(1, &encode_record(2, &7));
+        assert!(matches!(result, Err(RecordError::UnsupportedFormat { actual: 2, expected: 1 })));
+    }
+}
