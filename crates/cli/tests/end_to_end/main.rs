@@ -12,3 +12,4 @@ mod proxies;
 mod rounds;
 mod simulation;
 mod support;
+mod upgrade;

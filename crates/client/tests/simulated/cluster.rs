@@ -1,4 +1,4 @@
-//! Five simulated nodes with a small synthetic model, and the sites that use them.
+//! Simulated nodes, five by default, with a small synthetic model, and the sites that use them.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -14,7 +14,7 @@ use moefed_protocol::{
     Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, Settings, StripeIndex, TensorInfo,
     TensorRole, TokenCounts, Verdict, Version,
 };
-use moefed_server::Node;
+use moefed_server::{Node, NodeTuning};
 
 use crate::link::TestLink;
 
@@ -42,7 +42,14 @@ pub struct TestSite {
 }
 
 pub fn run_with_cluster(test: impl AsyncFnOnce(TestCluster)) {
-    run_simulation(1, async |simulation| test(TestCluster::start(simulation).await).await);
+    run_simulation(1, async |simulation| {
+        let disks = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
+        let cluster =
+            TestCluster::start_nodes(simulation, create_layout(EXPERT_COUNT, 64 << 10), disks, NodeTuning::default())
+                .await;
+        cluster.import_model().await;
+        test(cluster).await;
+    });
 }
 
 /// Returns pseudorandom values in `-scale..scale` that depend on `seed` and the stripe alone.
@@ -66,23 +73,23 @@ pub fn select_experts(experts: impl IntoIterator<Item = u32>) -> BTreeSet<Expert
     experts.into_iter().map(ExpertIndex).collect()
 }
 
-fn create_layout() -> ModelLayout {
+pub fn create_layout(expert_count: u32, expert_parameter_count: u64) -> ModelLayout {
     let create_tensor = |name: String, shape: Vec<u64>, role| TensorInfo { name, dtype: Dtype::F32, shape, role };
     let mut tensors = vec![
         create_tensor(
             "gate.weight".into(),
-            vec![EXPERT_COUNT.into(), 8],
+            vec![expert_count.into(), 8],
             TensorRole::Router { first_expert: ExpertIndex(0) },
         ),
         create_tensor("backbone".into(), vec![100], TensorRole::Frozen),
     ];
-    tensors.extend((0..EXPERT_COUNT).map(ExpertIndex).map(|expert| {
-        create_tensor(format!("experts.{expert}.weight"), vec![64 << 10], TensorRole::Expert { expert })
+    tensors.extend((0..expert_count).map(ExpertIndex).map(|expert| {
+        create_tensor(format!("experts.{expert}.weight"), vec![expert_parameter_count], TensorRole::Expert { expert })
     }));
-    ModelLayout::new(EXPERT_COUNT, tensors, Default::default()).unwrap()
+    ModelLayout::new(expert_count, tensors, Default::default()).unwrap()
 }
 
-fn list_node_specs() -> Vec<NodeSpec> {
+pub fn list_node_specs(node_count: usize) -> Vec<NodeSpec> {
     let create_spec = |id| NodeSpec {
         id: NodeId(id),
         name: format!("node-{id}"),
@@ -90,11 +97,11 @@ fn list_node_specs() -> Vec<NodeSpec> {
         api_address: format!("node-{id}:1"),
         peer_address: format!("node-{id}:2"),
     };
-    (0..NODE_COUNT as u32).map(create_spec).collect()
+    (0..node_count as u32).map(create_spec).collect()
 }
 
-fn create_connection_config() -> ConnectionConfig {
-    let addresses = list_node_specs().into_iter().map(|node| node.api_address).collect();
+fn create_connection_config(node_count: usize) -> ConnectionConfig {
+    let addresses = list_node_specs(node_count).into_iter().map(|node| node.api_address).collect();
     ConnectionConfig { addresses, ca_file: None, connect_to_nodes: true }
 }
 
@@ -102,9 +109,11 @@ async fn start_node(
     simulation: &Simulation,
     network: &SimulatedNetwork,
     index: usize,
+    node_count: usize,
     disk: Arc<SimulatedDisk>,
+    tuning: NodeTuning,
 ) -> SimulatedProcess {
-    let spec = list_node_specs().swap_remove(index);
+    let spec = list_node_specs(node_count).swap_remove(index);
     let unused_files = CertificateFiles { certificate_file: "/unused".into(), key_file: "/unused".into() };
     let config = NodeConfig {
         format: Default::default(),
@@ -119,10 +128,11 @@ async fn start_node(
         api_certificate: unused_files.clone(),
         peer_certificate: unused_files,
         resources: Default::default(),
-        nodes: list_node_specs(),
+        nodes: list_node_specs(node_count),
     };
     let process = simulation.start_process(&spec.name);
-    let node = process.run(Node::start(config, disk, network.create_transport(&spec.name))).await.unwrap().unwrap();
+    let start = Node::start_with_tuning(config, tuning, disk, network.create_transport(&spec.name));
+    let node = process.run(start).await.unwrap().unwrap();
     network.serve_router(&spec.api_address, &process, node.get_api_router());
     network.serve_router(&spec.peer_address, &process, node.get_peer_router());
     process.spawn(async move {
@@ -133,22 +143,33 @@ async fn start_node(
 }
 
 impl TestCluster {
-    async fn start(simulation: Simulation) -> Self {
+    /// Starts one node on each of `disks`.
+    pub async fn start_nodes(
+        simulation: Simulation,
+        layout: ModelLayout,
+        disks: Vec<Arc<SimulatedDisk>>,
+        tuning: NodeTuning,
+    ) -> Self {
         let network = simulation.create_network();
-        let mut nodes = Vec::new();
-        for index in 0..NODE_COUNT {
-            let disk = simulation.create_disk();
-            nodes.push((start_node(&simulation, &network, index, disk.clone()).await, disk));
+        let (node_count, mut nodes) = (disks.len(), Vec::new());
+        for (index, disk) in disks.into_iter().enumerate() {
+            nodes
+                .push((start_node(&simulation, &network, index, node_count, disk.clone(), tuning.clone()).await, disk));
         }
         let config = AdminConfig {
             format: Default::default(),
             cluster_id: CLUSTER_ID.into(),
             operator_token: Some(Token("operator".into())),
             auditor_token: Some(Token("auditor".into())),
-            connection: create_connection_config(),
+            connection: create_connection_config(node_count),
         };
         let admin_link = TestLink::new(network.create_transport("operator"));
         let admin = Admin::open(config, ClientOptions::default(), admin_link.clone()).unwrap();
+        Self { simulation, network, layout: layout.into(), admin, admin_link, nodes }
+    }
+
+    /// Creates the cluster on empty nodes. Each account's token is its name.
+    pub async fn import_model(&self) {
         let roles =
             [("operator", Role::Operator), ("auditor", Role::Auditor), ("north", Role::Site), ("south", Role::Site)];
         let accounts = roles.map(|(name, role)| AccountSpec {
@@ -157,12 +178,10 @@ impl TestCluster {
             token_hash: Hash::compute(name.as_bytes()),
         });
         let settings = Settings { round_duration: Duration::from_secs(86_400), ..Settings::default() };
-        let spec =
-            ClusterSpec { layout: create_layout(), nodes: list_node_specs(), accounts: accounts.into(), settings };
-        admin.create_cluster(spec, create_source(0, 0.05)).await.unwrap();
-        let cluster = Self { simulation, network, layout: create_layout().into(), admin, admin_link, nodes };
-        cluster.wait_until_ready().await;
-        cluster
+        let (layout, nodes) = ((*self.layout).clone(), list_node_specs(self.nodes.len()));
+        let spec = ClusterSpec { layout, nodes, accounts: accounts.into(), settings };
+        self.admin.create_cluster(spec, create_source(0, 0.05)).await.unwrap();
+        self.wait_until_ready().await;
     }
 
     pub async fn wait_until_ready(&self) {
@@ -177,7 +196,9 @@ impl TestCluster {
 
     pub async fn restart_node(&mut self, index: usize) {
         self.nodes[index].0.crash();
-        self.nodes[index].0 = start_node(&self.simulation, &self.network, index, self.nodes[index].1.clone()).await;
+        let (node_count, disk) = (self.nodes.len(), self.nodes[index].1.clone());
+        self.nodes[index].0 =
+            start_node(&self.simulation, &self.network, index, node_count, disk, NodeTuning::default()).await;
     }
 
     /// `name` is "north" or "south".
@@ -189,7 +210,7 @@ impl TestCluster {
                 site: name.into(),
                 token: Token(name.into()),
                 state_directory: "/state".into(),
-                connection: create_connection_config(),
+                connection: create_connection_config(self.nodes.len()),
             },
             options: ClientOptions { timeout: Duration::from_secs(20), ..ClientOptions::default() },
             disk: self.simulation.create_disk(),
