@@ -47,7 +47,7 @@ class Cluster:
         self.free_ports = (port for port in range(5000, 10000) if self.is_port_free(port))
         self.ports = {}
         self.processes = {}
-        self.network = PeerNetwork(lambda: {name: process.pid for name, process in self.processes.copy().items()})
+        self.network = PeerNetwork()
         self.settings = ""
         self.tokens = {}
 
@@ -78,7 +78,7 @@ class Cluster:
         names = [f"node-{len(self.ports) + offset}" for offset in range(node_count)]
         for name in names:
             ports = self.ports[name] = {role: next(self.free_ports) for role in ("api", "relay", "peer")}
-            self.network.add_relay(name, self.host, ports["relay"], ports["peer"])
+            self.network.send_update(relay=[name, self.host, ports["relay"], ports["peer"]])
         self.write_description()
         return names
 
@@ -123,6 +123,11 @@ class Cluster:
 
     def resume_node(self, name):
         self.processes[name].send_signal(signal.SIGCONT)
+
+    def set_blocked_links(self, links):
+        """Block the pairs of (connecting node, accepting node). No node may start or stop while any is blocked."""
+        process_ids = {name: process.pid for name, process in self.processes.items()}
+        self.network.send_update(blocked_links=links, process_ids=process_ids)
 
     def stop_cluster(self):
         self.kill_nodes(self.get_running_nodes())
@@ -184,9 +189,12 @@ class Cluster:
         return wait_until(get_final_response, f"{method} {path} on {node}")
 
     def get_status(self):
-        """Return the status if the ledger has a leader, and otherwise None."""
-        result = self.run_command("status")
-        return result["output"] if result["exit_status"] == 0 and result["output"]["ledger_leader"] else None
+        """Return the status as the ledger's leader reports it, or None. A cut-off node reports only its own view."""
+        for name in self.get_running_nodes():
+            response = self.send_request(name, "operator", "GET", "/v1/status", timeout_seconds=5)
+            if response["status"] == 200 and response["output"]["ledger_leader"] == name:
+                return response["output"]
+        return None
 
     def wait_until_ready(self):
         """Wait until exactly the running nodes are members and all are ready, and return that status."""

@@ -132,10 +132,10 @@ class FaultInjector:
         return names
 
     def block_links(self, links, extra_seconds=1):
-        self.cluster.network.blocked_links = frozenset(links)
+        self.cluster.set_blocked_links(links)
         time.sleep(extra_seconds)
         self.hold_fault()
-        self.cluster.network.blocked_links = frozenset()
+        self.cluster.set_blocked_links([])
         return sorted(links)
 
     def list_links(self):
@@ -177,10 +177,10 @@ class FaultInjector:
             if mode == "paused":
                 self.cluster.pause_node(name)
             elif mode == "isolated":
-                self.cluster.network.blocked_links = frozenset(link for link in self.list_links() if name in link)
+                self.cluster.set_blocked_links([link for link in self.list_links() if name in link])
             self.wait_for_publications(f"while {name} is {mode}")
             wait_until(is_replaced, f"the replacement of {name}, which is {mode}")
-            self.cluster.network.blocked_links = frozenset()
+            self.cluster.set_blocked_links([])
             if mode == "paused":
                 self.cluster.resume_node(name)
         return name, mode

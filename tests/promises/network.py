@@ -1,47 +1,69 @@
 """TCP relays in front of the nodes' peer ports, which implement partitions without privileges.
 
 A blocked connection stays open and carries nothing, as if its packets were dropped. Its bytes arrive after the
-partition ends. The node that opened a connection is identified through Linux's /proc.
+partition ends. The relays run in a child process, so that the sites' threads cannot delay unblocked connections.
 """
 
 import asyncio
 import contextlib
-import threading
+import json
+import resource
+import socket
+import struct
+import subprocess
+import sys
 from pathlib import Path
 
-POLL_SECONDS = 0.05
+# From linux/netlink.h, linux/sock_diag.h and linux/inet_diag.h.
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
+ALL_BITS = 0xFFFFFFFF
+INODE_OFFSET = 84
 
 
-class PeerNetwork:
-    def __init__(self, get_process_ids):
-        self.get_process_ids = get_process_ids
-        # Pairs of (connecting node, accepting node).
-        self.blocked_links = frozenset()
-        self.loop = asyncio.new_event_loop()
-        self.servers = []
-        self.thread = threading.Thread(target=self.loop.run_forever, daemon=True)
-        self.thread.start()
+def get_socket_inode(local_address, remote_address):
+    """Return the inode of one TCP socket, or 0 if it is closed. Reading /proc/net/tcp instead is slow and racy."""
+    (local_host, local_port), (remote_host, remote_port) = local_address, remote_address
+    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, ALL_BITS)
+    request += struct.pack("!HH16s16s", local_port, remote_port, *map(socket.inet_aton, (local_host, remote_host)))
+    request += struct.pack("=III", 0, ALL_BITS, ALL_BITS)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
+        response = netlink.recv(4096)
+    is_found = struct.unpack_from("=H", response, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return struct.unpack_from("=I", response, INODE_OFFSET)[0] if is_found else 0
 
-    def add_relay(self, target, host, relay_port, target_port):
-        async def accept_connection(reader, writer):
-            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-                await self.relay_connection(target, (host, target_port), reader, writer)
 
-        start = asyncio.start_server(accept_connection, host, relay_port)
-        self.servers.append(asyncio.run_coroutine_threadsafe(start, self.loop).result())
+class Relays:
+    """The child process. It applies one JSON line of its standard input at a time, and exits at the end of it."""
+
+    def __init__(self):
+        self.blocked_links, self.process_ids, self.socket_owners = [], {}, {}
+        self.links_changed = asyncio.Event()
+
+    def find_source(self, writer):
+        """Return the name of the node that opened the connection, or None if it has closed its socket."""
+        inode = get_socket_inode(writer.get_extra_info("peername"), writer.get_extra_info("sockname"))
+        link = f"socket:[{inode}]"
+        if inode and link not in self.socket_owners:
+            for name, process_id in self.process_ids.items():
+                for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+                    with contextlib.suppress(FileNotFoundError):
+                        self.socket_owners[str(descriptor.readlink())] = name
+        return self.socket_owners.get(link)
 
     async def relay_connection(self, target, address, source_reader, source_writer):
-        ports = [source_writer.get_extra_info(end)[1] for end in ("peername", "sockname")]
-        source_lookup = None
+        source = None
 
         async def wait_until_unblocked():
-            nonlocal source_lookup
-            while sources := {source for source, blocked in self.blocked_links if blocked == target}:
-                source_lookup = source_lookup or asyncio.create_task(asyncio.to_thread(self.find_source, *ports))
-                source = await source_lookup
-                if source is not None and source not in sources:
+            nonlocal source
+            while self.blocked_links:
+                if not (source := source or self.find_source(source_writer)):
+                    raise ConnectionResetError
+                if [source, target] not in self.blocked_links:
                     return
-                await asyncio.sleep(POLL_SECONDS)
+                await self.links_changed.wait()
 
         async def copy_bytes(reader, writer):
             with contextlib.closing(writer), contextlib.suppress(OSError):
@@ -50,35 +72,45 @@ class PeerNetwork:
                     writer.write(data)
                     await writer.drain()
 
-        await wait_until_unblocked()
-        target_reader, target_writer = await asyncio.open_connection(*address)
-        await asyncio.gather(copy_bytes(source_reader, target_writer), copy_bytes(target_reader, source_writer))
+        with contextlib.closing(source_writer), contextlib.suppress(OSError):
+            await wait_until_unblocked()
+            target_reader, target_writer = await asyncio.open_connection(*address)
+            await asyncio.gather(copy_bytes(source_reader, target_writer), copy_bytes(target_reader, source_writer))
 
-    def find_source(self, source_port, relay_port):
-        """Return the name of the node that owns the socket, or None if the socket is closed."""
-        sockets = {
-            f"socket:[{fields[9]}]"
-            for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
-            if fields[1].endswith(f":{source_port:04X}") and fields[2].endswith(f":{relay_port:04X}")
-        }
-        for name, process_id in self.get_process_ids().items():
-            with contextlib.suppress(OSError):
-                for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if str(descriptor.readlink()) in sockets:
-                            return name
-        return None
+    async def add_relay(self, target, host, relay_port, target_port):
+        await asyncio.start_server(
+            lambda reader, writer: self.relay_connection(target, (host, target_port), reader, writer), host, relay_port
+        )
+
+    async def apply_updates(self):
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            update = json.loads(line)
+            if "relay" in update:
+                await self.add_relay(*update["relay"])
+            else:
+                self.blocked_links, self.process_ids = update["blocked_links"], update["process_ids"]
+                self.links_changed.set()
+                self.links_changed.clear()
+            print("applied", flush=True)
+
+
+class PeerNetwork:
+    def __init__(self):
+        command = [sys.executable, "-I", __file__]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def send_update(self, **update):
+        print(json.dumps(update), file=self.process.stdin, flush=True)
+        if not self.process.stdout.readline():
+            raise RuntimeError(f"the relay process exited while applying {update}")
 
     def stop_relays(self):
-        async def cancel_tasks():
-            for server in self.servers:
-                server.close()
-            tasks = asyncio.all_tasks() - {asyncio.current_task()}
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+        self.process.kill()
+        self.process.communicate()
 
-        asyncio.run_coroutine_threadsafe(cancel_tasks(), self.loop).result()
-        self.loop.call_soon_threadsafe(self.loop.stop)
-        self.thread.join()
-        self.loop.close()
+
+if __name__ == "__main__":
+    # Each retry of an isolated node holds a descriptor until the partition ends.
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    asyncio.run(Relays().apply_updates())
