@@ -101,7 +101,7 @@ async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), Client
             let started_count = world.count_started_nodes();
             let index = if started_count < world.nodes.len() { started_count } else { world.choose_node() };
             if index == started_count {
-                world.start_node(index);
+                world.start_next_node();
             }
             AdminAction::AddNode { node: world.build_node_spec(index) }
         }

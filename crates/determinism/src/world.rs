@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::FutureExt;
 use moefed_client::{Admin, ClientOptions};
@@ -31,6 +31,7 @@ pub struct World {
     pub scenario: Scenario,
     /// The initial nodes, then the spares. The index is the node id.
     pub nodes: Vec<Machine>,
+    started_node_count: AtomicUsize,
     pub sites: Vec<Machine>,
     pub initial_weights: Parameters,
     pub history: Mutex<History>,
@@ -57,6 +58,7 @@ impl World {
         Arc::new(Self {
             network: simulation.create_network(),
             nodes: create_machines("node", scenario.initial_node_count + scenario.spare_node_count),
+            started_node_count: AtomicUsize::new(0),
             sites: create_machines("site", scenario.site_count),
             initial_weights: Parameters::generate(&simulation, 0.05, false),
             history: Mutex::default(),
@@ -107,8 +109,7 @@ impl World {
 
     /// Spares start in order, so the started nodes are a prefix of `nodes`.
     pub fn count_started_nodes(&self) -> usize {
-        let spares = &self.nodes[self.scenario.initial_node_count..];
-        self.scenario.initial_node_count + spares.iter().filter(|spare| spare.get_process().is_some()).count()
+        self.started_node_count.load(Ordering::Relaxed)
     }
 
     pub async fn wait_until_created(&self) {
@@ -151,11 +152,11 @@ impl World {
     }
 
     pub fn start_nodes(self: &Arc<Self>) {
-        (0..self.scenario.initial_node_count).for_each(|index| self.start_node(index));
+        (0..self.scenario.initial_node_count).for_each(|_| self.start_next_node());
     }
 
-    pub fn start_node(self: &Arc<Self>, index: usize) {
-        let world = self.clone();
+    pub fn start_next_node(self: &Arc<Self>) {
+        let (world, index) = (self.clone(), self.started_node_count.fetch_add(1, Ordering::Relaxed));
         self.main_process.spawn(async move {
             world.nodes[index].supervise(&world, || world.clone().run_node(index).boxed()).await;
         });
