@@ -1,0 +1,63 @@
+# The independent check
+
+Its author wrote none of the product and worked from the design and `docs/`. The only Rust read was
+`crates/server/src/admission.rs`, for the review below. [tests/promises](../tests/promises/README.md) lists the promises, and
+those that it does not cover.
+
+## Design
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| A killed submit can count under an id that its site never saw | Token counts are unique for each site, and identify the input in a round's record | Taking deltas from `audit --export`, which trusts the cluster |
+| Retention releases versions before they can be exported | Recompute every version from version 0 and the sites' own deltas, and compare each download | Unlimited retention, which would leave release untested |
+| A verdict depends on when it was given | Bound the open round by the linearizable reads before and after the command | The nodes' timestamps |
+| Partitions without privileges | A relay at each `peer_address` that identifies the connecting process | Network namespaces |
+
+## Runs
+
+All used one release binary, built at 08:48 UTC on 2027-01-06, on a shared 32-core machine at load averages of 150 to 250.
+The check grew between the rows.
+
+| Seeds | Fault phase, sites | Versions | Faults | Result |
+|---|---|---|---|---|
+| 1, 2 | One cycle, 16 | 75 | 34 | Finding 2 |
+| 3 | One cycle, 16 | | 4 | Invalid: see the SIGHUP below |
+| 3, 4, 5, 6 | 150 s, 12 | 230 | 139 | No violation |
+| 7, 8 | One cycle, 10 | 76 | 36 | No violation |
+| 12, 13 | 300 s, 10 | 209 | 110 | No violation |
+| 11, 14 | 300 s, 10 | | 54 | Stalled: the relay's defect below, and finding 1 |
+| 11, 14 | 300 s, 10; new relay | 262 | 122 | No violation |
+| 15 | One cycle, 10; new relay | 45 | 18 | No violation |
+
+No run lost, doubled or mismerged a submission, went back a version, or showed one site another's data.
+
+Each of the 17 checks fails on a planted defect, in 39 test cases. As an end-to-end control, all five disks were rolled back
+together, which is outside the fault model: 8 checks failed, among them lost submissions, wrong weights and older versions.
+
+## Findings
+
+1. **`moefed status` can report a total outage of a working cluster.** It prints one node's view, even if that node is cut off
+   from its peers. With node-0 killed and node-1 cut off, 16 of 16 calls showed version 4, no leader and no ready node, while
+   node-3 published versions 5 to 45. With only node-0 cut off, 4 of 4 calls were right. This was open when the check was
+   written. The check reads the leader's own `/v1/status`, so it does not detect it.
+2. **`moefed receipts SITE` omits a `duplicate` refusal given after its base became stale**: 43 of 57 duplicates in seeds 1 and 2.
+   The ledger derives that verdict instead of storing it ([ledger-state.md](ledger-state.md)), and the site is still told.
+   `docs/api.md` now says so, and `check_permanent_records` exempts that case alone.
+
+## Defects of the check itself
+
+- The first relay read `/proc/net/tcp` for each connection, in the process that also runs the sites. During a partition it
+  delayed or blocked healthy links too: 8 of 8 reads on connected nodes timed out. That looked like a ledger that cannot keep
+  a leader beside one isolated node. With a netlink query in a separate process, 373 of 373 reads on connected nodes succeeded,
+  and 0 of 75 on the isolated one. The same seeds then passed with the same durations and timeouts. The earlier runs thus had
+  wider partitions than intended.
+- In the first run of seed 3, a paused node died of SIGHUP when the shell that had started the run exited. A paused `sleep`
+  did the same. Keep that shell alive.
+
+## Review of a changed test
+
+Commit 5b11778 lowered a bound in `one_account_cannot_exhaust_a_budget_and_all_accounts_cannot_exceed_it` from 30 accounts to
+25. The test is deterministic, and the documented rule gives memory to exactly 28 accounts after the flooding one. So 30 was wrong,
+and 25 was weaker than it could be: it passed when the share was computed from one chunk more than is free. The test now asserts
+the count of every account, and fails on that defect. These variants were run on `ByteBudget` compiled alone, with stubs for its
+imports.
