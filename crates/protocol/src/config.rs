@@ -56,7 +56,8 @@ pub struct NodeResources {
     pub download_memory_bytes: u64,
     /// Disk space that chunks never use, in addition to the space that publication needs.
     pub reserved_disk_bytes: u64,
-    /// The rate of background repair. What blocks a round is fetched at once.
+    /// The rate of background repair, from which the node's recent upload rate is subtracted, down to an eighth. What
+    /// blocks a round is fetched at once.
     pub repair_bytes_per_second: u64,
     /// The rate at which stored data is read back and verified.
     pub scrub_bytes_per_second: u64,

@@ -76,7 +76,7 @@ pub(crate) struct Blobs {
     store: Store,
     ledger: LedgerReader,
     peers: Arc<Peers>,
-    weights_cache: Cache<Hash, Weights>,
+    pub weights_cache: Cache<BlobKey, Weights>,
     pub repaired_count: AtomicU64,
 }
 
@@ -95,13 +95,13 @@ impl Blobs {
     }
 
     pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
-        self.weights_cache.insert(hash, 4 * weights.len(), weights.clone());
+        self.weights_cache.insert(BlobKey::Weights { stripe, hash }, 4 * weights.len(), weights.clone());
         self.put_blob(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
     }
 
     /// Makes the weights `hash` the first to leave the cache.
-    pub fn demote_weights(&self, hash: &Hash) {
-        self.weights_cache.demote(hash);
+    pub fn demote_weights(&self, stripe: StripeIndex, hash: Hash) {
+        self.weights_cache.demote(&BlobKey::Weights { stripe, hash });
     }
 
     pub async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
@@ -142,7 +142,7 @@ impl Blobs {
             let data = self.load_blob(BlobId::for_weights(stripe, hash)).await?;
             Ok(Arc::new(run_sized_compute(data.len(), move || bytemuck::pod_collect_to_vec(&data)).await))
         };
-        self.weights_cache.get_or_load(hash, 4 * parameter_count, load).await
+        self.weights_cache.get_or_load(BlobKey::Weights { stripe, hash }, 4 * parameter_count, load).await
     }
 
     pub async fn load_version_weights(&self, stripe: StripeIndex, version: Version) -> Result<Weights, ApiError> {

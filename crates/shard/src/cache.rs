@@ -18,7 +18,7 @@ pub(crate) struct Cache<K, V> {
     entries: Mutex<Entries<K, V>>,
 }
 
-impl<K: Hash + Eq, V: Clone> Cache<K, V> {
+impl<K: Hash + Eq + Copy, V: Clone> Cache<K, V> {
     pub fn new(capacity_bytes: usize) -> Self {
         Self { capacity_bytes, entries: Mutex::new(Entries { cells: LruCache::unbounded(), total_bytes: 0 }) }
     }
@@ -41,6 +41,19 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
     /// Makes `key` the next entry to be evicted.
     pub fn demote(&self, key: &K) {
         self.entries.lock().cells.demote(key);
+    }
+
+    /// Evicts the entries for which `predicate` is false. `predicate` must not use this cache.
+    pub fn retain_keys(&self, predicate: impl Fn(&K) -> bool) {
+        let entries = &mut *self.entries.lock();
+        let evicted_keys: Vec<K> = entries.cells.iter().map(|(key, _)| *key).filter(|key| !predicate(key)).collect();
+        for (size_bytes, _) in evicted_keys.iter().filter_map(|key| entries.cells.pop(key)) {
+            entries.total_bytes -= size_bytes;
+        }
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.entries.lock().total_bytes
     }
 
     fn get_cell(&self, key: K, size_bytes: usize) -> Arc<OnceCell<V>> {

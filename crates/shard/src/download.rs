@@ -30,8 +30,8 @@ pub(crate) struct DownloadRequest {
     format: WeightsFormat,
 }
 
-/// Encoded stripes, by the hash of their [`DownloadRequest`].
-pub(crate) struct Downloads(Cache<Hash, Bytes>);
+/// Encoded stripes. The `variant` of a key is the hash of its [`DownloadRequest`].
+pub(crate) struct Downloads(pub Cache<BlobKey, Bytes>);
 
 impl Default for Downloads {
     fn default() -> Self {
@@ -113,14 +113,14 @@ impl Shard {
                 (Hash::compute(&encoded), Bytes::from(encoded.into_boxed_slice()))
             })
             .await;
-            if let Some(held) = &request.held {
-                self.blobs.demote_weights(held);
+            if let Some(held) = request.held {
+                self.blobs.demote_weights(stripe, held);
             }
             let (store, stored) = (self.store.clone(), encoded.clone());
             // If the disk is full, the next cache miss encodes the stripe again.
             spawn(async move { store.put(key, checksum, stored).await });
             Ok(encoded)
         };
-        self.downloads.0.get_or_load(variant, 4 * parameter_count, load).await
+        self.downloads.0.get_or_load(key, 4 * parameter_count, load).await
     }
 }

@@ -35,6 +35,10 @@ impl LedgerReader {
         output.expect("LedgerView::read calls its reader once")
     }
 
+    pub fn get_applied_index(&self) -> u64 {
+        *self.0.subscribe_applied().borrow()
+    }
+
     /// Waits until `reader` returns a value.
     pub async fn wait_for<T>(&self, reader: impl Fn(&Ledger) -> Option<T>) -> T {
         let mut applied = self.0.subscribe_applied();

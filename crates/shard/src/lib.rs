@@ -19,6 +19,7 @@ mod peers;
 mod publisher;
 mod release;
 mod repair;
+mod repair_rate;
 mod report;
 mod scrub;
 mod sums;
@@ -93,6 +94,12 @@ impl Shard {
         spawn_essential(self.clone().run_release());
         spawn_essential(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
         self.run_repair(resources).await;
+    }
+
+    /// Returns the revisions of the ledger and of the store. A comparison of the two that began after this call need not
+    /// be repeated until the result changes.
+    fn get_revisions(&self) -> (u64, u64) {
+        (self.ledger.get_applied_index(), self.store.get_revision())
     }
 
     /// Sets the nodes that are believed to be down. They are tried last and not waited for; no result depends on it.

@@ -237,7 +237,7 @@ impl Shard {
             Some(ledger.get_version(round.get_previous()?).filter(|_| !is_leader)?[stripe.to_usize()])
         });
         if let Some(hash) = replaced_hash {
-            self.blobs.demote_weights(&hash);
+            self.blobs.demote_weights(stripe, hash);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Deletes the blobs that the ledger no longer expects on this node.
+//! Deletes the blobs that the ledger no longer expects on this node, from the store and from the caches.
 //!
 //! A blob is stored only after this node has applied the entry that expects it, so one that the ledger does not list
 //! has been released by a later entry. The check and the removal happen under one ledger read: an entry that expects
@@ -21,15 +21,17 @@ const KEYS_PER_LEDGER_READ: usize = 512;
 impl Shard {
     pub(crate) async fn run_release(self) {
         let get_progress = |ledger: &Ledger| (ledger.get_latest_version(), ledger.get_placement().epoch);
+        let mut settled_revisions = None;
         loop {
-            let progress = self.ledger.read(get_progress);
-            for keys in self.store.list_keys().chunks(KEYS_PER_LEDGER_READ) {
-                self.ledger.read(|ledger| {
-                    keys.iter().filter(|key| !self.is_needed(ledger, key)).for_each(|key| self.store.remove(key));
-                });
-                tokio::task::yield_now().await;
+            let (progress, revisions) = (self.ledger.read(get_progress), Some(self.get_revisions()));
+            if revisions != settled_revisions && self.remove_released_blobs().await {
+                settled_revisions = revisions;
             }
-            self.ledger.read(|ledger| self.magnitudes.remove_released(ledger));
+            self.ledger.read(|ledger| {
+                self.magnitudes.remove_released(ledger);
+                self.blobs.weights_cache.retain_keys(|key| self.is_expected(ledger, key));
+                self.downloads.0.retain_keys(|key| self.is_expected(ledger, key));
+            });
             self.store.reclaim().await;
             let wait_for_change = self.ledger.wait_for(|ledger| (get_progress(ledger) != progress).then_some(()));
             let _ = tokio::time::timeout(RELEASE_INTERVAL, wait_for_change).await;
@@ -37,17 +39,31 @@ impl Shard {
         }
     }
 
-    fn is_needed(&self, ledger: &Ledger, key: &BlobKey) -> bool {
+    /// Returns false if a released chunk remains, because a sum needs it once more to subtract it.
+    async fn remove_released_blobs(&self) -> bool {
+        let mut is_complete = true;
+        for keys in self.store.list_keys().chunks(KEYS_PER_LEDGER_READ) {
+            self.ledger.read(|ledger| {
+                for key in keys.iter().filter(|key| !self.is_expected(ledger, key)) {
+                    match *key {
+                        BlobKey::Chunk { submission, stripe } if self.sums.contains_chunk(submission, stripe) => {
+                            self.sums.request_catch_up();
+                            is_complete = false;
+                        }
+                        _ => self.store.remove(key),
+                    }
+                }
+            });
+            tokio::task::yield_now().await;
+        }
+        is_complete
+    }
+
+    fn is_expected(&self, ledger: &Ledger, key: &BlobKey) -> bool {
         match *key {
             BlobKey::Chunk { submission, stripe } => {
-                let is_expected = ledger.get_submission(&submission).is_some()
-                    && ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id);
-                // The sum needs the chunk once more, to subtract it.
-                let is_in_sum = !is_expected && self.sums.contains_chunk(submission, stripe);
-                if is_in_sum {
-                    self.sums.request_catch_up();
-                }
-                is_expected || is_in_sum
+                ledger.get_submission(&submission).is_some()
+                    && ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id)
             }
             // While a round is closing, weights that no version lists may be its result.
             BlobKey::Weights { stripe, hash } => {

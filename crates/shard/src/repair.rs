@@ -3,6 +3,7 @@
 //! A skipped fan-out, a restart, an empty or old disk, bit rot and an incoming move are all the same case here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -15,6 +16,7 @@ use crate::Shard;
 use crate::blobs::BlobId;
 use crate::chunk::Chunk;
 use crate::ledger_view::{HeldStripes, get_layout};
+use crate::repair_rate::RepairRate;
 use crate::report::Inventory;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,18 +45,20 @@ struct RepairState {
     /// The retained versions at the last scan, if none of their weights was missing.
     complete_versions: Vec<Version>,
     failure_counts: BTreeMap<BlobId, u32>,
+    /// The revisions of the ledger and the store before the last scan, if it found nothing missing.
+    complete_revisions: Option<(u64, u64)>,
 }
 
 impl Shard {
     pub(crate) async fn run_repair(&self, resources: NodeResources) {
         let mut state = RepairState::default();
-        let bytes_per_second = resources.repair_bytes_per_second.max(1) as f64;
+        let mut rate = RepairRate::new(resources.repair_bytes_per_second, Instant::now());
         loop {
             let started_at = Instant::now();
-            let (mut missing_blobs, inventory) = self.scan_store(&mut state, resources.reserved_disk_bytes);
-            self.store.set_reserved_bytes(inventory.reserved_bytes);
+            let uploaded_bytes = self.reporter.received_chunk_bytes.load(Ordering::Relaxed);
+            let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
+            let mut missing_blobs = self.update_inventory(&mut state, resources.reserved_disk_bytes);
             let placement_epoch = state.validity.0;
-            *self.reporter.inventory.lock() = Some(inventory);
 
             missing_blobs
                 .retain(|missing| missing.blob.submission.is_some() || !self.publisher.is_computing(missing.version));
@@ -81,6 +85,19 @@ impl Shard {
                 }
             }
         }
+    }
+
+    /// Returns the missing blobs. An idle node whose store is complete does not scan it.
+    fn update_inventory(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> Vec<MissingBlob> {
+        let revisions = self.get_revisions();
+        if state.complete_revisions == Some(revisions) {
+            return Vec::new();
+        }
+        let (missing_blobs, inventory) = self.scan_store(state, reserved_disk_bytes);
+        state.complete_revisions = missing_blobs.is_empty().then_some(revisions);
+        self.store.set_reserved_bytes(inventory.reserved_bytes);
+        *self.reporter.inventory.lock() = Some(inventory);
+        missing_blobs
     }
 
     /// Returns the bytes repaired.

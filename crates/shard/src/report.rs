@@ -32,6 +32,11 @@ pub(crate) struct Reporter {
 }
 
 impl Shard {
+    /// Returns an upper bound on the bytes in the weights cache and the download cache.
+    pub fn get_cache_bytes(&self) -> u64 {
+        (self.blobs.weights_cache.get_total_bytes() + self.downloads.0.get_total_bytes()) as u64
+    }
+
     pub fn get_report(&self) -> ShardReport {
         let (usage, inventory) = (self.store.get_usage(), self.reporter.inventory.lock().clone());
         let is_reconciled = inventory.as_ref().is_some_and(|inventory| inventory.missing_blob_count == 0);

@@ -6,8 +6,9 @@ use moefed_store::{BlobKey, Store};
 use tokio::time::sleep;
 
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(10);
-/// Each read is charged at least this much, which bounds the operations per second on small blobs.
-const MIN_READ_BYTES: usize = 16 << 10;
+/// Each read is charged at least this much, because its thread wake-ups cost more than hashing a small blob. At the
+/// default rate that allows 16 reads a second.
+const MIN_READ_BYTES: usize = 256 << 10;
 
 /// A rate of zero turns scrubbing off.
 pub(crate) async fn run_scrubber(store: Store, bytes_per_second: u64) {

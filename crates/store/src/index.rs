@@ -38,6 +38,7 @@ pub(crate) struct Index {
     idle_segments: Vec<OpenSegment>,
     next_sequence_number: u64,
     live_bytes: u64,
+    revision: u64,
 }
 
 impl Index {
@@ -49,6 +50,10 @@ impl Index {
         self.locations.keys().copied().collect()
     }
 
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
     pub fn count_live_and_file_bytes(&self) -> (u64, u64) {
         (self.live_bytes, self.segments.values().map(|usage| usage.file_bytes).sum())
     }
@@ -56,12 +61,14 @@ impl Index {
     pub fn insert_blob(&mut self, key: BlobKey, location: Location) {
         self.remove_blob(&key);
         self.locations.insert(key, location);
+        self.revision += 1;
         self.live_bytes += location.extent.payload_bytes as u64;
         self.get_usage(location.segment).live_record_bytes += get_record_bytes(location.extent.payload_bytes) as u64;
     }
 
     pub fn remove_blob(&mut self, key: &BlobKey) {
         if let Some(Location { segment, extent }) = self.locations.remove(key) {
+            self.revision += 1;
             self.live_bytes -= extent.payload_bytes as u64;
             self.get_usage(segment).live_record_bytes -= get_record_bytes(extent.payload_bytes) as u64;
         }

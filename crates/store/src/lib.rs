@@ -143,6 +143,11 @@ impl Store {
         self.0.index.lock().list_keys()
     }
 
+    /// Returns a number that increases whenever a blob enters or leaves the index.
+    pub fn get_revision(&self) -> u64 {
+        self.0.index.lock().get_revision()
+    }
+
     /// Removes `key` from the index. The blob reappears after a restart unless its segment has been reclaimed.
     pub fn remove(&self, key: &BlobKey) {
         self.0.index.lock().remove_blob(key);

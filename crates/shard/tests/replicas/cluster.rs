@@ -20,6 +20,7 @@ use tokio::sync::watch;
 pub const GATE_STRIPE: StripeIndex = StripeIndex(0);
 pub const EXPERT_STRIPE: StripeIndex = StripeIndex(1);
 const PARAMETER_COUNT: usize = 3000;
+pub const STRIPE_BYTES: u64 = 4 * PARAMETER_COUNT as u64;
 
 #[derive(Default)]
 struct SharedLedger {
@@ -172,6 +173,10 @@ impl Cluster {
 
     pub fn isolate_nodes(&self, node_indexes: &[usize]) {
         *self.network.isolated_nodes.lock() = node_indexes.iter().copied().collect();
+    }
+
+    pub fn count_retained_versions(&self) -> usize {
+        self.ledger.ledger.read().iterate_versions().count()
     }
 
     pub fn get_expert_hash(&self) -> Hash {

@@ -1,6 +1,6 @@
 mod cluster;
 
-use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, wait_until};
+use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, wait_until};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::LostChunk;
@@ -150,4 +150,20 @@ async fn released_chunks_and_weights_are_deleted_and_refused() {
     let download =
         shard.read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), Some(first_hash), WeightsFormat::F32).await;
     assert!(!moefed_codec::requires_base(&download.unwrap()));
+}
+
+#[tokio::test]
+async fn caches_hold_only_retained_versions() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    for _ in 0..12 {
+        cluster.run_round().await;
+        let download =
+            cluster.shards[0].read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), None, WeightsFormat::F32);
+        download.await.unwrap();
+    }
+    // Two stripes change in each round, and the latest version has one download.
+    let max_bytes = (2 * cluster.count_retained_versions() + 1) as u64 * STRIPE_BYTES;
+    assert!(cluster.count_retained_versions() < 6);
+    wait_until("released versions are evicted", || cluster.shards[0].get_cache_bytes() <= max_bytes).await;
+    assert!(cluster.shards[0].get_cache_bytes() >= 3 * STRIPE_BYTES);
 }
