@@ -55,6 +55,12 @@ pub struct RoundInfo {
     /// Time until the open round's deadline; absent while rounds are paused.
     pub remaining_ms: Option<u64>,
     pub server_time_ms: u64,
+    /// Submissions acknowledged into the open round.
+    #[serde(default)]
+    pub acknowledged_count: usize,
+    /// Submissions begun and not committed.
+    #[serde(default)]
+    pub pending_count: usize,
     pub settings: Settings,
     /// Changes whenever [`ClusterInfo`] does.
     pub placement_epoch: u64,

@@ -1,7 +1,7 @@
 //! How far a run has come. It triggers faults, early closes and the end of the run.
 //!
 //! On one machine the sites' events update it. On several machines there is no channel but the cluster, so it is
-//! polled from the cluster's status.
+//! polled from the open round's counts. The status would do too, but each request for it probes every node.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::history::{Event, SiteEvent};
 use crate::workload::Workload;
 
-/// A refusal does not show in the status. Sites count as finished once the workload's last round is published and no
+/// A refusal does not show in the counts. Sites count as finished once the workload's last round is published and no
 /// submission has been pending for a round's duration, but at most for this long.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 
@@ -125,23 +125,23 @@ impl ProgressTracker {
         let mut active_at = Instant::now();
         let mut counted_round = Version(0);
         loop {
-            let status = admin.get_status().await?;
-            while counted_round.get_next() < status.open_round {
+            let round = admin.get_round().await?;
+            while counted_round.get_next() < round.open_round {
                 counted_round = counted_round.get_next();
                 self.record_close(counted_round);
                 let count = admin.get_round_record(counted_round).await?.contributions.len();
                 self.0.send_modify(|progress| progress.raise_acknowledged_count(counted_round, count));
             }
-            if status.pending_count > 0 || status.version < workload.get_last_round() {
+            if round.pending_count > 0 || round.version < workload.get_last_round() {
                 active_at = Instant::now();
             }
             self.0.send_modify(|progress| {
-                progress.raise_acknowledged_count(status.open_round, status.acknowledged_count);
+                progress.raise_acknowledged_count(round.open_round, round.acknowledged_count);
                 if active_at.elapsed() > workload.get_round_duration().min(MAX_IDLE_TIME) {
                     progress.undecided_counts.clear();
                 }
             });
-            tokio::time::sleep(get_interval(status.open_round)).await;
+            tokio::time::sleep(get_interval(round.open_round)).await;
         }
     }
 }
