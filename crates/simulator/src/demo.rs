@@ -39,25 +39,37 @@ pub fn create_workload(round_count: usize, round_seconds: f64) -> anyhow::Result
 
 pub fn format_summary(history: &History, report: &Report) -> Result<String, std::fmt::Error> {
     let mut text = String::new();
-    writeln!(text, "Round  Sites counted  Deferred  Refused  Close to publish  Fault")?;
+    write_rounds(&mut text, report)?;
+    write_clinic_shares(&mut text, history, Version(FAULT_ROUND_INDEX as u64 + 1))?;
+    writeln!(
+        text,
+        "\nThe sites uploaded {:.0} MB for {:.0} MB of updates (lossless compression), and downloaded {:.0} MB.",
+        report.uploaded_bytes as f64 / 1e6,
+        report.delta_bytes as f64 / 1e6,
+        report.downloaded_bytes as f64 / 1e6
+    )?;
+    writeln!(text, "\n{}", report.format_verification())?;
+    Ok(text)
+}
+
+fn write_rounds(text: &mut String, report: &Report) -> std::fmt::Result {
+    writeln!(text, "Round  Sites on time  Deferred  Refused  Close to publish  Fault")?;
     for round in &report.rounds {
         let fault = report.faults.iter().find(|fault| fault.round == round.round);
         let description = fault.map(|fault| format!("killed {}, a shard leader, mid-round", fault.node));
         writeln!(
             text,
-            "{:>5}  {:>13}  {:>8}  {:>7}  {:>14.3} s  {}",
+            "{:>5}  {:>13}  {:>8}  {:>7}  {:>14.2} s  {}",
             round.round,
-            format!("{} of {SITE_COUNT}", round.accepted + round.deferred),
+            format!("{} of {SITE_COUNT}", round.accepted),
             round.deferred,
             round.refused,
             round.close_to_publish_seconds,
             description.as_deref().unwrap_or("-")
         )?;
     }
-    write_clinic_shares(&mut text, history, Version(FAULT_ROUND_INDEX as u64 + 1))?;
-    writeln!(text, "\nTraffic: {}", report.format_traffic())?;
-    writeln!(text, "{}", report.format_verification())?;
-    Ok(text)
+    writeln!(text, "  Deferred: updates that missed the previous round's deadline and were merged in this round.")?;
+    writeln!(text, "  Close to publish: the time from the deadline until sites could download the new model.")
 }
 
 /// Takes the contributors from the ledger's record. The verification shows that the weights follow from them.
@@ -75,14 +87,17 @@ fn write_clinic_shares(text: &mut String, history: &History, round: Version) -> 
         .filter(|entry| entry.tokens.0.contains_key(&expert))
         .map(|entry| entry.tokens.get_total())
         .sum();
-    writeln!(text, "\nOnly {CLINIC_COUNT} small clinics use expert {expert}. Its update in round {round}:")?;
+    writeln!(
+        text,
+        "\nOnly {CLINIC_COUNT} small clinics use expert {expert}. Their shares of its update in round {round}:"
+    )?;
     writeln!(text, "  Site      Tokens   Share")?;
     for (site, count) in &users {
         writeln!(text, "  {site:<8}  {count:>6}  {:>5.1}%", 100.0 * f64::from(*count) / expert_tokens)?;
     }
     writeln!(
         text,
-        "  They determine the whole update. Averaging over all sites by size would have scaled it to {:.2}%.",
+        "  It gets their full update. An average over all sites, weighted by size, would shrink that to {:.2}%.",
         100.0 * clinic_tokens as f64 / all_tokens as f64
     )
 }

@@ -47,8 +47,9 @@ impl DemoCommand {
         let workload = create_workload(round_count, self.round_duration.as_secs_f64())
             .map_err(|error| create_error(ExitStatus::BadInput, format!("--round-duration: {error:#}")))?;
         eprintln!(
-            "{} simulated hospitals on 20 Mbps links train {} synthetic experts on {NODE_COUNT} nodes: {round_count} \
-             rounds of {} s.",
+            "{} simulated hospitals (sites) on 20 Mbps links train a synthetic model of {} experts on {NODE_COUNT} local \
+             nodes.\nEach of {round_count} rounds of {} s merges their updates into a new version. Round 2 kills a node. \
+             Ctrl-C stops the demo.\n",
             workload.sites.len(),
             workload.model.expert_count,
             workload.round_seconds

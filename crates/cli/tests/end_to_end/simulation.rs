@@ -195,7 +195,7 @@ fn demo_prints_a_verified_summary_and_leaves_nothing_behind() {
     demo.0.env("TMPDIR", directory.path());
     let text = demo.expect_text(0);
     for expected in
-        ["Sites counted", "a shard leader, mid-round", "small clinics use expert 31", "uploaded", "Verified"]
+        ["Sites on time", "a shard leader, mid-round", "small clinics use expert 31", "uploaded", "Verified"]
     {
         assert!(text.contains(expected), "{expected:?} is missing from {text}");
     }
