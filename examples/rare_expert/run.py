@@ -69,6 +69,8 @@ def contribute_update(run: Run, version: int, site_index: int, site: moefed.Site
     rules = replace(METHODS[run.method].rules, is_in_cohort=site_index < CLINIC_COUNT)
     generator = np.random.default_rng([run.seed, 2, version + 1, site_index])
     update = train_site(download_model(site, version), samples, run.router, rules, generator)
+    if not update.tokens:
+        return  # Every token of this site went to the reserved experts, which it may not train.
     receipt = site.submit(version, split_model(update.deltas, list(update.tokens)), update.tokens)
     if receipt.status is not moefed.Status.ACCEPTED:
         raise RuntimeError(f"site {site_index} was not accepted into round {version + 1}: {receipt}")
