@@ -12,9 +12,9 @@ restarts and power loss of all nodes must need no operator.
 | Option | Result |
 |---|---|
 | Trust the disk | Loses entries. Kept as `assume_no_disk_rollback`, and even there a node that knows it was emptied does not count. It gains an unattended restart when a majority restarts and a voter stays down. |
-| Rejoin as a learner under a fresh Raft id, then swap ids (the starting design) | Not built. Each restart costs several membership entries, and a process must keep two identities until the swap commits. A power loss in the middle leaves the poll with two ids for one disk. |
+| Rejoin as a learner under a fresh Raft id, then swap ids (the first plan) | Not built. Each restart costs several membership entries, and a process must keep two identities until the swap commits. A power loss in the middle leaves the poll with two ids for one disk. |
 | **Fence:** keep the id, and stay out of quorums until the leader has committed a new entry | Chosen. One blank entry per restart. A campaign that holds a forgotten vote began before that entry, so a quorum now refuses it. |
-| **Poll** of all voters when there is no leader (the starting design) | Chosen, with three corrections below. |
+| **Poll** of all voters when there is no leader (the first plan) | Chosen, with three corrections below. |
 | Poll four of five voters | Unsafe with one rollback: the missing node can be a candidate that holds the forgotten vote. With two rollbacks it can also be the only holder of a committed entry, so no refinement meets the fault model. |
 | Resume two terms ahead, so that candidates need not be polled | Not built. Nodes that resume one after another would keep raising the term and deposing the new leader. |
 

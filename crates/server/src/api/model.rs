@@ -19,7 +19,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller, WithoutQuorum};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, load_stripe_response};
+use super::extractors::{Binary, Path, Query, attach_reservation, load_stripe_response};
 use crate::node::NodeContext;
 
 const MAX_WAIT_MS: u64 = 60_000;
@@ -38,10 +38,17 @@ impl CachedJson {
     fn get_or_encode<T: Serialize>(&self, revision: u64, build: impl FnOnce() -> T) -> Response {
         let mut cached = self.0.lock();
         cached.take_if(|(cached_revision, _)| *cached_revision != revision);
-        let encode = || serde_json::to_vec(&build()).expect("wire types have a JSON form").into();
-        let (_, body) = cached.get_or_insert_with(|| (revision, encode()));
-        ([(CONTENT_TYPE, "application/json")], body.clone()).into_response()
+        let (_, body) = cached.get_or_insert_with(|| (revision, encode_json(&build())));
+        create_json_response(body.clone())
     }
+}
+
+fn encode_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("wire types have a JSON form").into_boxed_slice().into()
+}
+
+fn create_json_response(body: Bytes) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 fn get_layout_of(ledger: &Ledger) -> Result<&ModelLayout, ApiError> {
@@ -164,7 +171,7 @@ pub(super) async fn get_version(
     Path(version): Path<String>,
     Query(experts_query): Query<ExpertsQuery>,
     Query(wait_query): Query<WaitQuery>,
-) -> HttpResult<Json<VersionManifest>> {
+) -> HttpResult<Response> {
     caller.check_rate(&context.admission.metadata_requests)?;
     let requested = (version != "latest").then(|| version.parse()).transpose();
     let requested = requested.map_err(|_| {
@@ -172,19 +179,23 @@ pub(super) async fn get_version(
     })?;
     let experts = context.ledger.read(|ledger| experts_query.parse_experts(get_layout_of(ledger)?))?;
     wait_query.wait_for_version(&context, requested).await?;
-    context.ledger.read(|ledger| {
+    let manifest = context.ledger.read(|ledger| {
         let (layout, round) = (get_layout_of(ledger)?, build_round_info(&context, ledger)?);
         let version = requested.unwrap_or(round.version);
         let hashes = ledger.get_retained_version(version)?;
         let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
-        Ok(Json(VersionManifest {
+        Ok::<_, ApiError>(VersionManifest {
             version,
             gate: list_hashes(Group::Gate),
             frozen: list_hashes(Group::Frozen),
             experts: experts.into_iter().map(|expert| (expert, list_hashes(Group::Expert(expert)))).collect(),
             round,
-        }))
-    })
+        })
+    })?;
+    // Its size is proportional to the model, and a client may leave any number of responses unread.
+    let body = encode_json(&manifest);
+    let reservation = context.admission.downloads.reserve_bytes(&caller.name, body.len()).await?;
+    Ok(create_json_response(attach_reservation(body, reservation)))
 }
 
 #[derive(Deserialize, IntoParams)]

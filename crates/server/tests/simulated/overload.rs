@@ -113,6 +113,20 @@ fn site_that_never_reads_its_downloads_holds_only_its_share() {
 }
 
 #[test]
+fn site_that_never_reads_its_version_manifests_holds_only_its_share() {
+    run_with_cluster(create_options(), async |cluster| {
+        let (node, endpoint) = (cluster.get_node(0), "GET /v1/versions/latest");
+        let unread =
+            join_all((0..200).map(|_| node.send_request(build_request("site-0", endpoint, Body::empty())))).await;
+        assert_error(node.call("site-0", endpoint, ()).await, ErrorCode::Overloaded, "download_memory_bytes");
+        assert!(read_metric(&node, "moefed_download_memory_bytes").await <= BUDGET_BYTES as f64 / 8.0);
+        node.call("site-1", endpoint, ()).await.unwrap();
+        drop(unread);
+        node.call("site-0", endpoint, ()).await.unwrap();
+    });
+}
+
+#[test]
 fn flood_of_begins_adds_few_ledger_entries_and_delays_no_other_site() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let node = cluster.get_node(0);

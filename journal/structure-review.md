@@ -1,0 +1,58 @@
+# Review of the code's structure
+
+The reviewer had written none of the code. The review read the `src/` of every crate, `python/moefed`, and the docs and
+journal as of commit `d67378d`. Tests, benchmarks and examples were only searched: for duplicates, tests without a check,
+sleeps and vocabulary.
+
+## Defects
+
+None that loses or doubles an acknowledged submission, changes a version, or shows a site another site's data was found.
+Each of these five has a test. Those of 2, 3 and 4 were also run without the fix, and failed.
+
+| | Defect | Fix |
+|---|---|---|
+| 1 | Tokio confines a panic to its task. A node whose publisher, repair, controller or log writer panicked would have kept answering heartbeats without it. The simulation could not show this, because there a panic ends the process. | `spawn_essential` stops the process. A panic in a request handler still fails that request only, so that one request cannot stop every node in turn. |
+| 2 | The client checked `max_abs_delta` concurrently with the begin, and ignored the begin's answer if the check failed. After a lost commit reply and a lowered limit, it reported an acknowledged submission as invalid and deleted its spool. | The check applies only while the submission is pending. |
+| 3 | Version manifests did not count against `download_memory_bytes`. A site that never read them could make a node hold 100 more each second, each of about 340 KB for 5,120 stripes. | They reserve download memory like weights. |
+| 4 | A site's refusal for base version 2^64 - 1 overflowed in the dashboard's round activity: a panic in a development build, and no effect in a release build. | The comparison no longer increments the base. |
+| 5 | Error messages quoted input with `{:.80?}`, but `Debug` for strings ignores the precision. A 4 MiB name, or a proxy's whole error page, became the message. | `quote_excerpt` |
+
+## Structure
+
+| Finding | Change |
+|---|---|
+| The pure ledger imported `platform`, with its sockets and TLS, for the record encoding alone | The encoding is the crate `record`, with tests of its own |
+| The client library knew the CLI's exit statuses | The mapping is in `cli/src/exit.rs` |
+| Written more than once: the check of an expert index (4 times), the receipts table, loading a site's configuration, a path's parent directory, sorting an audit's shares | Each is written once. `site receipts` now heads its column `VERDICT`, like `receipts` |
+| Three unused methods of `LocalCluster`, one unused dependency | Removed |
+| Metaphors: seat, survey, tally, wiretap, recipe, quietly, room | `has_settled_role`, `NodeProbes`, `HashReports`, `DownloadTotals`, `RequestMonitor`, `SyntheticGenerator`, best effort, capacity |
+| About 25 internal functions named by a bare verb, such as `load`, `put` and `apply` | Verb and noun |
+
+`has_settled_role` is a field of the heartbeat, so builds from before this review, such as `baseline`, cannot share a cluster
+with later ones.
+
+## Compatibility tests
+
+- `crates/client/tests/data/format-1` (414 KB compressed) holds three nodes' data directories with two published rounds, an
+  acknowledged and a partly uploaded submission, a site's state directory and a backup. The test opens them in the
+  deterministic simulation: the ledger stores the nodes' addresses, so real processes would need fixed ports and committed
+  keys. Configuration files and the provisioning inventory are not part of the fixture.
+- `crates/cli/tests/end_to_end/upgrade.rs` replaces each of five nodes with `MOEFED_UPGRADE_BINARY` while four sites submit and
+  every version is recomputed. It fails with `/bin/false` as that binary. No second release exists, so it has passed with
+  one build on both sides only.
+
+## Left as it is
+
+- **Nothing negotiates the ledger's behaviour between releases.** Each node applies commands with its own code. The first
+  release that adds a command or changes the effect of one needs a cluster-wide feature level, raised after the last upgrade.
+- The bootstrap token can call `POST /v1/consensus/resume` on a node with an empty ledger, even after that operator token has
+  been rotated, until `node.toml` is replaced. The operator guide says to replace it.
+- The merge rule is written several times on purpose: a checker must not share code with what it checks. The AVX2 and AVX-512
+  kernels have the same shape with other intrinsics.
+- The simulated node configuration is built in three test harnesses, and `checkpoint` has its own one-line parent-directory
+  function. Sharing either needs a new dependency.
+- `shard/src/publisher.rs` both follows the open round and publishes the closed one. One task must do both, so that the sums
+  never serve two rounds.
+- Public and conventional single-word names remain: `Site::submit`, `Site::sync`, `Store::get`, `Ledger::apply`,
+  `Checkpoint::open`, constructors such as `ApiError::unavailable`, and pytest fixtures. Their type supplies the noun.
+- The archive's index and a site's `submissions/` directory grow with the number of rounds, as the docs state.
