@@ -87,7 +87,10 @@ impl Ledger {
         base_version: Version,
     ) -> Result<Receipt, ApiError> {
         let unpublished = self.iterate_histories(site).filter(|(base, _)| *base > self.latest_version);
-        if unpublished.map(|(_, history)| history.refusals.len()).sum::<usize>() >= MAX_UNKNOWN_BASE_COUNT {
+        let refusals = unpublished.flat_map(|(_, history)| &history.refusals);
+        if refusals.filter(|refusal| refusal.reason == Some(RefusalReason::UnknownBase)).count()
+            >= MAX_UNKNOWN_BASE_COUNT
+        {
             return Err(ApiError::invalid_input(format!(
                 "base version {base_version} is not published: the latest version is {}",
                 self.latest_version

@@ -67,6 +67,19 @@ fn unpublished_base_is_refused_and_stays_refused_once_published() {
 }
 
 #[test]
+fn stale_refusals_during_a_close_do_not_use_up_the_limit_of_unknown_bases() {
+    let mut harness = Harness::new();
+    harness.update_settings(|settings| settings.max_staleness = 0);
+    harness.submit(1, 0);
+    harness.close_round().unwrap();
+    for _ in 0..MAX_UNKNOWN_BASE_COUNT {
+        let id = harness.create_manifest(0, 0).compute_id();
+        harness.apply(Operation::RecordStaleRefusal { site: "site-0".into(), id, base_version: Version(0) }).unwrap();
+    }
+    assert_refused(&harness.submit(0, 1).1, RefusalReason::UnknownBase);
+}
+
+#[test]
 fn base_before_a_revert_is_stale() {
     let mut harness = Harness::new();
     harness.run_rounds(1);
