@@ -1,16 +1,19 @@
 //! Three replicas on real stores, with one shared ledger and an in-memory network.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use moefed_ledger::planner::MovePlan;
 use moefed_ledger::{Command, Ledger, Operation};
 use moefed_merge::AuditSum;
 use moefed_platform::{OsFileSystem, Transport, TransportError};
 use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::layout::Striping;
+use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::*;
 use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreOptions};
@@ -43,9 +46,33 @@ impl LedgerView for SharedLedger {
     }
 }
 
+/// The ledger of a node that applies no further entry.
+pub struct OutdatedLedger {
+    state: SharedLedger,
+    pub failed_barrier_count: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl LedgerView for OutdatedLedger {
+    fn read(&self, reader: &mut dyn FnMut(&Ledger)) {
+        self.state.read(reader);
+    }
+
+    fn subscribe_applied(&self) -> watch::Receiver<u64> {
+        self.state.subscribe_applied()
+    }
+
+    async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {
+        self.failed_barrier_count.fetch_add(1, Ordering::Relaxed);
+        Err(ApiError::unavailable("no leader"))
+    }
+}
+
 #[derive(Default)]
 struct Network {
-    shards: OnceLock<Vec<Shard>>,
+    shards: Mutex<BTreeMap<usize, Shard>>,
+    /// Requests between nodes wait while this is true.
+    is_paused: watch::Sender<bool>,
     isolated_nodes: Mutex<BTreeSet<usize>>,
 }
 
@@ -58,10 +85,11 @@ struct Endpoint {
 impl Transport for Endpoint {
     async fn send(&self, request: http::Request<Bytes>) -> Result<http::Response<Bytes>, TransportError> {
         let destination = usize::from(request.uri().port_u16().unwrap());
+        self.network.is_paused.subscribe().wait_for(|is_paused| !is_paused).await.unwrap();
         let is_isolated =
             [self.node_index, destination].iter().any(|node| self.network.isolated_nodes.lock().contains(node));
-        let shards = self.network.shards.get().filter(|_| !is_isolated);
-        let shard = &shards.ok_or_else(|| TransportError::Connect("isolated".into()))?[destination];
+        let shard = self.network.shards.lock().get(&destination).cloned().filter(|_| !is_isolated);
+        let shard = shard.ok_or_else(|| TransportError::Connect("isolated".into()))?;
         let operation = request.uri().path().strip_prefix("/peer/shard/").unwrap();
         let (status, body) = match shard.handle_peer_request(operation, request.body().clone()).await {
             Ok(body) => (200, body),
@@ -87,21 +115,25 @@ pub struct Cluster {
     network: Arc<Network>,
     /// The latest version, computed without the replicas.
     weights: Vec<Vec<f32>>,
-    _directory: tempfile::TempDir,
+    resources: NodeResources,
+    directory: tempfile::TempDir,
 }
 
 fn hash_weights(weights: &[f32]) -> Hash {
     Hash::compute(bytemuck::cast_slice(weights))
 }
 
-fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
-    let create_node = |index| NodeSpec {
+fn create_node(index: u32) -> NodeSpec {
+    NodeSpec {
         id: NodeId(index),
         name: format!("node-{index}"),
         zone: None,
         api_address: format!("api:{index}"),
         peer_address: format!("peer:{index}"),
-    };
+    }
+}
+
+fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
     let accounts =
         [("admin", Role::Operator), ("a", Role::Site), ("b", Role::Site), ("c", Role::Site), ("d", Role::Site)];
     let create_account =
@@ -146,24 +178,56 @@ impl Cluster {
         let (directory, ledger, network) =
             (tempfile::tempdir().unwrap(), Arc::<SharedLedger>::default(), Arc::<Network>::default());
         *ledger.ledger.write() = Ledger::from_genesis(&create_genesis(&layout, &weights)).unwrap();
-        let (mut shards, mut stores) = (Vec::new(), Vec::new());
-        for node_index in 0..3 {
-            let path = directory.path().join(node_index.to_string());
-            let store = Store::open(Arc::new(OsFileSystem), path, StoreOptions::default()).await.unwrap();
-            let config = ShardConfig { node_id: NodeId(node_index as u32), resources: resources.clone() };
-            let endpoint = Arc::new(Endpoint { network: network.clone(), node_index });
-            shards.push(Shard::start(config, store.clone(), ledger.clone(), endpoint));
-            stores.push(store);
+        let (shards, stores) = (Vec::new(), Vec::new());
+        let mut cluster = Self { shards, stores, layout, ledger, network, weights, resources, directory };
+        for _ in 0..3 {
+            cluster.start_next_node().await;
         }
-        network.shards.get_or_init(|| shards.clone());
-        for (stripe, weights) in layout.iterate_stripes().zip(&weights) {
+        for (stripe, weights) in cluster.layout.iterate_stripes().zip(&cluster.weights) {
             let data = Bytes::copy_from_slice(bytemuck::cast_slice(weights));
-            shards[0].import_weights(stripe, hash_weights(weights), data).await.unwrap();
+            cluster.shards[0].import_weights(stripe, hash_weights(weights), data).await.unwrap();
         }
-        let cluster = Self { shards, stores, layout, ledger, network, weights, _directory: directory };
         cluster.apply_operation(Operation::OpenCluster);
         wait_until("the import is complete", || cluster.stores.iter().all(|store| store.list_keys().len() == 3)).await;
         cluster
+    }
+
+    async fn start_next_node(&mut self) {
+        let node_index = self.stores.len();
+        let path = self.directory.path().join(node_index.to_string());
+        self.stores.push(Store::open(Arc::new(OsFileSystem), path, StoreOptions::default()).await.unwrap());
+        self.shards.push(self.start_shard(node_index, self.ledger.clone()));
+    }
+
+    /// Starts a shard on the node's store. It receives the node's requests from then on.
+    pub fn start_shard(&self, node_index: usize, ledger: Arc<dyn LedgerView>) -> Shard {
+        let config = ShardConfig { node_id: NodeId(node_index as u32), resources: self.resources.clone() };
+        let endpoint = Arc::new(Endpoint { network: self.network.clone(), node_index });
+        let shard = Shard::start(config, self.stores[node_index].clone(), ledger, endpoint);
+        self.network.shards.lock().insert(node_index, shard.clone());
+        shard
+    }
+
+    pub fn copy_ledger(&self) -> Arc<OutdatedLedger> {
+        let state = SharedLedger { ledger: self.ledger.ledger.read().clone().into(), ..SharedLedger::default() };
+        Arc::new(OutdatedLedger { state, failed_barrier_count: AtomicUsize::new(0) })
+    }
+
+    /// Adds node 3, which advances the placement epoch.
+    pub async fn add_spare_node(&mut self) {
+        let request = ActionRequest { request_id: u64::MAX, action: AdminAction::AddNode { node: create_node(3) } };
+        self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
+        self.start_next_node().await;
+    }
+
+    pub fn begin_move(&self, stripe: StripeIndex, replica_move: ReplicaMove) {
+        let placement_epoch = self.ledger.ledger.read().get_placement().epoch;
+        let changes = vec![(stripe, Some(replica_move))];
+        self.apply_operation(Operation::ApplyMovePlan(MovePlan { placement_epoch, changes }));
+    }
+
+    pub fn set_network_paused(&self, is_paused: bool) {
+        self.network.is_paused.send_replace(is_paused);
     }
 
     fn apply_operation(&self, operation: Operation) {

@@ -1,18 +1,26 @@
 mod cluster;
 
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
 use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, wait_until};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::config::NodeResources;
+use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::status::LostChunk;
-use moefed_protocol::{ErrorCode, Hash};
+use moefed_protocol::{ErrorCode, Hash, NodeId};
 use moefed_store::BlobKey;
 
 async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cluster {
+    let has_sums = resources.sum_memory_bytes > 0;
     let mut cluster = Cluster::start(resources).await;
     let mut on_time = Vec::new();
     for (site, token_count, delta) in [("a", 1, 0.5), ("b", u32::MAX, -0.125), ("c", 1 << 31, 0.75)] {
         on_time.push(cluster.upload_submission(site, token_count, delta).await);
         cluster.commit_submission(on_time.last().unwrap()).await;
+        // Until a replica has begun its sums it adds nothing on arrival, and would have no straggler to subtract.
+        let is_summing = || cluster.shards.iter().all(|shard| (shard.get_report().sum_bytes > 0) == has_sums);
+        wait_until("every replica has begun its sums", is_summing).await;
     }
     let straggler = cluster.upload_submission("d", u32::MAX, 3.0).await;
     let round = cluster.close_round();
@@ -81,6 +89,71 @@ async fn minority_never_acknowledges_and_its_copy_spares_a_second_upload() {
     cluster.isolate_nodes(&[2]);
     assert_eq!(cluster.shards[0].check_durability(submission.id).await.unwrap().missing_stripes, [GATE_STRIPE]);
     assert!(cluster.stores[1].contains(&key));
+}
+
+#[tokio::test]
+async fn upload_is_not_acknowledged_when_one_replica_stores_it_before_the_others_fail() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.begin_submission("a", 1, 0.5);
+    let (shard, chunk) = (&cluster.shards[0], &submission.chunks[&EXPERT_STRIPE]);
+    let key = BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE };
+    cluster.isolate_nodes(&[1, 2]);
+    shard.upload_chunk(submission.id, EXPERT_STRIPE, chunk.clone()).await.unwrap_err();
+    wait_until("node 0 stores the chunk", || cluster.stores[0].contains(&key)).await;
+    // Node 0 now confirms its copy without I/O, while the requests to its peers are outstanding.
+    cluster.set_network_paused(true);
+    let resume_network = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        cluster.set_network_paused(false);
+    };
+    let (result, ()) = tokio::join!(shard.upload_chunk(submission.id, EXPERT_STRIPE, chunk.clone()), resume_network);
+    assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn replica_behind_the_placement_epoch_does_not_confirm_its_chunks() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    cluster.isolate_nodes(&[1]);
+    let submission = cluster.upload_submission("a", 1, 0.5).await;
+    cluster.start_shard(2, cluster.copy_ledger());
+    assert_eq!(cluster.shards[0].check_durability(submission.id).await.unwrap().missing_stripes, []);
+    cluster.add_spare_node().await;
+    let error = cluster.shards[0].check_durability(submission.id).await.unwrap_err();
+    assert!(error.message.contains("waiting for node-1, node-2"), "{error}");
+}
+
+#[tokio::test]
+async fn incoming_replica_reports_its_move_only_with_every_blob_of_the_stripe() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.run_round().await;
+    cluster.isolate_nodes(&[3]);
+    cluster.add_spare_node().await;
+    cluster.begin_move(EXPERT_STRIPE, ReplicaMove { outgoing: NodeId(2), incoming: NodeId(3) });
+    let (incoming, store) = (&cluster.shards[3], &cluster.stores[3]);
+    wait_until("node 3 has scanned its store", || incoming.get_report().missing_blob_count > 0).await;
+    assert_eq!(incoming.get_report().completed_moves, []);
+    cluster.isolate_nodes(&[]);
+    wait_until("node 3 reports the move", || !incoming.get_report().completed_moves.is_empty()).await;
+    assert!(store.contains(&BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE }));
+    assert!(store.contains(&BlobKey::Weights { stripe: EXPERT_STRIPE, hash: cluster.get_expert_hash() }));
+}
+
+#[tokio::test]
+async fn restarted_replica_releases_nothing_until_its_ledger_is_current() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let outdated_ledger = cluster.copy_ledger();
+    cluster.isolate_nodes(&[1]);
+    let submission = cluster.upload_submission("a", 1, 0.5).await;
+    cluster.commit_submission(&submission).await;
+    // A repair would hide the deletion.
+    cluster.isolate_nodes(&[1, 2]);
+    cluster.start_shard(2, outdated_ledger.clone());
+    let key = BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE };
+    wait_until("node 2 has retried its read barrier", || {
+        assert!(cluster.stores[2].contains(&key), "a committed chunk was deleted");
+        outdated_ledger.failed_barrier_count.load(Ordering::Relaxed) >= 3
+    })
+    .await;
 }
 
 #[tokio::test]
