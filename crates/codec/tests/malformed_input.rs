@@ -3,6 +3,7 @@
 mod synthetic;
 
 use moefed_codec::{CodecError, InstructionSet, decode_delta, encode_delta, encode_weights, requires_base};
+use moefed_fuzzing::run_mutants;
 use moefed_protocol::Encoding;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
@@ -10,8 +11,8 @@ use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
 const LENGTH: usize = 1500;
 
 /// Returns an encoding and its base for each method, in the order of the methods' numbers.
-fn encode_with_each_method() -> Vec<(Vec<u8>, Vec<f32>)> {
-    let Training { base, trained, deltas } = generate_training(0, LENGTH);
+fn encode_with_each_method(length: usize) -> Vec<(Vec<u8>, Vec<f32>)> {
+    let Training { base, trained, deltas } = generate_training(0, length);
     let bf16_base = copy_as_bf16(&base);
     let cases = vec![
         (encode_delta(&deltas, None, Encoding::Raw), base.clone()),
@@ -39,7 +40,7 @@ fn decode_on_each_instruction_set(encoded: &[u8], base: &[f32]) -> Result<Vec<u3
 
 #[test]
 fn every_truncation_and_extension_is_refused() {
-    for (encoded, base) in encode_with_each_method() {
+    for (encoded, base) in encode_with_each_method(LENGTH) {
         for length in (0..encoded.len() + 300).filter(|length| *length != encoded.len()) {
             let mut resized = encoded.clone();
             resized.resize(length, 0);
@@ -50,29 +51,20 @@ fn every_truncation_and_extension_is_refused() {
 
 #[test]
 fn seeded_mutations_give_an_error_or_the_original_values() {
-    let mut random = StdRng::seed_from_u64(1);
-    for (encoded, base) in encode_with_each_method() {
-        let expected = decode_on_each_instruction_set(&encoded, &base).unwrap();
-        for iteration in 0..10_000 {
-            let mut mutated = encoded.clone();
-            // Half of the mutations hit the header or the code table.
-            let index_limit = if random.random() { 200 } else { encoded.len() };
-            let index = random.random_range(0..index_limit);
-            let end = random.random_range(index..encoded.len());
-            match random.random_range(0..7) {
-                0 => mutated[index] ^= 1 << random.random_range(0..8),
-                1 => mutated.swap(index, end),
-                2 => random.fill(&mut mutated[index..]),
-                3 => mutated[index..=end].fill(if random.random() { 0 } else { 0xff }),
-                4 => drop(mutated.drain(index..=end)),
-                5 => drop(mutated.splice(index..index, encoded[end..].iter().copied())),
-                _ => mutated[1] = random.random_range(0..7),
-            }
-            if let Ok(decoded) = decode_on_each_instruction_set(&mutated, &base) {
-                assert!(decoded == expected, "method {}, iteration {iteration}", encoded[1]);
-            }
+    // The lengths lie on both sides of a multiple of the vector width.
+    let cases: Vec<_> = [1023, 1024, LENGTH].into_iter().flat_map(encode_with_each_method).collect();
+    let decode_case = |(encoded, base): &(Vec<u8>, Vec<f32>)| decode_on_each_instruction_set(encoded, base).unwrap();
+    let expected_values: Vec<_> = cases.iter().map(decode_case).collect();
+    run_mutants(60_000, |mutator| {
+        let index = mutator.choose_index(cases.len());
+        let (encoded, base) = &cases[index];
+        let mut mutant = mutator.mutate_bytes(encoded);
+        if let Some(method) = mutant.get_mut(1).filter(|_| mutator.choose_index(7) == 0) {
+            *method = mutator.choose_index(7) as u8;
         }
-    }
+        let decoded = decode_on_each_instruction_set(&mutant, base);
+        decoded.map(|values| assert!(values == expected_values[index], "method {}", encoded[1])).is_ok()
+    });
 }
 
 #[test]

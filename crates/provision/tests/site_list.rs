@@ -1,5 +1,8 @@
 //! Site lists as people and spreadsheets save them.
 
+use std::collections::BTreeSet;
+
+use moefed_protocol::limits::validate_name;
 use moefed_provision::site_list::read_site_names;
 
 fn read_list(content: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
@@ -44,4 +47,19 @@ fn invalid_lists_name_the_line_and_the_cause() {
         let message = read_list(content).unwrap_err();
         assert!(message.contains(expected_text), "{content:?}: {message}");
     }
+}
+
+#[test]
+fn mutated_lists_are_refused_or_give_distinct_valid_names() {
+    let text =
+        "Hospitals;;\r\nbeds;Site Name;city\r\n12;north;\"Oslo;\nNorway\"\r\n# closed\r\n3;north1;Rome\r\n;;\r\n";
+    assert_eq!(read_list(text).unwrap(), ["north", "north1"]);
+    moefed_fuzzing::run_mutants(3000, |mutator| {
+        let Ok(names) = read_list(mutator.mutate_text(text)) else { return false };
+        names.iter().for_each(|name| validate_name("site", name).unwrap());
+        let distinct_names: BTreeSet<_> = names.iter().map(|name| name.to_lowercase()).collect();
+        assert!(!names.is_empty() && distinct_names.len() == names.len(), "{names:?}");
+        assert_eq!(read_list(format!("site\n{}", names.join("\n"))).unwrap(), names);
+        true
+    });
 }

@@ -72,8 +72,24 @@ fn list_stripe_extents(layout: &ModelLayout, hashes: &[Hash]) -> Vec<Extent> {
     extents.collect()
 }
 
+impl BackupIndex {
+    fn is_consistent(&self) -> bool {
+        let stripe_count = self.ledger.layout.iterate_stripes().count();
+        self.records.len() == self.ledger.archive_keys.len()
+            && self.ledger.stripe_hashes.values().all(|hashes| hashes.len() == stripe_count)
+    }
+}
+
 impl BackupFile {
     fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+        let file_bytes = self.file.get_length().map_err(ClientError::wrap_io(&self.path))?;
+        let expected_bytes = extent.offset.saturating_add(extent.length as u64);
+        if file_bytes < expected_bytes {
+            let path = self.path.display();
+            return Err(ClientError::InvalidInput(format!(
+                "{path} is truncated: it has {file_bytes} bytes, expected at least {expected_bytes}"
+            )));
+        }
         let mut data = vec![0; extent.length];
         self.file.read_exact_at(&mut data, extent.offset).map_err(ClientError::wrap_io(&self.path))?;
         if Hash::compute(&data) != extent.hash {
@@ -105,7 +121,10 @@ impl BackupDirectory {
                 ClientError::InvalidInput(format!("{} is not a complete backup: {INDEX_FILE}: {cause}", path.display()))
             };
             let encoded = file_system.read_file(&index_path).map_err(|error| create_error(&error))?;
-            let index = decode_record(BACKUP_FORMAT, &encoded).map_err(|error| create_error(&error))?;
+            let index: BackupIndex = decode_record(BACKUP_FORMAT, &encoded).map_err(|error| create_error(&error))?;
+            if !index.is_consistent() {
+                return Err(create_error(&"it does not have one entry for each record and stripe"));
+            }
             Ok(Self { path, file_system, index })
         })
         .await

@@ -3,6 +3,7 @@
 //! `CONSENSUS_SEEDS=first..end` replaces the seeds of every test, and `RUST_LOG` prints the nodes' logs.
 
 mod cluster;
+mod fuzz;
 mod leadership;
 mod membership;
 mod random_faults;

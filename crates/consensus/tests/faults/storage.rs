@@ -10,18 +10,18 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, DIRECTORY, create_archive_value, wait_until};
 use crate::run_seeds;
 
-fn list_files(cluster: &Cluster, node_id: usize, subdirectory: &str) -> Vec<PathBuf> {
+pub fn list_files(cluster: &Cluster, node_id: usize, subdirectory: &str) -> Vec<PathBuf> {
     let directory = Path::new(DIRECTORY).join(subdirectory);
     cluster.disks[node_id].list_directory(&directory).unwrap().iter().map(|name| directory.join(name)).collect()
 }
 
-fn edit_file(cluster: &Cluster, node_id: usize, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit_file(cluster: &Cluster, node_id: usize, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut contents = cluster.disks[node_id].read_file(path).unwrap();
     edit(&mut contents);
     cluster.disks[node_id].write_file_atomically(path, &contents).unwrap();
 }
 
-fn has_second_generation(cluster: &Cluster, node_id: usize) -> bool {
+pub fn has_second_generation(cluster: &Cluster, node_id: usize) -> bool {
     list_files(cluster, node_id, "").iter().any(|path| path.ends_with("raft-1"))
 }
 

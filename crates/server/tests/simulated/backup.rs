@@ -5,10 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_client::BackupDirectory;
+use moefed_fuzzing::{assert_both_outcomes, iterate_mutators};
 use moefed_platform::simulation::SimulatedDisk;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::{AccountState, AdminAction};
+use moefed_protocol::backup::Backup;
 use moefed_protocol::{ErrorCode, Hash, RefusalReason, Verdict, Version};
+use moefed_record::{decode_record, encode_record};
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterOptions, TestCluster, create_input, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error};
@@ -21,6 +25,11 @@ async fn create_backup(cluster: &TestCluster) -> (Arc<SimulatedDisk>, BackupDire
     cluster.admin.create_backup(Path::new(BACKUP_PATH), disk.clone()).await.unwrap();
     disk.lose_power();
     (disk.clone(), BackupDirectory::open(Path::new(BACKUP_PATH), disk).await.unwrap())
+}
+
+async fn open_verified_backup(disk: &Arc<SimulatedDisk>) -> moefed_client::Result<BackupDirectory> {
+    let backup = BackupDirectory::open(Path::new(BACKUP_PATH), disk.clone()).await?;
+    backup.verify_contents().await.map(|()| backup)
 }
 
 async fn replace_all_disks(cluster: &TestCluster) {
@@ -151,5 +160,77 @@ fn restore_refuses_a_running_cluster_a_low_version_and_a_damaged_backup() {
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.wait_for_problem("No node that answers has a ledger").await;
+    });
+}
+
+#[test]
+fn index_that_disagrees_with_its_files_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct Index {
+        ledger: Backup,
+        records: Vec<Extent>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Extent {
+        offset: u64,
+        length: u64,
+        hash: Hash,
+    }
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        cluster.run_round().await;
+        let ((disk, _), path) = (create_backup(&cluster).await, Path::new(BACKUP_PATH).join("index"));
+        let original = disk.read_file(&path).unwrap();
+        let assert_refused = async |edit_index: fn(&mut Index), expected_text: &str| {
+            let mut index = decode_record(1, &original).unwrap();
+            edit_index(&mut index);
+            disk.write_file_atomically(&path, &encode_record(1, &index)).unwrap();
+            let message = open_verified_backup(&disk).await.err().unwrap().to_string();
+            assert!(message.contains(expected_text), "{message}");
+        };
+        assert_refused(|index| index.records[0].length = u64::MAX, "archive is truncated").await;
+        assert_refused(|index| index.records.clear(), "one entry for each").await;
+        assert_refused(|index| index.ledger.stripe_hashes.values_mut().for_each(Vec::clear), "one entry for each")
+            .await;
+    });
+}
+
+#[test]
+fn backup_with_a_mutated_file_is_refused() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        cluster.run_round().await;
+        let (disk, _) = create_backup(&cluster).await;
+        let directory = Path::new(BACKUP_PATH);
+        let names = disk.list_directory(directory).unwrap();
+        for mut mutator in iterate_mutators(1500) {
+            let path = directory.join(&names[mutator.choose_index(names.len())]);
+            let contents = disk.read_file(&path).unwrap();
+            let mutant = mutator.mutate_bytes(&contents);
+            disk.write_file_atomically(&path, &mutant).unwrap();
+            assert!(open_verified_backup(&disk).await.is_err() || mutant.starts_with(&contents), "{path:?}");
+            disk.write_file_atomically(&path, &contents).unwrap();
+        }
+        open_verified_backup(&disk).await.unwrap();
+    });
+}
+
+/// The checksum stops almost every mutant of the previous test before the index is decoded.
+#[test]
+fn mutated_index_with_a_valid_checksum_is_refused_or_consistent() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        cluster.run_round().await;
+        let (disk, _) = create_backup(&cluster).await;
+        let (path, mut outcomes) = (Path::new(BACKUP_PATH).join("index"), Vec::new());
+        let body = disk.read_file(&path).unwrap().split_off(size_of::<Hash>());
+        for mut mutator in iterate_mutators(5000) {
+            let mutant = mutator.mutate_bytes(&body);
+            disk.write_file_atomically(&path, &[&Hash::compute(&mutant).0[..], &mutant].concat()).unwrap();
+            let result = open_verified_backup(&disk).await;
+            if let Ok(ledger) = result.as_ref().map(BackupDirectory::get_ledger) {
+                let stripe_count = ledger.layout.iterate_stripes().count();
+                assert!(ledger.stripe_hashes.values().all(|hashes| hashes.len() == stripe_count));
+            }
+            outcomes.push(result.is_ok());
+        }
+        assert_both_outcomes(outcomes);
     });
 }

@@ -1,6 +1,6 @@
 //! Seeded mutations of valid requests. A panic in any node fails the simulation, and rounds must go on afterwards.
 //!
-//! `MOEFED_FUZZ_SEEDS` sets the number of seeds.
+//! `MOEFED_FUZZ_FACTOR` multiplies the number of seeds.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::requests::RawSubmission;
 const ITERATION_COUNT: usize = 1500;
 
 fn run_seeds(fuzz: impl AsyncFn(&TestCluster) -> usize) {
-    for seed in 0..std::env::var("MOEFED_FUZZ_SEEDS").map_or(2, |count| count.parse().unwrap()) {
+    for seed in moefed_fuzzing::list_seeds(2) {
         run_simulation(seed, async |simulation| {
             let cluster =
                 TestCluster::start_empty(simulation, ClusterOptions { node_count: 3, ..Default::default() }).await;

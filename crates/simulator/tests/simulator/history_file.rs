@@ -44,3 +44,21 @@ fn missing_repeated_foreign_and_edited_histories_are_rejected() {
     write_histories(directory.path(), "another");
     assert!(describe_load_error(&[&observer, &sites]).contains("another cluster or workload"));
 }
+
+#[test]
+fn mutated_history_is_refused_or_loads_the_same_receipts() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = write_histories(directory.path(), "cluster");
+    let (contents, expected) = (fs::read(&paths[1]).unwrap(), History::load(&paths).unwrap());
+    moefed_fuzzing::run_mutants(1000, |mutator| {
+        fs::write(&paths[1], mutator.mutate_bytes(&contents)).unwrap();
+        let Ok(history) = History::load(&paths) else { return false };
+        // A history that was cut off lacks its later events.
+        for (key, submission) in &history.submissions {
+            if let Some(decision) = submission.find_decision() {
+                assert_eq!(decision.receipt, expected.submissions[key].find_decision().unwrap().receipt);
+            }
+        }
+        true
+    });
+}

@@ -59,6 +59,20 @@ fn invalid_values_are_named() {
 }
 
 #[test]
+fn mutated_files_are_refused_or_round_trip_with_usable_durations() {
+    moefed_fuzzing::run_mutants(10_000, |mutator| {
+        let Ok(workload) = Workload::parse(&String::from_utf8_lossy(&mutator.mutate_text(EXAMPLE))) else {
+            return false;
+        };
+        assert_eq!(Workload::parse(&serde_json::to_string(&workload).unwrap()).unwrap(), workload);
+        assert!(!workload.get_round_duration().is_zero());
+        assert!(workload.get_max_scripted_delay(workload.get_last_round()).as_secs() <= 2 * 86_400);
+        assert!(workload.sites.iter().all(|link| link.get_transfer_seconds(1, 1).is_finite()));
+        true
+    });
+}
+
+#[test]
 fn built_in_workloads_round_trip_through_json_and_depend_on_the_seed() {
     for builtin in BuiltinWorkload::ALL {
         for (site_count, expert_count) in [(1, 8), (40, 256)] {

@@ -73,6 +73,21 @@ mod tests {
     }
 
     #[test]
+    fn mutated_files_are_refused_or_agree_with_a_generic_json_parser() {
+        moefed_fuzzing::run_mutants(20_000, |mutator| {
+            let mutant = mutator.mutate_text(r#"{"3": 1200, "30": 4294967295, "17": 4.0}"#);
+            let Ok(tokens) = parse_token_counts(&mutant) else { return false };
+            let text = str::from_utf8(&mutant).unwrap().trim_start_matches('\u{feff}');
+            let expected: std::collections::BTreeMap<String, f64> = serde_json::from_str(text).unwrap();
+            assert_eq!(tokens.0.len(), expected.len(), "{text}");
+            for (key, count) in expected {
+                assert!(count >= 1.0 && count == f64::from(tokens.0[&key.trim().parse().unwrap()]), "{text}");
+            }
+            true
+        });
+    }
+
+    #[test]
     fn errors_name_the_expert_or_the_cause() {
         let cases: [(&[u8], &str); 11] = [
             (br#"{"29": 0}"#, "expert 29 is 0,"),
