@@ -8,6 +8,7 @@ mod round_export;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use moefed_platform::process::generate_random_u64;
 use moefed_platform::{Transport, load_config};
 use moefed_protocol::admin::{AccountInfo, ActionRecord, ActionRequest, AdminAction};
@@ -23,7 +24,7 @@ use tokio::time::Instant;
 pub use self::audit::{AuditReport, ExpertShares, SiteShare};
 pub use self::backup::BackupDirectory;
 pub use self::model::ClusterSpec;
-use crate::connection::{Connection, Request, build_path, create_transport};
+use crate::connection::{Connection, Request, build_path, create_transport, parse_json};
 use crate::{ClientError, ClientOptions, Result};
 
 #[derive(Clone)]
@@ -63,9 +64,21 @@ impl Admin {
         self.layout.get_or_try_init(|| self.reader.request_json(Request::get("/v1/model".into()))).await.cloned()
     }
 
-    /// Succeeds if any node answers, with or without a quorum.
+    /// Succeeds if any node answers, with or without a quorum. A node that sees no leader may be the one that is cut
+    /// off, so the others are then asked too, and the answer with a leader or else the most reachable nodes is returned.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        self.get_operator()?.request_json(Request::get("/v1/status".into())).await
+        let (connection, request) = (self.get_operator()?, Request::get("/v1/status".into()));
+        let count_reachable = |status: &ClusterStatus| status.nodes.iter().filter(|node| node.is_reachable).count();
+        let mut best_status: ClusterStatus = parse_json(&request, &connection.send_request(&request).await?)?;
+        let mut other_statuses = std::pin::pin!(connection.request_from_all::<ClusterStatus>(&request));
+        while best_status.ledger_leader.is_none()
+            && let Some(status) = other_statuses.next().await
+        {
+            if status.ledger_leader.is_some() || count_reachable(&status) > count_reachable(&best_status) {
+                best_status = status;
+            }
+        }
+        Ok(best_status)
     }
 
     pub async fn get_round(&self) -> Result<RoundInfo> {

@@ -110,7 +110,7 @@ impl Endpoints {
     }
 
     /// Yields every endpoint except those of nodes that have left the cluster.
-    fn iterate_current(&self) -> impl Iterator<Item = EndpointIndex> {
+    pub fn iterate_current(&self) -> impl Iterator<Item = EndpointIndex> {
         (0..self.entries.len())
             .filter(|index| self.entries[*index].is_configured || self.entries[*index].node.is_some())
     }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use moefed_platform::process::spawn;
 use moefed_platform::{Lane, TransferProgress};
 use moefed_protocol::StripeIndex;
 use moefed_protocol::api::Liveness;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::endpoints::EndpointIndex;
@@ -29,11 +30,24 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Connection {
     /// Returns `None` if the endpoint gives no valid answer within [`PROBE_TIMEOUT`].
-    async fn request_liveness(&self, endpoint: EndpointIndex, lane: Lane) -> Option<Liveness> {
-        let request = Request { lane, ..Request::get("/v1/liveness".into()) };
-        let attempt = self.send_attempt(endpoint, &request, TransferProgress::default());
+    async fn request_once<T: DeserializeOwned>(&self, endpoint: EndpointIndex, request: &Request) -> Option<T> {
+        let attempt = self.send_attempt(endpoint, request, TransferProgress::default());
         let response = timeout(PROBE_TIMEOUT, attempt).await.ok()?.ok()?;
-        parse_json(&request, &parse_response(&request, response).ok()?).ok()
+        parse_json(request, &parse_response(request, response).ok()?).ok()
+    }
+
+    async fn request_liveness(&self, endpoint: EndpointIndex, lane: Lane) -> Option<Liveness> {
+        self.request_once(endpoint, &Request { lane, ..Request::get("/v1/liveness".into()) }).await
+    }
+
+    /// Yields the valid answers of all endpoints as they arrive. Nothing is sent before the stream is polled.
+    pub fn request_from_all<'a, T: DeserializeOwned + 'a>(
+        &'a self,
+        request: &'a Request,
+    ) -> impl Stream<Item = T> + 'a {
+        let endpoints: Vec<_> = self.endpoints.lock().iterate_current().collect();
+        let requests = endpoints.into_iter().map(|endpoint| self.request_once(endpoint, request));
+        requests.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
     }
 
     /// Marks `suspect` as down, in the background, if another node says so or answers much sooner.

@@ -150,3 +150,19 @@ fn timeout_limits_the_time_without_progress_and_names_the_cause() {
         assert!(error.to_string().contains("no progress for 3s: TCP connection failed: the link is down"), "{error}");
     });
 }
+
+#[test]
+fn status_shows_the_majority_when_the_first_node_asked_is_cut_off() {
+    for index in 0..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            let isolated_name = format!("node-{index}");
+            for other_index in (0..NODE_COUNT).filter(|other_index| *other_index != index) {
+                cluster.network.partition_hosts(&isolated_name, &format!("node-{other_index}"));
+            }
+            sleep(Duration::from_secs(10)).await;
+            let status = cluster.admin.get_status().await.unwrap();
+            assert!(status.ledger_leader.is_some_and(|leader| leader != isolated_name));
+            assert_eq!(status.nodes.iter().filter(|node| node.is_reachable).count(), NODE_COUNT - 1);
+        });
+    }
+}
