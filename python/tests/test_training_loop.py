@@ -46,6 +46,7 @@ def test_sole_contributor_publishes_its_trained_experts_and_no_others(cluster, m
     ("policy", "expected_tokens"),
     [
         (UploadPolicy(max_experts=2), {4: 3, 1: 2}),
+        (UploadPolicy(max_experts=2, excluded_experts=[4]), {1: 2, 2: 2}),
         # The gate has 216 bytes and an expert 1,120, and the link carries 1,000 bytes a second.
         (UploadPolicy(max_upload_seconds=3.6, assumed_uplink_mbps=0.008), {4: 3, 1: 2, 2: 2}),
         (UploadPolicy(max_upload_seconds=0.1, assumed_uplink_mbps=0.008), {4: 3}),

@@ -103,6 +103,8 @@ class TrainingRound:
             return self.upload
         self._check_is_current()
         selection = self.get_selection()
+        if selection.omitted_tokens and not selection.tokens:
+            raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {selection.omitted_tokens}")
         if not selection.tokens:
             raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
         if self._previous_upload is not None:
@@ -117,5 +119,5 @@ class TrainingRound:
         self._selection = selection
         self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - started_at)
         if selection.omitted_tokens:
-            LOGGER.warning("the upload limits leave out these experts and token counts: %s", selection.omitted_tokens)
+            LOGGER.warning("the upload policy leaves out these experts and token counts: %s", selection.omitted_tokens)
         return self.upload

@@ -1,6 +1,6 @@
 """Chooses the experts to upload, and estimates how long their upload takes."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import get_args
 
@@ -19,6 +19,8 @@ class UploadPolicy:
     """Upload at most this many experts: those with the most tokens."""
     max_upload_seconds: float | None = None
     """Upload only as many experts as the link carries in this time, but at least one."""
+    excluded_experts: Collection[int] = ()
+    """Never upload these experts, such as those that are reserved for other sites."""
     margin_seconds: float = 2.0
     """`has_time_left` aims to have the upload acknowledged this long before the deadline."""
     assumed_uplink_mbps: float = 20.0
@@ -40,7 +42,7 @@ class Selection:
     tokens: dict[int, int]
     """The experts to upload, with their token counts."""
     omitted_tokens: dict[int, int]
-    """The experts that trained but exceed the policy's limits. Their training is discarded."""
+    """The experts that trained but that the policy leaves out. Their training is discarded."""
     delta_bytes: int
     """The float32 size of the deltas, including the gate's."""
     link_seconds: float
@@ -51,6 +53,7 @@ class UploadPlanner:
     def __init__(self, site: Site, policy: UploadPolicy, max_uplink_mbps: float | None) -> None:
         self.policy = policy
         self._site = site
+        self._excluded_experts = {site.layout.check_expert(expert) for expert in policy.excluded_experts}
         self._max_uplink_mbps = max_uplink_mbps
         self._encoded_fraction = 1.0
         self._preparation_seconds_per_byte = 1 / INITIAL_PREPARATION_BYTES_PER_SECOND
@@ -67,7 +70,7 @@ class UploadPlanner:
         for expert, count in sorted(token_counts.items(), key=lambda item: (-item[1], item[0])):
             next_bytes = delta_bytes + 4 * self._site.layout.experts[expert].word_count
             is_too_slow = max_seconds is not None and next_bytes * seconds_per_byte > max_seconds
-            if tokens and (is_too_slow or len(tokens) == self.policy.max_experts):
+            if expert in self._excluded_experts or (tokens and (is_too_slow or len(tokens) == self.policy.max_experts)):
                 omitted_tokens[expert] = count
             else:
                 tokens[expert], delta_bytes = count, next_bytes

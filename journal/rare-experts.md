@@ -1,0 +1,53 @@
+# Why rare experts fail among 400 sites
+
+## Problem
+
+An earlier study of this merge rule reached 85% on a rare modality in only 9 of 16 runs with 3 clinics among 400 sites,
+and the outcome was bimodal. I rebuilt the experiment from its description (`examples/rare_expert`), and tuned in one
+process with a float64 merge (`experiments/rare_expert_tuning`) on seeds 0 to 3, with two routers each.
+
+## A false start
+
+With pixels scaled to [0, 1], the default rule reached 27% at 40 sites, not the study's 93%. Uncentred inputs share a large
+mean, so a random router sends every modality to the same few experts. Standardising the pixels with one global mean and
+deviation gave 85% (7 of 8 runs above 85%), and I kept that. The false start left one useful warning: there, reserving
+experts gave 94% on the rare task but lowered the common tasks from 93% to 80%.
+
+## Cause
+
+I logged the clinics' share of the merge weight of the experts that they use.
+
+| Default rule, 400 sites | Eight runs |
+|---|---|
+| Rare accuracy | 9, 14, 94, 91, 8, 96, 94, 80 |
+| Clinics' share in round 1 | 6, 2, 1, 27, 6, 2, 1, 27 |
+| Clinics' share in round 50 | 0, 0, 18, 33, 0, 33, 33, 7 |
+
+Every run with a final share of 18% or more succeeded, and every other failed. One large site that has the expert among
+its five most used outweighs all three clinics, and takes the router row with it. With 397 large sites, the clinics succeed
+only if the router happens to leave them an expert that no large site trains. I had guessed that the share in round 1
+decides it. It does not: a run that began at 1% succeeded, and one that began at 27% ended at 80%.
+
+## Remedies, each by itself
+
+| Rule, 400 sites, tuning seeds | Runs at 85% | Rare, mean | Common, mean |
+|---|---|---|---|
+| Default | 4 of 8 | 60.9 | 96.8 |
+| Four times the local steps at the clinics | 5 of 8 | 63.1 | 96.8 |
+| `site_token_cap` at a clinic's total | 5 of 8 | 69.7 | 96.7 |
+| Large sites do not upload two experts; clinics route freely | 3 of 8 | 52.5 | 96.7 |
+| Clinics route to two fixed experts; large sites may train them | 4 of 8 | 71.8 | 96.9 |
+| Both of the last two: reserved experts | 8 of 8 | 94.8 | 96.8 |
+
+More steps cannot help while the weight is near zero. The cap equalises sites, but 3 equal sites are still outvoted by the
+dozens that share an expert. Each half of a reservation is useless alone: one leaves experts that the clinics never find,
+and the other sends them to experts that they do not control.
+
+## Check on new seeds
+
+docs/rare-experts.md has the results through a real cluster on seeds 100 to 107, which I had not run before. The default
+did better there than on the tuning seeds, which shows how much depends on the initial router.
+
+Four rare-class runs with reserved experts first stopped with an error: a large site routed every token to the reserved
+experts and had nothing to submit. The example now lets such a site skip the round, and those four were run again. Runs on
+one very slow machine were moved to others. Where a run was completed twice, both gave identical accuracies.
