@@ -1,5 +1,6 @@
 //! The workload of `moefed demo`, and its summary.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use moefed_protocol::{ExpertIndex, Version};
@@ -77,10 +78,12 @@ fn write_clinic_shares(text: &mut String, history: &History, round: Version) -> 
     let Some(publication) = history.publications.get(&round) else { return Ok(()) };
     let expert = ExpertIndex(history.start.workload.model.expert_count - 1);
     let contributions = &publication.record.contributions;
-    let users = contributions.iter().filter_map(|entry| Some((&entry.site, *entry.tokens.0.get(&expert)?)));
-    let mut users: Vec<(&String, u32)> = users.collect();
-    users.sort();
-    let expert_tokens: f64 = users.iter().map(|(_, count)| f64::from(*count)).sum();
+    // A site has two contributions if its previous one was deferred.
+    let mut users = BTreeMap::<&str, u32>::new();
+    for (site, count) in contributions.iter().filter_map(|entry| Some((&entry.site, entry.tokens.0.get(&expert)?))) {
+        *users.entry(site).or_default() += count;
+    }
+    let expert_tokens: f64 = users.values().copied().map(f64::from).sum();
     let all_tokens: u64 = contributions.iter().map(|entry| entry.tokens.get_total()).sum();
     let clinic_tokens: u64 = contributions
         .iter()
