@@ -59,8 +59,8 @@ impl Report {
     pub fn format_verification(&self) -> String {
         if self.violations.is_empty() {
             return format!(
-                "Verified: no violation. Every acknowledged update was merged exactly once, and all {} versions equal\n\
-                 an independent recomputation bit for bit.",
+                "Verified: no violation. Every acknowledged update was merged exactly once, and\n\
+                 all {} versions equal their recomputation bit for bit.",
                 self.rounds.len()
             );
         }
