@@ -30,7 +30,7 @@ The long runs took 10 CPU-minutes in all, in the test profile with overflow chec
 | safetensors file, as bytes | the same (new) | the same | 2,000 | 60,000 |
 | Shard index; layout file | the same | export the original tensors | 3,000 each | 90,000 each |
 | Manifests, operator requests, paths | `server/tests/simulated/fuzz.rs` | leave the cluster able to run a round | 3,000 each | not run |
-| Token files | `cli/src/commands/site/token_file.rs` (new) | agree with a generic JSON parser | 20,000 | not run |
+| Token files | `cli/src/commands/site/token_file.rs` (new) | agree with a generic JSON parser | 20,000 | 1,000,000 |
 | Workload files | `simulator/tests/simulator/workload.rs` (new) | round-trip, with usable durations | 10,000 | 300,000 |
 | History files | `simulator/tests/simulator/history_file.rs` (new) | hold only original receipts | 1,000 | 30,000 |
 | Site lists (CSV) | `provision/tests/site_list.rs` (new) | give distinct valid names that round-trip | 3,000 | 60,000 |

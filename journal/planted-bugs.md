@@ -12,6 +12,8 @@ each, with a sentence that describes it. The script applies each to a temporary 
 One rebuild for each bug took minutes on the shared machine (load about 200). For the table, the same 18 edits were
 therefore compiled once, each behind an environment variable, and the unchanged test binaries were run once for each.
 The consensus and store tests were run only for bugs in their own crates, which depend on no other mutated code.
+The script itself has been run on one patch, `commit-without-durability-check`, at bebf1e8. The same two server tests
+failed, and so did the simulation, which had passed in the table's run: the counts of seeds change with the code.
 
 "Seeds" is how many of the deterministic simulation's 400 fixed seeds reported a violation, on the code of 184daaf. "Other
 tests" names one for each crate, with the number of further ones. New tests are in bold.
