@@ -3,6 +3,7 @@
 //! With `--json`, standard output is exactly one JSON object, for errors too. Logs and progress go to standard error.
 
 mod admin_options;
+mod allocator;
 mod commands;
 mod context;
 mod describe;
@@ -38,7 +39,7 @@ Examples:
 Exit status: 0 success, 1 failure or a failed check, 2 bad usage or input, 3 refused, 4 unavailable until --timeout.";
 
 fn main() -> ExitCode {
-    moefed_platform::configure_allocator();
+    allocator::configure_shared_heap();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {

@@ -4,7 +4,6 @@
 //! disk through [`FileSystem`] and the network through [`Transport`], and measures time with `tokio::time`. The same
 //! code therefore runs on an operating system and in the deterministic simulation.
 
-mod allocator;
 mod config;
 pub mod file_system;
 mod https;
@@ -14,7 +13,6 @@ pub mod process;
 pub mod simulation;
 pub mod transport;
 
-pub use allocator::configure_allocator;
 pub use config::{ConfigError, load_config};
 pub use file_system::{File, FileSystem, OpenMode};
 pub use https::{
