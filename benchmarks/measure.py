@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import defaultdict
 from pathlib import Path
 
 from peers.workload import RUN_DIRECTORY_VARIABLE
@@ -50,6 +51,29 @@ def compute_sum_bytes(workload: Document, node_count: int) -> float:
     return model_bytes / 4 * SUM_BYTES_PER_PARAMETER * REPLICA_COUNT / node_count
 
 
+def compute_generation_delays(history_path: Path) -> dict[int, float]:
+    """Returns how much earlier each round's last receipt would have come if generating the deltas took no time.
+
+    This holds only if the links, and no shared resource, limit the sites.
+    """
+    events: dict[int, dict[int, Document]] = defaultdict(lambda: defaultdict(dict))
+    for line in history_path.read_text().splitlines():
+        if site_event := json.loads(line)["event"].get("site"):
+            key, event = site_event
+            events[key["round"]][key["site"]].update(event)
+
+    def compute_receipt_time(site_events: Document, includes_generation: bool) -> float:
+        sync, decision = site_events["synced"], site_events["decided"]
+        seconds: float = sum(decision[f"{phase}_seconds"] for phase in ("encode", "begin", "upload", "commit"))
+        return float(sync["finished_at"] + includes_generation * sync["generation_seconds"] + seconds)
+
+    return {
+        round_number: max(compute_receipt_time(site, True) for site in sites.values())
+        - max(compute_receipt_time(site, False) for site in sites.values())
+        for round_number, sites in events.items()
+    }
+
+
 def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Document, directory: Path) -> Document:
     command = [str(binary), "simulate", "--workload", str(directory / "workload.json"), "--encoding", encoding]
     command += ["--nodes", str(scenario.node_count), "--data-dir", str(directory / "cluster")]
@@ -64,10 +88,13 @@ def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Docume
         "load_ratio": report["node_load_max_over_mean"],
     }
     if scenario.closes_early:
+        delays = compute_generation_delays(directory / "cluster" / "history.jsonl")
+        if not scenario.is_throttled:
+            delays = dict.fromkeys(delays, 0.0)
         return result | {
-            "round_seconds": [entry["wall_seconds"] for entry in rounds],
+            "round_seconds": [entry["wall_seconds"] - delays[entry["round"]] for entry in rounds],
             "floor_seconds": [entry["link_floor_seconds"] for entry in rounds],
-            "generation_seconds": report["generation_seconds"]["max"],
+            "excluded_seconds": [delays[entry["round"]] for entry in rounds],
             "upload_bits": report["upload_bits_per_parameter"],
             "download_bits": report["download_bits_per_parameter"],
         }
