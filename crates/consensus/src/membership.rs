@@ -67,6 +67,11 @@ impl<M: StateMachine> Node<M> {
             *self.network.control.parent_addresses.lock() =
                 assign_parents(metrics.membership_config.membership(), &current_ids);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
+            if let Step::SetVoters(voter_ids) = &step
+                && !self.are_new_voters_complete(metrics.membership_config.membership(), voter_ids).await
+            {
+                continue;
+            }
             tracing::info!(?step, "changing the ledger's membership");
             let change = match step {
                 Step::SetNodes(nodes) => ChangeMembers::ReplaceAllNodes(nodes),
@@ -88,6 +93,19 @@ impl<M: StateMachine> Node<M> {
                 tracing::info!(%error, "the membership change will be retried");
             }
         }
+    }
+
+    /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
+    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum.
+    async fn are_new_voters_complete(&self, current: &Membership, voter_ids: &BTreeSet<u32>) -> bool {
+        let current_voter_ids: BTreeSet<u32> = current.voter_ids().collect();
+        for node_id in voter_ids.difference(&current_voter_ids) {
+            let Some(peer) = current.get_node(node_id) else { return false };
+            if !self.fetch_report(&peer.address).await.is_ok_and(|report| report.is_complete) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Returns this node, which leads, and the nodes that respond and have caught up.
