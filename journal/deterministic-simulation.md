@@ -81,3 +81,24 @@ larger set that replaced them.
 Races between a move and a commit are the weak spot. A chunk is nearly always on all three replicas, so one bad move still
 leaves a majority. Pausing a node between its durability check and its proposal was added for this, and did not expose the
 missing epoch check in 400 seeds.
+
+## Review of the corrections
+
+A model that wrote neither the test nor the product reviewed two corrections by reading the code. It ran no seeds.
+
+**Destruction waits for the first readiness (9144781): the test was wrong, but it had found an undocumented limit.** A voter
+that never received the ledger cannot be told from a wiped one, so destroying a second of three exceeds the fault model. However,
+`cluster init` succeeds on a majority, so an operator can lose one disk of a cluster that acknowledges submissions and need a
+restore. docs/guarantees.md now says so. The guard is also wider than its cause: it waits for every node, non-voters too, and
+for their stripes, so no seed destroys a node before then. An equally strict guard would skip only a destruction that leaves no
+majority of voters with the ledger.
+
+**No readiness with fewer than three nodes in service (ccd2d3d): the test was wrong, and the replacement is weaker than
+necessary.** `plan_step` changes the voters only when every new one has caught up. If a new one is destroyed, the draining voter
+and any other new voter never reach their desired roles and stay unready. docs/guarantees.md now says so. But the exemption also
+covers three nodes with one destroyed and none draining, where both survivors must become ready and the original test required
+it. Acknowledgement and publication are still checked there; a survivor that never finishes its repair would pass. No such
+defect is known. An equally strict check would exempt only runs with a draining voter, and still require
+`is_reconciled` of every survivor.
+
+Neither stricter variant is implemented.

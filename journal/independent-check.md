@@ -61,3 +61,24 @@ Commit 5b11778 lowered a bound in `one_account_cannot_exhaust_a_budget_and_all_a
 and 25 was weaker than it could be: it passed when the share was computed from one chunk more than is free. The test now asserts
 the count of every account, and fails on that defect. These variants were run on `ByteBudget` compiled alone, with stubs for its
 imports.
+
+## Review of the corrections
+
+A model that wrote neither the check nor the product reviewed three corrections by reading the code. It ran no seeds.
+
+**The exemption in `check_permanent_records`: acceptable, as a documented limit.** The design promises that a site gets the same
+receipt again, not that the operator's list holds every refusal. The refusal is derived from the permanent original, and
+`check_verdicts` and `check_receipt_stability` still cover it. The omission is real, though, and the documentation changed after
+the failure. The exemption is slightly wider than the limit, because `can_base_be_stale` uses an upper bound of the open round.
+No planted defect omits only a duplicate with a current base. The list has a second omission, which the check does not exempt:
+`duplicate` and `stale_base` are not recorded once the site's history for a base holds 16 refusals. docs/guarantees.md now states both.
+
+**The relay (968f06b): the test was wrong, and the replacement is as strict on the intended partitions.** The old relay blocked
+healthy links, so it demanded progress without a connected majority. The commit changes no seed, duration or progress timeout. One
+case is lost: during a partition, a connection that closes before its source is identified is now dropped, where the old relay
+could deliver its bytes late.
+
+**The source of the status (968f06b): the test was right, and the change hid a product defect.** `moefed status` reported an outage
+of a working cluster (finding 1), and reading the leader's `/v1/status` bypassed that. Commit cc5bc23 has since fixed the client,
+with the regression test `status_shows_the_majority_when_the_first_node_asked_is_cut_off`. This check still reads from the leader, so
+it has not confirmed the fix on real processes. `Cluster.get_status` should run `moefed status` again, with seeds 11 and 14.
