@@ -146,7 +146,15 @@ def test_background_upload_survives_the_loss_of_its_handle(start_cluster):
         assert site.get_round(min_version=1).version == 1
 
 
-def test_waiting_releases_the_gil_and_ctrl_c_ends_it(site):
+@pytest.fixture
+def interrupt_handler():
+    """A shell starts background jobs with SIGINT ignored, and Python then installs no handler."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+def test_waiting_releases_the_gil_and_ctrl_c_ends_it(site, interrupt_handler):
     # The timer's thread can send the signal only if the waiting thread has released the GIL.
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGINT)).start()
