@@ -45,10 +45,10 @@ class Scenario:
         return workload
 
 
-THROTTLED_SYSTEMS = ("moefed", "moefed-bf16", *PEERS)
 SCENARIOS = {
-    "throttled-40": Scenario("meridale", 40, THROTTLED_SYSTEMS, closes_early=True),
-    "throttled-100": Scenario("meridale", 100, THROTTLED_SYSTEMS, closes_early=True),
+    "throttled-40": Scenario("meridale", 40, ("moefed", "moefed-bf16", *PEERS), closes_early=True),
+    # With its default timeouts FLARE stalls here: its sites time out while sending their results.
+    "throttled-100": Scenario("meridale", 100, ("moefed", "moefed-bf16", "flower"), closes_early=True),
     "unthrottled-100": Scenario("meridale", 100, ("moefed", *PEERS), closes_early=True, is_throttled=False),
     "meridale": Scenario("meridale", 100),
     "deadline-burst": Scenario("deadline-burst", 100),

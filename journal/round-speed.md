@@ -1,0 +1,66 @@
+# Round speed on one machine
+
+docs/performance.md has the final figures. Unless a table says otherwise, these are from idle 32-core AMD EPYC virtual
+machines, five nodes, one run each. Identical runs differ by 1 to 3 CPU-seconds per GB, so smaller steps prove nothing.
+
+## The problem
+
+The first measurement contradicted the guess that latency would be the work. `baseline` was already at 13.3 s against a
+link floor of 12.4 s. But it took 33 CPU-seconds per GB against a target of 6.6, and up to 1.6 GB a node. In the profile,
+the codec, sums, hashes and AES were a tenth to a third of the samples. Page faults and wake-ups were the largest entries.
+
+## CPU, one change at a time
+
+One build had a switch for each change. Each row includes the kept rows above it. Figures are CPU s/GB, then peak RSS in MB.
+
+| Change | 40 sites, throttled | 100 sites, unthrottled | Kept |
+|---|---|---|---|
+| None | 33.4, 784 | 25.3, 1,589 | |
+| jemalloc | 34.7, 807 | 22.7, 1,573 | no |
+| mimalloc | 29.4, 893 | 20.8, 1,902 | for small objects only |
+| Hash and decode stripes up to 512 KiB on the async worker | 30.0, 838 | 16.7, 1,585 | yes |
+| 4 async workers instead of 32 | 30.4, 856 | 15.1, 1,381 | 8, to leave room for TLS at full size |
+| At most one chunk fsync per 10 ms, unless 1 MiB is queued | 26.0, 915 | 15.5, 1,401 | yes, at 20 ms |
+| Evict replaced bases first; skip scans of complete versions | 26.3, 908 | 14.6, 1,407 | yes, though within the noise |
+| Do not store encoded downloads (with jemalloc, under perf) | 27.1, 753 | 16.8, 1,211 | no gain |
+| Second build, together: 8 workers, 20 ms, inline merges, send windows of 12 MiB instead of 48 | 20.7, 863 | 15.6 to 19.2, 1,536 to 1,658 | yes |
+
+The second build also waits 250 ms for a third replica before leaving it to repair, and counts that copy against the
+upload budget. Its parts were not measured separately. Close to publish fell from 0.45 s to 0.23 s at 40 sites.
+
+A single async worker gave 23.3 s/GB against 26.7 on a loaded machine, so cross-thread wake-ups are not the whole
+remainder. Stripes of 2 MB gave 21.3 s/GB, so neither is the cost per request: copies and page faults replace it.
+
+## Memory: the wrong guess
+
+I took the 1.5 GB for queues and shrank the send windows, which changed nothing. A counting allocator then showed only
+0.7 to 0.77 GB live: sums 300 MB, cached weights 203, chunks in flight 105 to 175. The rest was per-thread heaps, each at its own peak.
+
+| Allocator, 100 sites unthrottled | Loaded machine: CPU, RSS | Idle machine: CPU, RSS |
+|---|---|---|
+| mimalloc | 15.9 to 16.0, 1,435 to 1,582 | 15.6 to 19.2, 1,536 to 1,658 |
+| mimalloc, purge delay 100 ms | | 17.0, 1,457 |
+| mimalloc without huge pages | | 18.7, 1,184 |
+| glibc, two arenas, no trimming | 17.0, 864 | |
+| glibc, one arena, no trimming | 15.6, 800 | 24.7, 917 |
+| mimalloc up to 8 KiB, one glibc arena above | 14.7, 883 | |
+| The same without huge pages (**chosen**) | 15.1, 813 | 20.1 to 20.4, 929 to 948 |
+
+One arena looked free on the loaded machine, where few threads ran at once, and I landed it ("Replace mimalloc with one
+glibc heap"). With 32 real cores it cost a third more CPU, presumably on its lock. The split recovers about half of that. It
+is a trade: plain mimalloc uses less CPU and 0.6 GB more memory. The CPU target is out of reach either way, and the split
+meets the memory target at normal load. The weights cache went from 192 to 160 MiB at the same time. With one arena, 1,500
+rounds of a 2 MB model levelled off at 300 to 316 MB, where `baseline` had 518 MB at round 400.
+
+## Overhead
+
+The second build gave a p99 of 0.60 and 0.58 s on `meridale`, 0.77 s on `deadline-burst`, and 0.76 to 1.64 s with leader faults.
+The final build, on another machine, gave 2.3 s and 4.8 s, with 81% on time in the burst.
+
+## Not done
+
+- A smaller `upload_memory_bytes` would meet the memory target under overload. But 400 sites, each with one 1.4 MB chunk
+  on a slow link, already hold 112 MB on each of five nodes.
+- A received byte is copied about five times between the socket and the disk. Removing those copies needs rustls's
+  unbuffered interface and a replication protocol without HTTP/2. The gain is at most 2.6 of 21 s/GB, plus some of the 6.1 s of request handling.
+- A site does not shrink its window when a node refuses a chunk.
