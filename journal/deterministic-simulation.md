@@ -27,7 +27,7 @@ was built; this file records the choices and the findings.
 
 The first runs, about 11,400 seeds, failed 43 times and led to fixes 1 to 4. Then seeds 10,000 to 124,999 ran in batches of 5,000, each on
 the latest binary, from commit 9f8f127 to 1e2f45f: **115,000 seeds, 400 simulated hours, 5 failures.** Three were fixes 5 to 7,
-and two were errors of the test. A separate run on 16 other machines, with a binary from after fix 5, had no failure in the 97,500 seeds of 15 machines. The sixteenth had not reported when this was written.
+and two were errors of the test. A separate run on 16 other machines, with a binary from after fix 5, had no failure in 104,000 seeds. One machine was too slow to report, and its 6,500 seeds were run elsewhere.
 After fix 7, 5,000 more seeds passed at commit ece6b25.
 
 The 115,000 seeds held 478,000 power losses, 244,000 crashes aimed at a protocol step, 65,000 stops after an fsync error,
@@ -101,4 +101,4 @@ it. Acknowledgement and publication are still checked there; a survivor that nev
 defect is known. An equally strict check would exempt only runs with a draining voter, and still require
 `is_reconciled` of every survivor.
 
-Neither stricter variant is implemented.
+The second stricter variant is now implemented, and 10,000 seeds pass with it. The first is not.

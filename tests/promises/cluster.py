@@ -189,12 +189,9 @@ class Cluster:
         return wait_until(get_final_response, f"{method} {path} on {node}")
 
     def get_status(self):
-        """Return the status as the ledger's leader reports it, or None. A cut-off node reports only its own view."""
-        for name in self.get_running_nodes():
-            response = self.send_request(name, "operator", "GET", "/v1/status", timeout_seconds=5)
-            if response["status"] == 200 and response["output"]["ledger_leader"] == name:
-                return response["output"]
-        return None
+        """Return the output of `moefed status`, or None if it fails or shows no leader."""
+        result = self.run_command("status", timeout_seconds=5)
+        return result["output"] if result["exit_status"] == 0 and result["output"]["ledger_leader"] else None
 
     def wait_until_ready(self):
         """Wait until exactly the running nodes are members and all are ready, and return that status."""

@@ -152,15 +152,21 @@ pub async fn keep_rounds_running(admin: Admin) -> Result<(), ClientError> {
 }
 
 /// Waits until every surviving node is ready, and the drained and destroyed ones have lost their stripes. With fewer
-/// than three nodes in service neither is possible, and a leader suffices.
+/// than three nodes in service no stripe can move, and a drain keeps nodes from their roles until a node is added.
 pub async fn wait_until_settled(world: &World, admin: &Admin) -> Result<(), ClientError> {
     let is_destroyed = |node: &NodeStatus| world.nodes[node.id.0 as usize].state.lock().is_destroyed;
     let is_settled = |status: &ClusterStatus| {
         let (in_service, leaving): (Vec<_>, Vec<_>) =
             status.nodes.iter().partition(|node| !node.is_draining && !is_destroyed(node));
         let has_left = |node: &&NodeStatus| node.stripe_count == 0 && (node.ready || is_destroyed(node));
+        let can_move_stripes = in_service.len() >= 3;
+        let is_drain_stalled = !can_move_stripes && leaving.iter().any(|node| node.is_draining);
+        let is_ready = |node: &&NodeStatus| {
+            node.ready || (is_drain_stalled && node.shard.as_ref().is_some_and(|report| report.is_reconciled))
+        };
         status.ledger_leader.is_some()
-            && (in_service.len() < 3 || in_service.iter().all(|node| node.ready) && leaving.iter().all(has_left))
+            && in_service.iter().all(is_ready)
+            && (!can_move_stripes || leaving.iter().all(has_left))
     };
     loop {
         let status = admin.get_status().await?;

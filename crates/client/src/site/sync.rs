@@ -268,6 +268,13 @@ impl Site {
         key: StripeKey,
     ) -> Result<(Vec<f32>, u64)> {
         let mut held = self.cache.find_held(key);
+        // A killed process can leave a partial file, and a difference against it would have to be downloaded again.
+        if let Some(held_key) = held
+            && self.cache.get_verification(held_key) == Some(false)
+            && self.read_cached(layout, held_key).await.is_none()
+        {
+            held = None;
+        }
         let mut byte_count = 0;
         loop {
             let encoded = key.fetch_encoded(&self.connection, version, held.map(|held| held.hash)).await?;

@@ -56,6 +56,22 @@ fn damaged_cache_costs_only_a_download() {
 }
 
 #[test]
+fn damaged_file_of_an_earlier_process_is_not_offered_as_the_held_stripe() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        cluster.publish_round(0..EXPERT_COUNT).await;
+        north.list_files("cache-1").iter().for_each(|path| north.damage_file(path));
+        let site = north.reopen(site).await;
+        north.link.take_requests();
+        site.sync(None).await.unwrap();
+        assert_eq!(north.link.take_request_count("held="), 0);
+        cluster.verify_weights(&site, 1, None).await;
+    });
+}
+
+#[test]
 fn interrupted_sync_keeps_the_previous_version_whole_and_resumes() {
     run_with_cluster(async |cluster| {
         let north = cluster.create_site("north");
