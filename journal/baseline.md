@@ -40,6 +40,9 @@ tmpfs and memory, and several hundred CPU-seconds a round.
 
 Raising the processes' priority was a wrong guess: the kernel's autogroup scheduling divides the CPU by login session.
 
+All three workloads later completed at 400 sites with 1 MB experts, on separate machines and a later commit: see
+docs/sizing.md. docs/performance.md times this tag on idle machines.
+
 ## Findings
 
 - **Overload wastes the uplink.** Lossless uploads took 21.2 bits a parameter at 40 sites, but 26.6 and 30.8 at 400 sites

@@ -38,8 +38,7 @@ together, which is outside the fault model: 8 checks failed, among them lost sub
 
 1. **`moefed status` can report a total outage of a working cluster.** It prints one node's view, even if that node is cut off
    from its peers. With node-0 killed and node-1 cut off, 16 of 16 calls showed version 4, no leader and no ready node, while
-   node-3 published versions 5 to 45. With only node-0 cut off, 4 of 4 calls were right. This was open when the check was
-   written. The check reads the leader's own `/v1/status`, so it does not detect it.
+   node-3 published versions 5 to 45. With only node-0 cut off, 4 of 4 calls were right. Commit cc5bc23 fixed it.
 2. **`moefed receipts SITE` omits a `duplicate` refusal given after its base became stale**: 43 of 57 duplicates in seeds 1 and 2.
    The ledger derives that verdict instead of storing it ([ledger-state.md](ledger-state.md)), and the site is still told.
    `docs/api.md` now says so, and `check_permanent_records` exempts that case alone.
@@ -80,5 +79,15 @@ could deliver its bytes late.
 
 **The source of the status (968f06b): the test was right, and the change hid a product defect.** `moefed status` reported an outage
 of a working cluster (finding 1), and reading the leader's `/v1/status` bypassed that. Commit cc5bc23 has since fixed the client,
-with the regression test `status_shows_the_majority_when_the_first_node_asked_is_cut_off`. This check still reads from the leader, so
-it has not confirmed the fix on real processes. `Cluster.get_status` should run `moefed status` again, with seeds 11 and 14.
+with the regression test `status_shows_the_majority_when_the_first_node_asked_is_cut_off`. The check now runs `moefed status` again.
+
+## The repeat on the final code
+
+Seeds 1, 2, 11 and 14 ran for 120 s on commit 5f8c8d0, and **seed 1 failed `check_incremental_downloads`**: a sync took 22,484
+bytes for 22,072 bytes of changes. An earlier sync of that site had been killed, which can leave a partial file in the cache. The
+client offered such a file as its held stripe without reading it, and then had to download the stripe again; the sizes fit that
+cause, but the file was not kept. It now verifies a file of an earlier process first, with the test
+`damaged_file_of_an_earlier_process_is_not_offered_as_the_held_stripe`. The check was not changed.
+
+On commit c8005de, seeds 1, 2 and 3 for 120 s and seeds 11 and 14 for 300 s had no violation in 448 versions. Runs on real
+processes do not replay exactly, so it is the new test, not this pass, that shows the fix.
