@@ -77,3 +77,9 @@ count. Its cost in accuracy and in time was not measured.
   upload by the size of the backbone, and the layout cannot change later. The errors name the options that would work.
 - A partial export names a fused tensor's rows `NAME[i]`. Writing the whole tensor with zeros for absent experts would load
   without complaint and give wrong outputs.
+
+## Timing against the CLI is not settled
+
+The target is 1.10 times the CLI's time. The medians of NumPy and PyTorch were 0.86 and 0.98 at a load average of 300, and 1.11
+and 1.06 beside a test run. A third run of five repeats was stopped by its timeout before its verification; its trials gave about
+1.3 for both, with the CLI itself between 2.2 and 3.9 s. It needs a run on an idle machine.

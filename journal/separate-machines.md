@@ -47,7 +47,7 @@ unthrottled site starts all its chunks at once, so queue lengths carry no inform
 to 12 MB; a slow third replica now holds the leader's upload memory for 250 ms. The next step is to revert each by itself.
 The same sensitivity shows in `meridale` on 48 nodes, where the load is a third of the median machine's rate: p99 was 4.7 to
 6.5 s in one run, and 2.2 and 2.5 s in the rounds without a node fault of two others. A node that is slow but not down should delay
-nobody, and here it does.
+nobody. These runs suggest that it does, although slow site machines, which carried 16 sites each, may explain part of it.
 
 ## Full size
 
