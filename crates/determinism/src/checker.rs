@@ -8,12 +8,13 @@ use futures::future::try_join_all;
 use moefed_client::{Admin, ClientError};
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::{Receipt, RefusalReason, StripeIndex, Verdict, Version};
+use moefed_test_cluster::OPERATOR;
 use parking_lot::Mutex;
 
 use crate::history::{History, SyncRecord};
 use crate::model::{Parameters, compute_values_hash};
 use crate::operator::audit_version;
-use crate::world::{OPERATOR, World};
+use crate::world::World;
 
 pub async fn check_history(world: &World, admin: &Admin) -> Result<(), ClientError> {
     // The cluster's receipts include those whose replies were lost.

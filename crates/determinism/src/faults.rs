@@ -8,12 +8,13 @@ use std::time::Duration;
 use moefed_client::Admin;
 use moefed_platform::process::spawn;
 use moefed_platform::simulation::{DiskSnapshot, NetworkFaults, ProcessExit};
+use moefed_test_cluster::OPERATOR;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::machine::Machine;
 use crate::scenario::choose_subset;
-use crate::world::{OPERATOR, World};
+use crate::world::World;
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(300);

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{Admin, ClientError, ClusterSpec};
+use moefed_client::{Admin, ClientError};
 use moefed_platform::process::spawn;
-use moefed_protocol::admin::{AccountSpec, AdminAction, Role};
+use moefed_protocol::admin::AdminAction;
 use moefed_protocol::status::{ClusterStatus, NodeStatus};
 use moefed_protocol::{ErrorCode, Settings, Version};
+use moefed_test_cluster::{OPERATOR, build_cluster_spec};
 use tokio::time::{sleep, timeout};
 
 use crate::model::build_layout;
 use crate::scenario::choose_policy;
-use crate::world::{AUDITOR, OPERATOR, World, build_token};
+use crate::world::World;
 
 const MAX_ACTION_INTERVAL: Duration = Duration::from_millis(2000);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -47,16 +48,8 @@ impl Action {
 }
 
 pub async fn create_cluster(world: Arc<World>) {
-    let site_accounts = world.sites.iter().map(|site| (&*site.host, Role::Site));
-    let accounts = site_accounts
-        .chain([(OPERATOR, Role::Operator), (AUDITOR, Role::Auditor)])
-        .map(|(name, role)| AccountSpec { name: name.into(), role, token_hash: build_token(name).compute_hash() });
-    let spec = ClusterSpec {
-        layout: build_layout(),
-        nodes: world.list_initial_nodes(),
-        accounts: accounts.collect(),
-        settings: world.scenario.settings.clone(),
-    };
+    let sites = world.sites.iter().map(|site| &site.host);
+    let spec = build_cluster_spec(build_layout(), world.list_initial_nodes(), sites, world.scenario.settings.clone());
     match world.open_admin().create_cluster(spec, Arc::new(world.initial_weights.clone())).await {
         Ok(()) => drop(world.is_created.send_replace(true)),
         Err(error) => world.report_violation(format!("progress: cannot create the cluster: {error}")),

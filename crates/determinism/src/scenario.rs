@@ -33,7 +33,8 @@ pub struct Scenario {
     pub initial_node_count: usize,
     /// Nodes that start only when the operator adds them.
     pub spare_node_count: usize,
-    pub has_zones: bool,
+    /// With 0 the nodes have no zones.
+    pub zone_count: u32,
     pub site_count: usize,
     pub settings: Settings,
     pub resources: NodeResources,
@@ -55,7 +56,7 @@ impl Scenario {
         Self {
             initial_node_count: choose_item(simulation, &[3, 3, 4, 4, 5, 5, 6]),
             spare_node_count: simulation.choose_index(3),
-            has_zones: simulation.choose_bool(0.3),
+            zone_count: if simulation.choose_bool(0.3) { 3 } else { 0 },
             site_count: 2 + simulation.choose_index(3),
             settings: Settings {
                 round_duration: choose_millis(&[500, 1000, 2000]),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use moefed_client::{ClientError, ClientOptions, Event, Observer, Site, SubmissionInput, list_model_stripes};
-use moefed_protocol::config::SiteConfig;
 use moefed_protocol::{Encoding, ExpertIndex, Hash, Receipt, StripeIndex, TokenCounts, Version};
+use moefed_test_cluster::build_site_config;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::history::{Input, SyncRecord};
 use crate::model::{EXPERT_COUNT, Parameters, compute_values_hash};
 use crate::request_monitor::create_transport;
-use crate::world::{CLUSTER_ID, World, build_token};
+use crate::world::World;
 
 /// Runs site `index` until a submission that it began after the faults stopped is acknowledged.
 pub fn start_site(world: &Arc<World>, index: usize) -> JoinHandle<()> {
@@ -71,14 +71,7 @@ impl Trainer {
         if std::mem::replace(&mut self.state.lock().data_loss_count, data_loss_count) != data_loss_count {
             self.state.lock().cached_hashes.clear();
         }
-        let config = SiteConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            site: machine.host.clone(),
-            token: build_token(&machine.host),
-            state_directory: "/state".into(),
-            connection: world.build_connection_config(),
-        };
+        let config = build_site_config(&machine.host, world.build_connection_config());
         let timeout = Duration::from_secs(world.choose_item(&[3, 600]));
         let options = ClientOptions { timeout, observer: Some(self.clone()), ..ClientOptions::default() };
         let run = async {

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use futures::FutureExt;
 use moefed_client::{Admin, ClientOptions};
 use moefed_platform::simulation::{SimulatedNetwork, SimulatedProcess, Simulation, get_current_process};
-use moefed_protocol::config::{AdminConfig, CertificateFiles, ConnectionConfig, NodeConfig, Token};
+use moefed_protocol::config::{ConnectionConfig, NodeConfig};
 use moefed_protocol::{NodeId, NodeSpec, Receipt, Version};
 use moefed_server::Node;
+use moefed_test_cluster::{self as test_cluster, OPERATOR, build_admin_config, serve_node};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -20,10 +21,6 @@ use crate::machine::Machine;
 use crate::model::Parameters;
 use crate::request_monitor::{self, RequestMonitor};
 use crate::scenario::{Scenario, choose_item};
-
-pub const CLUSTER_ID: &str = "simulated";
-pub const OPERATOR: &str = "operator";
-pub const AUDITOR: &str = "auditor";
 
 pub struct World {
     pub simulation: Simulation,
@@ -43,10 +40,6 @@ pub struct World {
     pub have_faults_stopped: watch::Sender<bool>,
     /// Owns the drivers' tasks that must outlive the process that starts them.
     pub main_process: SimulatedProcess,
-}
-
-pub fn build_token(account: &str) -> Token {
-    Token(format!("token-of-{account}"))
 }
 
 impl World {
@@ -117,35 +110,22 @@ impl World {
     }
 
     pub fn build_node_spec(&self, index: usize) -> NodeSpec {
-        let host = &self.nodes[index].host;
-        NodeSpec {
-            id: NodeId(index as u32),
-            name: host.clone(),
-            zone: self.scenario.has_zones.then(|| format!("zone-{}", index % 3)),
-            api_address: format!("{host}:1"),
-            peer_address: format!("{host}:2"),
-        }
+        test_cluster::build_node_spec(index as u32, self.scenario.zone_count)
     }
 
     pub fn list_initial_nodes(&self) -> Vec<NodeSpec> {
-        (0..self.scenario.initial_node_count).map(|index| self.build_node_spec(index)).collect()
+        test_cluster::list_node_specs(self.scenario.initial_node_count, self.scenario.zone_count)
     }
 
     /// Lists the spares too, as a load balancer's configuration would, so some addresses refuse connections.
     pub fn build_connection_config(&self) -> ConnectionConfig {
-        let addresses = (0..self.nodes.len()).map(|index| self.build_node_spec(index).api_address).collect();
-        ConnectionConfig { addresses, ca_file: None, connect_to_nodes: self.simulation.choose_bool(0.6) }
+        let connect_to_nodes = self.simulation.choose_bool(0.6);
+        ConnectionConfig { connect_to_nodes, ..test_cluster::build_connection_config(self.nodes.len()) }
     }
 
     /// Returns a new client, which has seen no log index yet.
     pub fn open_admin(self: &Arc<Self>) -> Admin {
-        let config = AdminConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            operator_token: Some(build_token(OPERATOR)),
-            auditor_token: Some(build_token(AUDITOR)),
-            connection: self.build_connection_config(),
-        };
+        let config = build_admin_config(self.build_connection_config());
         let options = ClientOptions { timeout: RECOVERY_TIMEOUT, ..ClientOptions::default() };
         Admin::open(config, options, request_monitor::create_transport(self, OPERATOR))
             .expect("the configuration is valid")
@@ -169,8 +149,7 @@ impl World {
         let transport = request_monitor::create_transport(&self, &machine.host);
         match Node::start_with_tuning(config, tuning, machine.disk.clone(), transport).await {
             Ok(node) => {
-                self.network.serve_router(&spec.api_address, &process, node.get_api_router());
-                self.network.serve_router(&spec.peer_address, &process, node.get_peer_router());
+                serve_node(&self.network, &process, &spec, &node);
                 watch_ledger(&self, node.get_ledger_view()).await;
             }
             // A full disk or an fsync error may fail a start. One that keeps failing is a lack of progress.
@@ -184,24 +163,12 @@ impl World {
     }
 
     fn build_node_config(&self, index: usize) -> NodeConfig {
-        let unused_address = ([127, 0, 0, 1], 0).into();
-        let unused_files = CertificateFiles { certificate_file: "/unused".into(), key_file: "/unused".into() };
+        let node_count = self.scenario.initial_node_count.max(index + 1);
+        let nodes = test_cluster::list_node_specs(node_count, self.scenario.zone_count);
         NodeConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            node_id: NodeId(index as u32),
-            data_directory: "/data".into(),
-            api_listen_address: unused_address,
-            peer_listen_address: unused_address,
-            ca_file: "/unused".into(),
-            bootstrap_token_hash: build_token(OPERATOR).compute_hash(),
             assume_no_disk_rollback: self.scenario.assume_no_disk_rollback,
-            api_certificate: unused_files.clone(),
-            peer_certificate: unused_files,
             resources: self.scenario.resources.clone(),
-            nodes: (0..self.scenario.initial_node_count.max(index + 1))
-                .map(|index| self.build_node_spec(index))
-                .collect(),
+            ..test_cluster::build_node_config(NodeId(index as u32), nodes)
         }
     }
 }

@@ -5,16 +5,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{Admin, ClientOptions, ClusterSpec, Site, StripeSource, SubmissionInput, list_model_stripes};
+use moefed_client::{Admin, ClientOptions, Site, StripeSource, SubmissionInput, list_model_stripes};
 use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation, run_simulation};
 use moefed_platform::{FileSystem, OpenMode};
-use moefed_protocol::admin::{AccountSpec, Role};
-use moefed_protocol::config::{AdminConfig, CertificateFiles, ConnectionConfig, NodeConfig, SiteConfig, Token};
+use moefed_protocol::config::SiteConfig;
 use moefed_protocol::{
-    Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, Settings, StripeIndex, TensorInfo,
-    TensorRole, TokenCounts, Verdict, Version,
+    Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, StripeIndex, TensorInfo, TensorRole,
+    TokenCounts, Verdict, Version,
 };
-use moefed_server::{Node, NodeTuning};
+use moefed_server::NodeTuning;
+use moefed_test_cluster::{
+    self as test_cluster, build_admin_config, build_cluster_spec, build_connection_config, build_node_config,
+    build_settings, build_site_config,
+};
 
 use crate::link::TestLink;
 
@@ -22,7 +25,6 @@ pub const NODE_COUNT: usize = 5;
 pub const EXPERT_COUNT: u32 = 12;
 /// The gate and the frozen tensors have one stripe each.
 pub const STRIPES_PER_EXPERT: usize = 4;
-const CLUSTER_ID: &str = "test";
 
 pub struct TestCluster {
     pub simulation: Simulation,
@@ -90,19 +92,7 @@ pub fn create_layout(expert_count: u32, expert_parameter_count: u64) -> ModelLay
 }
 
 pub fn list_node_specs(node_count: usize) -> Vec<NodeSpec> {
-    let create_spec = |id| NodeSpec {
-        id: NodeId(id),
-        name: format!("node-{id}"),
-        zone: None,
-        api_address: format!("node-{id}:1"),
-        peer_address: format!("node-{id}:2"),
-    };
-    (0..node_count as u32).map(create_spec).collect()
-}
-
-fn create_connection_config(node_count: usize) -> ConnectionConfig {
-    let addresses = list_node_specs(node_count).into_iter().map(|node| node.api_address).collect();
-    ConnectionConfig { addresses, ca_file: None, connect_to_nodes: true }
+    test_cluster::list_node_specs(node_count, 0)
 }
 
 async fn start_node(
@@ -113,33 +103,8 @@ async fn start_node(
     disk: Arc<SimulatedDisk>,
     tuning: NodeTuning,
 ) -> SimulatedProcess {
-    let spec = list_node_specs(node_count).swap_remove(index);
-    let unused_files = CertificateFiles { certificate_file: "/unused".into(), key_file: "/unused".into() };
-    let config = NodeConfig {
-        format: Default::default(),
-        cluster_id: CLUSTER_ID.into(),
-        node_id: spec.id,
-        data_directory: "/data".into(),
-        api_listen_address: ([127, 0, 0, 1], 0).into(),
-        peer_listen_address: ([127, 0, 0, 1], 0).into(),
-        ca_file: "/unused".into(),
-        bootstrap_token_hash: Hash::compute(b"operator"),
-        assume_no_disk_rollback: false,
-        api_certificate: unused_files.clone(),
-        peer_certificate: unused_files,
-        resources: Default::default(),
-        nodes: list_node_specs(node_count),
-    };
-    let process = simulation.start_process(&spec.name);
-    let start = Node::start_with_tuning(config, tuning, disk, network.create_transport(&spec.name));
-    let node = process.run(start).await.unwrap().unwrap();
-    network.serve_router(&spec.api_address, &process, node.get_api_router());
-    network.serve_router(&spec.peer_address, &process, node.get_peer_router());
-    process.spawn(async move {
-        let _node = node;
-        std::future::pending::<()>().await;
-    });
-    process
+    let config = build_node_config(NodeId(index as u32), list_node_specs(node_count));
+    test_cluster::start_node(simulation, network, config, tuning, disk).await.0
 }
 
 impl TestCluster {
@@ -156,42 +121,22 @@ impl TestCluster {
             nodes
                 .push((start_node(&simulation, &network, index, node_count, disk.clone(), tuning.clone()).await, disk));
         }
-        let config = AdminConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            operator_token: Some(Token("operator".into())),
-            auditor_token: Some(Token("auditor".into())),
-            connection: create_connection_config(node_count),
-        };
+        let config = build_admin_config(build_connection_config(node_count));
         let admin_link = TestLink::new(network.create_transport("operator"));
         let admin = Admin::open(config, ClientOptions::default(), admin_link.clone()).unwrap();
         Self { simulation, network, layout: layout.into(), admin, admin_link, nodes }
     }
 
-    /// Creates the cluster on empty nodes. Each account's token is its name.
+    /// Creates the cluster on empty nodes.
     pub async fn import_model(&self) {
-        let roles =
-            [("operator", Role::Operator), ("auditor", Role::Auditor), ("north", Role::Site), ("south", Role::Site)];
-        let accounts = roles.map(|(name, role)| AccountSpec {
-            name: name.into(),
-            role,
-            token_hash: Hash::compute(name.as_bytes()),
-        });
-        let settings = Settings { round_duration: Duration::from_secs(86_400), ..Settings::default() };
         let (layout, nodes) = ((*self.layout).clone(), list_node_specs(self.nodes.len()));
-        let spec = ClusterSpec { layout, nodes, accounts: accounts.into(), settings };
+        let spec = build_cluster_spec(layout, nodes, ["north", "south"], build_settings());
         self.admin.create_cluster(spec, create_source(0, 0.05)).await.unwrap();
         self.wait_until_ready().await;
     }
 
     pub async fn wait_until_ready(&self) {
-        for _ in 0..600 {
-            if self.admin.get_status().await.unwrap().nodes.iter().all(|node| node.ready) {
-                return;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        panic!("the nodes did not become ready");
+        test_cluster::wait_until_ready(&self.admin).await;
     }
 
     pub async fn restart_node(&mut self, index: usize) {
@@ -204,14 +149,7 @@ impl TestCluster {
     /// `name` is "north" or "south".
     pub fn create_site(&self, name: &str) -> TestSite {
         TestSite {
-            config: SiteConfig {
-                format: Default::default(),
-                cluster_id: CLUSTER_ID.into(),
-                site: name.into(),
-                token: Token(name.into()),
-                state_directory: "/state".into(),
-                connection: create_connection_config(self.nodes.len()),
-            },
+            config: build_site_config(name, build_connection_config(self.nodes.len())),
             options: ClientOptions { timeout: Duration::from_secs(20), ..ClientOptions::default() },
             disk: self.simulation.create_disk(),
             link: TestLink::new(self.network.create_transport(name)),
@@ -231,11 +169,7 @@ impl TestCluster {
     /// Closes the round, and checks that it counts exactly the submission of `receipt`.
     pub async fn verify_round(&self, receipt: &Receipt) {
         let version = self.admin.close_round().await.unwrap();
-        let report = self.admin.audit(version).await.unwrap();
-        assert_eq!(
-            (report.matches, report.submission_ids, Some(version)),
-            (true, vec![receipt.submission_id], receipt.round)
-        );
+        test_cluster::verify_version(&self.admin, version, std::slice::from_ref(receipt)).await;
     }
 
     /// Checks that `site` reads the published weights of `version`.

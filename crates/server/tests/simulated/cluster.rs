@@ -1,21 +1,24 @@
 //! A simulated cluster with a small synthetic model. Each account's token is its name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use moefed_client::{Admin, ClientOptions, ClusterSpec, Site, StripeSource, SubmissionInput};
 use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation, run_simulation};
-use moefed_protocol::admin::{AccountSpec, AdminAction, Role};
+use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::*;
 use moefed_protocol::layout::Striping;
 use moefed_protocol::status::ClusterStatus;
 use moefed_protocol::*;
-use moefed_server::Node;
+use moefed_server::NodeTuning;
+pub use moefed_test_cluster::CLUSTER_ID;
+use moefed_test_cluster::{
+    self as test_cluster, build_admin_config, build_cluster_spec, build_connection_config, build_node_config,
+    build_settings, build_site_config,
+};
 use parking_lot::Mutex;
 
-pub const CLUSTER_ID: &str = "test";
 pub const EXPERT_COUNT: u32 = 8;
 pub const SITE_COUNT: usize = 40;
 
@@ -32,7 +35,7 @@ pub struct ClusterOptions {
 
 impl Default for ClusterOptions {
     fn default() -> Self {
-        let settings = Settings { round_duration: Duration::from_secs(86_400), ..Settings::default() };
+        let settings = build_settings();
         Self { node_count: 5, zone_count: 0, parameter_count: 256, settings, resources: NodeResources::default() }
     }
 }
@@ -88,22 +91,11 @@ pub fn parse_node_index(name: &str) -> u32 {
 
 impl ClusterOptions {
     pub fn create_node_spec(&self, index: u32) -> NodeSpec {
-        NodeSpec {
-            id: NodeId(index),
-            name: format!("node-{index}"),
-            zone: index.checked_rem(self.zone_count).map(|zone| format!("zone-{zone}")),
-            api_address: format!("node-{index}:1"),
-            peer_address: format!("node-{index}:2"),
-        }
+        test_cluster::build_node_spec(index, self.zone_count)
     }
 
     pub fn list_node_specs(&self) -> Vec<NodeSpec> {
-        (0..self.node_count).map(|index| self.create_node_spec(index)).collect()
-    }
-
-    fn create_connection_config(&self) -> ConnectionConfig {
-        let addresses = self.list_node_specs().into_iter().map(|node| node.api_address).collect();
-        ConnectionConfig { addresses, ca_file: None, connect_to_nodes: true }
+        test_cluster::list_node_specs(self.node_count as usize, self.zone_count)
     }
 
     fn create_layout(&self) -> ModelLayout {
@@ -120,13 +112,7 @@ impl ClusterOptions {
 impl TestCluster {
     pub async fn start_empty(simulation: Simulation, options: ClusterOptions) -> Self {
         let network = simulation.create_network();
-        let config = AdminConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            operator_token: Some(Token("operator".into())),
-            auditor_token: Some(Token("auditor".into())),
-            connection: options.create_connection_config(),
-        };
+        let config = build_admin_config(build_connection_config(options.node_count as usize));
         let admin = Admin::open(config, ClientOptions::default(), network.create_transport("operator")).unwrap();
         let cluster =
             Self { simulation, network, layout: options.create_layout(), options, admin, nodes: Mutex::default() };
@@ -137,16 +123,8 @@ impl TestCluster {
     }
 
     pub fn create_spec(&self) -> ClusterSpec {
-        let sites = (0..SITE_COUNT).map(|index| (format!("site-{index}"), Role::Site));
-        let accounts = sites.chain([("operator".into(), Role::Operator), ("auditor".into(), Role::Auditor)]);
-        ClusterSpec {
-            layout: self.layout.clone(),
-            nodes: self.options.list_node_specs(),
-            accounts: accounts
-                .map(|(name, role)| AccountSpec { token_hash: Hash::compute(name.as_bytes()), name, role })
-                .collect(),
-            settings: self.options.settings.clone(),
-        }
+        let sites = (0..SITE_COUNT).map(|index| format!("site-{index}"));
+        build_cluster_spec(self.layout.clone(), self.options.list_node_specs(), sites, self.options.settings.clone())
     }
 
     /// Starts a new node, or restarts one on its disk.
@@ -155,27 +133,10 @@ impl TestCluster {
         let disk = previous.map_or_else(|| self.simulation.create_disk(), |node| node.disk);
         let (spec, mut nodes) = (self.options.create_node_spec(index), self.options.list_node_specs());
         nodes.extend((index >= self.options.node_count).then(|| spec.clone()));
-        let create_files = |name: &str| CertificateFiles { certificate_file: name.into(), key_file: "/key.pem".into() };
-        let config = NodeConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            node_id: spec.id,
-            data_directory: "/data".into(),
-            api_listen_address: ([127, 0, 0, 1], 0).into(),
-            peer_listen_address: ([127, 0, 0, 1], 0).into(),
-            ca_file: "/ca.pem".into(),
-            bootstrap_token_hash: Hash::compute(b"operator"),
-            assume_no_disk_rollback: false,
-            api_certificate: create_files("/api.pem"),
-            peer_certificate: create_files("/peer.pem"),
-            resources: self.options.resources.clone(),
-            nodes,
-        };
-        let process = self.simulation.start_process(&spec.name);
-        let start = Node::start(config, disk.clone(), self.network.create_transport(&spec.name));
-        let node = process.run(start).await.unwrap().unwrap();
-        self.network.serve_router(&spec.api_address, &process, node.get_api_router());
-        self.network.serve_router(&spec.peer_address, &process, node.get_peer_router());
+        let config = NodeConfig { resources: self.options.resources.clone(), ..build_node_config(spec.id, nodes) };
+        let (process, node) =
+            test_cluster::start_node(&self.simulation, &self.network, config, NodeTuning::default(), disk.clone())
+                .await;
         self.nodes.lock().insert(index, TestNode { process, disk, router: node.get_api_router() });
     }
 
@@ -192,25 +153,11 @@ impl TestCluster {
         description: &str,
         predicate: impl Fn(&ClusterStatus) -> bool,
     ) -> ClusterStatus {
-        let deadline = self.simulation.get_elapsed_time() + Duration::from_secs(120);
-        loop {
-            let status = self.admin.get_status().await.unwrap();
-            if predicate(&status) {
-                return status;
-            }
-            assert!(
-                self.simulation.get_elapsed_time() < deadline,
-                "timeout waiting for {description}: {:?}",
-                status.problems
-            );
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        test_cluster::wait_for_status(&self.admin, description, predicate).await
     }
 
     pub async fn wait_until_ready(&self) -> ClusterStatus {
-        let is_ready =
-            |status: &ClusterStatus| status.nodes.iter().all(|node| node.ready) && status.problems.is_empty();
-        self.wait_for_status("every node to be ready", is_ready).await
+        test_cluster::wait_until_ready(&self.admin).await
     }
 
     pub async fn wait_for_problem(&self, expected_text: &str) -> String {
@@ -228,14 +175,7 @@ impl TestCluster {
     /// Opens the real client on a new disk.
     pub async fn open_site(&self, index: usize) -> Site {
         let name = format!("site-{index}");
-        let config = SiteConfig {
-            format: Default::default(),
-            cluster_id: CLUSTER_ID.into(),
-            site: name.clone(),
-            token: Token(name.clone()),
-            state_directory: "/state".into(),
-            connection: self.options.create_connection_config(),
-        };
+        let config = build_site_config(&name, build_connection_config(self.options.node_count as usize));
         let transport = self.network.create_transport(&name);
         Site::open(config, ClientOptions::default(), self.simulation.create_disk(), transport).await.unwrap()
     }
@@ -248,12 +188,8 @@ impl TestCluster {
         receipt
     }
 
-    /// Checks by recomputation that `version` is the merge of exactly the submissions of `receipts`.
     pub async fn verify_version(&self, version: Version, receipts: &[Receipt]) {
-        let report = self.admin.audit(version).await.unwrap();
-        assert!(report.matches && receipts.iter().all(|receipt| receipt.round == Some(version)));
-        let expected_ids: BTreeSet<_> = receipts.iter().map(|receipt| receipt.submission_id).collect();
-        assert_eq!(BTreeSet::from_iter(report.submission_ids), expected_ids);
+        test_cluster::verify_version(&self.admin, version, receipts).await;
     }
 
     pub async fn close_and_verify_round(&self, receipts: &[Receipt]) {
