@@ -16,6 +16,9 @@ pub struct ClientOptions {
     pub weights_format: WeightsFormat,
     /// The number of nodes that carry this client's stripes. They forward the stripes that none of them holds.
     pub max_direct_nodes: usize,
+    /// Deltas up to this f32 size are spooled before their upload begins. Larger ones are encoded twice, so that the
+    /// upload does not wait for the disk; see journal/site-encoding.md.
+    pub max_single_pass_bytes: u64,
 }
 
 impl Default for ClientOptions {
@@ -25,6 +28,7 @@ impl Default for ClientOptions {
             observer: None,
             weights_format: WeightsFormat::F32,
             max_direct_nodes: 128,
+            max_single_pass_bytes: 64 << 20,
         }
     }
 }
@@ -63,7 +67,7 @@ pub enum Event<'a> {
         hash: Hash,
         encoded_bytes: u64,
     },
-    /// The submission is in the spool. It is reported again when the submission resumes.
+    /// The submission has its id, and its upload can begin. It is reported again when the submission resumes.
     SubmissionPrepared {
         submission_id: SubmissionId,
         manifest: &'a Manifest,

@@ -1,6 +1,6 @@
 //! Where a client reads the stripes of a model or of deltas from, and where it writes weights to.
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use moefed_platform::process::get_core_count;
 use moefed_protocol::{ModelLayout, StripeIndex};
 
@@ -13,6 +13,12 @@ const PARALLEL_STRIPE_BYTES: usize = 16 << 20;
 pub trait StripeSource: Send + Sync {
     /// Fills `output`, whose length is the stripe's parameter count.
     fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String>;
+
+    /// Gives the same values as [`Self::read_stripe`]. `base` is the stripe of the submission's base version, if the
+    /// client has read it anyway, so that a source that subtracts the base need not read it again.
+    fn read_deltas(&self, stripe: StripeIndex, _base: Option<&[f32]>, output: &mut [f32]) -> Result<(), String> {
+        self.read_stripe(stripe, output)
+    }
 }
 
 /// Called from several threads at once, in any order.
@@ -43,13 +49,24 @@ pub(crate) fn read_source(
     Ok(values)
 }
 
-/// Runs `process` on as many stripes at once as the cores and the memory bound allow. Results are in input order.
+/// Runs `process` on as many `items` at once as the cores and the memory bound allow, each item standing for one
+/// stripe. Results are in input order.
+pub(crate) fn stream_stripes<T, F: Future>(
+    layout: &ModelLayout,
+    items: Vec<T>,
+    process: impl FnMut(T) -> F,
+) -> impl Stream<Item = F::Output> {
+    let max_stripe_bytes = layout.get_spec().striping.max_stripe_bytes as usize;
+    // With one item a core, a core that finishes out of order would wait for the oldest item.
+    let concurrency = (2 * get_core_count()).min(PARALLEL_STRIPE_BYTES / max_stripe_bytes);
+    futures::stream::iter(items).map(process).buffered(concurrency)
+}
+
+/// Collects the results of [`stream_stripes`], and stops at the first error.
 pub(crate) async fn map_stripes<T, F: Future<Output = crate::Result<T>>>(
     layout: &ModelLayout,
     stripes: Vec<StripeIndex>,
     process: impl FnMut(StripeIndex) -> F,
 ) -> crate::Result<Vec<T>> {
-    let max_stripe_bytes = layout.get_spec().striping.max_stripe_bytes as usize;
-    let concurrency = get_core_count().min(PARALLEL_STRIPE_BYTES / max_stripe_bytes);
-    futures::stream::iter(stripes).map(process).buffered(concurrency).try_collect().await
+    stream_stripes(layout, stripes, process).try_collect().await
 }

@@ -73,7 +73,10 @@ impl Trainer {
         }
         let config = build_site_config(&machine.host, world.build_connection_config());
         let timeout = Duration::from_secs(world.choose_item(&[3, 600]));
-        let options = ClientOptions { timeout, observer: Some(self.clone()), ..ClientOptions::default() };
+        // Every second site treats its inputs as large, and uploads them while it fills the spool.
+        let max_single_pass_bytes = if self.index.is_multiple_of(2) { u64::MAX } else { 0 };
+        let observer = Some(self.clone() as _);
+        let options = ClientOptions { timeout, observer, max_single_pass_bytes, ..ClientOptions::default() };
         let run = async {
             let site =
                 Site::open(config, options, machine.disk.clone(), create_transport(world, &machine.host)).await?;

@@ -56,7 +56,12 @@ impl StripeSource for Input {
             self.is_base_damaged.store(true, Ordering::Relaxed);
             return Err(format!("the cache does not hold stripe {stripe} of version {}", self.base_version));
         };
-        self.tensors.read_stripe_delta(&self.layout, stripe, &base, output).map_err(|error| error.to_string())
+        self.read_deltas(stripe, Some(&base), output)
+    }
+
+    fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>, output: &mut [f32]) -> Result<(), String> {
+        let Some(base) = base.filter(|_| self.subtracts_base) else { return self.read_stripe(stripe, output) };
+        self.tensors.read_stripe_delta(&self.layout, stripe, base, output).map_err(|error| error.to_string())
     }
 }
 
@@ -78,6 +83,12 @@ impl Input {
             encoding: parse_variant("encoding", &argument.encoding)?,
             privacy: argument.privacy,
         }))
+    }
+
+    /// Noise cannot be drawn again after a crash without disclosing a second sample, so no chunk that may have noise
+    /// is uploaded before the spool is complete.
+    pub fn must_spool_first(&self) -> bool {
+        self.privacy.is_some()
     }
 
     /// Passes the submission to `consume`. If that finds the cached base damaged, downloads it and calls it again.

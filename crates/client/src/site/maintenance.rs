@@ -45,6 +45,10 @@ impl Site {
             if let Err(error) = self.maintain_submission(&submission, round).await {
                 tracing::warn!(%error, submission_id = %submission.get_id(), "cannot maintain a spooled submission");
             }
+            // Closing a removed file frees its pages and blocks, which would stall the transfers of this task.
+            if let Some(removed) = Arc::into_inner(submission) {
+                run_blocking(move || drop(removed)).await;
+            }
         }
     }
 
@@ -84,6 +88,7 @@ impl Site {
     }
 
     pub(super) async fn remove_spooled(&self, submission: &Arc<SpooledSubmission>) {
+        submission.wait_until_complete().await;
         let (spool, submission) = (self.spool.clone(), submission.clone());
         run_blocking(move || spool.remove_submission(&submission)).await;
     }

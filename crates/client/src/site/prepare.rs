@@ -1,23 +1,23 @@
 //! Turns deltas into a spooled submission, or finds the one that the same input already has.
 //!
 //! The first input for a base version is validated, hashed and encoded in one parallel pass. A later one is hashed
-//! first, because it is usually a retry.
+//! first, because it is usually a retry. `prepare_lock` is held until the spool is complete, so a concurrent call with
+//! the same input finds it.
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
-use moefed_protocol::api::WeightsFormat;
-use moefed_protocol::limits::MAX_ABS_DELTA;
-use moefed_protocol::{
-    ChunkInfo, Encoding, Hash, Manifest, ModelLayout, Receipt, StripeIndex, SubmissionId, TokenCounts, Version,
-};
+use moefed_protocol::{Encoding, Hash, Manifest, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
 use moefed_record::encode_message;
 
 use super::Site;
-use super::spool::{ChunkWriter, LargestDelta, SpoolEntry, SpooledSubmission};
+use super::encoder::{StripeEncoder, StripeSummary};
+use super::largest_delta::LargestDelta;
+use super::spool::{ChunkWriter, SpoolEntry, SpooledSubmission, assign_offsets};
+use super::state_directory::Durability;
 use super::submissions::{InputKey, InputRecord};
-use crate::stripe_io::{map_stripes, read_source};
-use crate::weights::{StripeKey, compute_weights_hash};
+use crate::stripe_io::map_stripes;
 use crate::{ClientError, Event, Result, StripeSource};
 
 #[derive(Clone)]
@@ -34,6 +34,8 @@ pub struct PreparedSubmission(pub(super) Prepared);
 
 pub(super) enum Prepared {
     Spooled(Arc<SpooledSubmission>),
+    /// The upload began before the spool was complete, and the future continues it.
+    Uploading(Arc<SpooledSubmission>, BoxFuture<'static, Result<Receipt>>),
     /// The input was decided earlier, and its spool is gone.
     Decided(Receipt),
 }
@@ -41,7 +43,7 @@ pub(super) enum Prepared {
 impl PreparedSubmission {
     pub fn get_id(&self) -> SubmissionId {
         match &self.0 {
-            Prepared::Spooled(submission) => submission.get_id(),
+            Prepared::Spooled(submission) | Prepared::Uploading(submission, _) => submission.get_id(),
             Prepared::Decided(receipt) => receipt.submission_id,
         }
     }
@@ -49,38 +51,33 @@ impl PreparedSubmission {
     /// Returns the bytes in the spool.
     pub fn get_encoded_bytes(&self) -> u64 {
         match &self.0 {
-            Prepared::Spooled(submission) => submission.entry.manifest.get_encoded_bytes(),
+            Prepared::Spooled(submission) | Prepared::Uploading(submission, _) => {
+                submission.entry.manifest.get_encoded_bytes()
+            }
             Prepared::Decided(_) => 0,
         }
     }
 }
 
-struct EncodedStripe {
-    chunk: ChunkInfo,
-    offset: u64,
-    raw_hash: Hash,
-    largest_delta: LargestDelta,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SpoolMode {
+    /// Writes each chunk as it is encoded.
+    SinglePass,
+    /// Like `SinglePass`, even if the input is spooled already.
+    ReplaceDamaged,
+    /// Leaves the chunks of a large input to [`super::backfill`].
+    BackfillIfLarge,
 }
 
-impl LargestDelta {
-    /// A NaN counts as larger than any other value.
-    fn find_in_stripe(stripe: StripeIndex, deltas: &[f32]) -> Self {
-        let get_magnitude = |delta: &f32| delta.abs().to_bits();
-        let largest = deltas.iter().map(get_magnitude).max().unwrap_or(0);
-        let position = deltas.iter().position(|delta| get_magnitude(delta) == largest).unwrap_or(0);
-        Self { stripe, position, value: deltas[position] }
-    }
-
-    pub(super) fn check_limit(&self, layout: &ModelLayout, max_abs_delta: f32) -> Result<()> {
-        if self.value.abs() < max_abs_delta {
-            return Ok(());
-        }
-        let (tensor, offset) = layout.locate_parameter(self.stripe, self.position);
-        Err(ClientError::InvalidInput(format!(
-            "element {offset} of the delta of tensor {} is {:?}, expected a finite magnitude below {max_abs_delta}",
-            tensor.name, self.value
-        )))
-    }
+/// An input that must be encoded.
+struct Draft {
+    encoder: Arc<StripeEncoder>,
+    stripes: Vec<StripeIndex>,
+    writer: Arc<ChunkWriter>,
+    fresh_nonce: u64,
+    /// An earlier submission of the input, whose nonce is reused. The id is then the same too, unless the encoding or
+    /// the cached base differs.
+    previous: Option<InputRecord>,
 }
 
 fn build_input_key(input: &SubmissionInput, raw_hashes: &[Hash]) -> InputKey {
@@ -91,121 +88,145 @@ fn build_input_key(input: &SubmissionInput, raw_hashes: &[Hash]) -> InputKey {
 }
 
 impl Site {
-    /// Validates and encodes `input` into the spool. An input that was prepared before keeps its submission id.
-    /// The spool survives a crash of the process from now on, and a power loss once its upload has started.
+    /// Validates and encodes `input` into the spool, and sends none of it. An input that was prepared before keeps its
+    /// submission id. Once this call has returned, the deltas may change and the spool survives a crash of the process.
+    /// It survives a power loss after the fsync that runs beside its upload, which is before the commit.
     pub async fn prepare(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
-        self.prepare_input(&input, false).await.map(PreparedSubmission)
+        self.prepare_input(&input, SpoolMode::SinglePass).await
     }
 
-    /// With `is_spool_damaged`, encodes the input again even if it is spooled.
-    pub(super) async fn prepare_input(&self, input: &SubmissionInput, is_spool_damaged: bool) -> Result<Prepared> {
+    /// Like [`Self::prepare`], but the upload of an input above [`crate::ClientOptions::max_single_pass_bytes`] begins
+    /// before its spool is complete. The upload pauses from this call's return until [`Self::upload_and_commit`].
+    pub async fn prepare_and_start_upload(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
+        match self.prepare_input(&input, SpoolMode::BackfillIfLarge).await {
+            Err(error @ ClientError::SpoolDamaged(_)) => {
+                tracing::info!(%error, "the deltas or their cached base changed; encoding them again");
+                self.prepare(input).await
+            }
+            result => result,
+        }
+    }
+
+    pub(super) async fn prepare_input(&self, input: &SubmissionInput, mode: SpoolMode) -> Result<PreparedSubmission> {
         let layout = self.get_layout().await?;
         input.tokens.validate(&layout, u32::MAX).map_err(|error| ClientError::InvalidInput(error.message))?;
         let stripes = layout.list_submission_stripes(input.tokens.iterate_experts());
         self.connection.start_connecting(&stripes);
+        let delta_bytes: u64 = stripes.iter().map(|stripe| 4 * layout.get_stripe(*stripe).parameter_count as u64).sum();
+        let encoder = Arc::new(StripeEncoder { layout, cache: self.cache.clone(), input: input.clone() });
         let _prepare_guard = self.state.prepare_lock.lock().await;
         let mut previous = None;
-        if let Some(key) = self.find_input_key(&layout, input, &stripes).await? {
+        if let Some(key) = self.find_input_key(&encoder, &stripes).await? {
             let directory = self.directory.clone();
             let read_files = move || Ok::<_, ClientError>((directory.read_input(key)?, directory.read_receipt(key)?));
             previous = match (self.spool.find_submission(key), run_blocking(read_files).await?) {
-                (Some(spooled), _) if !is_spool_damaged => return Ok(self.announce_submission(spooled)),
+                (Some(spooled), _) if mode != SpoolMode::ReplaceDamaged => {
+                    self.announce_submission(&spooled);
+                    return Ok(PreparedSubmission(Prepared::Spooled(spooled)));
+                }
                 (Some(spooled), _) => Some(spooled.entry.record.clone()),
-                (None, (_, Some(receipt))) if self.is_settled(&receipt) => return Ok(Prepared::Decided(receipt)),
+                (None, (_, Some(receipt))) if self.is_settled(&receipt) => {
+                    return Ok(PreparedSubmission(Prepared::Decided(receipt)));
+                }
                 (None, (record, _)) => record,
             };
         }
-        Ok(self.announce_submission(self.spool_input(&layout, input, stripes, previous).await?))
+        let (spool, fresh_nonce) = (self.spool.clone(), generate_random_u64());
+        let writer = Arc::new(run_blocking(move || spool.create_writer(fresh_nonce)).await?);
+        let draft = Draft { encoder, stripes, writer, fresh_nonce, previous };
+        if mode == SpoolMode::BackfillIfLarge && delta_bytes > self.connection.options.max_single_pass_bytes {
+            self.spool_with_backfill(draft).await.map(PreparedSubmission)
+        } else {
+            self.spool_in_single_pass(draft).await.map(PreparedSubmission)
+        }
     }
 
-    fn announce_submission(&self, submission: Arc<SpooledSubmission>) -> Prepared {
+    pub(super) fn announce_submission(&self, submission: &SpooledSubmission) {
         let (submission_id, manifest) = (submission.get_id(), &submission.entry.manifest);
         self.connection.emit_event(Event::SubmissionPrepared { submission_id, manifest });
-        Prepared::Spooled(submission)
     }
 
     /// Returns `None`, without reading the deltas, if no earlier input has the same base version.
-    async fn find_input_key(
-        &self,
-        layout: &Arc<ModelLayout>,
-        input: &SubmissionInput,
-        stripes: &[StripeIndex],
-    ) -> Result<Option<InputKey>> {
-        let (directory, base_version) = (self.directory.clone(), input.base_version);
+    async fn find_input_key(&self, encoder: &Arc<StripeEncoder>, stripes: &[StripeIndex]) -> Result<Option<InputKey>> {
+        let (directory, base_version) = (self.directory.clone(), encoder.input.base_version);
         let is_base_spooled =
             self.spool.list_submissions().iter().any(|other| other.entry.key.base_version == base_version);
         if !is_base_spooled && !run_blocking(move || directory.has_inputs(base_version)).await? {
             return Ok(None);
         }
         let hash_stripe = |stripe| {
-            let (layout, deltas) = (layout.clone(), input.deltas.clone());
-            run_compute(move || Ok(compute_weights_hash(&read_source(&*deltas, &layout, stripe)?)))
+            let encoder = encoder.clone();
+            run_compute(move || encoder.compute_raw_hash(stripe))
         };
-        Ok(Some(build_input_key(input, &map_stripes(layout, stripes.to_vec(), hash_stripe).await?)))
+        Ok(Some(build_input_key(&encoder.input, &map_stripes(&encoder.layout, stripes.to_vec(), hash_stripe).await?)))
     }
 
-    /// Reuses the nonce of a `previous` submission of the input. The id is then the same too, unless the encoding or
-    /// the cached base differs.
-    async fn spool_input(
-        &self,
-        layout: &Arc<ModelLayout>,
-        input: &SubmissionInput,
-        stripes: Vec<StripeIndex>,
-        previous: Option<InputRecord>,
-    ) -> Result<Arc<SpooledSubmission>> {
-        let (spool, fresh_nonce) = (self.spool.clone(), generate_random_u64());
-        let writer = Arc::new(run_blocking(move || spool.create_writer(fresh_nonce)).await?);
-        let encode_stripe = |stripe| {
-            let (site, layout, input, writer) = (self.clone(), layout.clone(), input.clone(), writer.clone());
-            run_compute(move || site.encode_stripe(&layout, &input, stripe, &writer))
+    async fn spool_in_single_pass(&self, draft: Draft) -> Result<Prepared> {
+        let spool_stripe = |stripe| {
+            let (encoder, writer) = (draft.encoder.clone(), draft.writer.clone());
+            run_compute(move || {
+                let (encoded, summary) = encoder.validate_and_encode_stripe(stripe)?;
+                Ok((summary, writer.append_chunk(&encoded)?))
+            })
         };
-        let encoded = map_stripes(layout, stripes, encode_stripe).await?;
+        let (summaries, offsets): (Vec<_>, _) =
+            map_stripes(&draft.encoder.layout, draft.stripes.clone(), spool_stripe).await?.into_iter().unzip();
+        let (spool, entry) = (self.spool.clone(), self.build_entry(&draft, &summaries, offsets));
+        let add_submission = move || {
+            let submission = draft.writer.create_submission(entry)?;
+            spool.add_submission(&draft.writer, &submission).map(|()| submission)
+        };
+        let submission = run_blocking(add_submission).await?;
+        self.announce_submission(&submission);
+        Ok(Prepared::Spooled(submission))
+    }
+
+    async fn spool_with_backfill(&self, draft: Draft) -> Result<Prepared> {
+        let summarize_stripe = |stripe| {
+            let encoder = draft.encoder.clone();
+            run_compute(move || Ok(encoder.validate_and_encode_stripe(stripe)?.1))
+        };
+        let (directory, base_version) = (self.directory.clone(), draft.encoder.input.base_version);
+        // Creating the directory takes an fsync, which must not delay the upload.
+        let ((), summaries) = tokio::try_join!(biased;
+            run_blocking(move || directory.create_base_directory(base_version)),
+            map_stripes(&draft.encoder.layout, draft.stripes.clone(), summarize_stripe),
+        )?;
+        let offsets = assign_offsets(&summaries.iter().map(|summary| summary.chunk).collect::<Vec<_>>());
+        let entry = self.build_entry(&draft, &summaries, offsets);
+        // A previous record may hold an id that was committed, so it is replaced atomically.
+        let durability = if draft.previous.is_some() { Durability::Durable } else { Durability::Recomputable };
+        let (directory, writer) = (self.directory.clone(), draft.writer.clone());
+        let record_submission = move || {
+            directory.write_input(entry.key, &entry.record, durability)?;
+            writer.create_submission(entry)
+        };
+        let submission = run_blocking(record_submission).await?;
+        self.announce_submission(&submission);
+        self.upload_during_backfill(&draft.encoder, draft.writer, submission).await
+    }
+
+    fn build_entry(&self, draft: &Draft, summaries: &[StripeSummary], offsets: Vec<u64>) -> SpoolEntry {
+        let input = &draft.encoder.input;
         let manifest = Manifest {
             cluster_id: self.config.cluster_id.clone(),
             site: self.config.site.clone(),
             base_version: input.base_version,
             tokens: input.tokens.clone(),
-            chunks: encoded.iter().map(|stripe| stripe.chunk).collect(),
-            nonce: previous.as_ref().map_or(fresh_nonce, |previous| previous.nonce),
+            chunks: summaries.iter().map(|summary| summary.chunk).collect(),
+            nonce: draft.previous.as_ref().map_or(draft.fresh_nonce, |previous| previous.nonce),
         };
         let submission_id = manifest.compute_id();
         let previous_ids =
-            previous.into_iter().flat_map(|previous| [previous.replaced_ids, vec![previous.submission_id]].concat());
-        let replaced_ids = previous_ids.filter(|id| *id != submission_id).collect();
-        let largest_deltas = encoded.iter().map(|stripe| stripe.largest_delta);
-        let entry = SpoolEntry {
-            key: build_input_key(input, &encoded.iter().map(|stripe| stripe.raw_hash).collect::<Vec<_>>()),
+            draft.previous.iter().flat_map(|previous| previous.replaced_ids.iter().chain([&previous.submission_id]));
+        let replaced_ids = previous_ids.copied().filter(|id| *id != submission_id).collect();
+        let largest_deltas = summaries.iter().map(|summary| summary.largest_delta);
+        SpoolEntry {
+            key: build_input_key(input, &summaries.iter().map(|summary| summary.raw_hash).collect::<Vec<_>>()),
             record: InputRecord { submission_id, nonce: manifest.nonce, replaced_ids },
             manifest,
-            offsets: encoded.iter().map(|stripe| stripe.offset).collect(),
-            largest_delta: largest_deltas
-                .max_by_key(|delta| delta.value.abs().to_bits())
-                .expect("the gate has a stripe"),
-        };
-        let spool = self.spool.clone();
-        run_blocking(move || spool.add_submission(&writer, entry)).await
-    }
-
-    fn encode_stripe(
-        &self,
-        layout: &ModelLayout,
-        input: &SubmissionInput,
-        stripe: StripeIndex,
-        writer: &ChunkWriter,
-    ) -> Result<EncodedStripe> {
-        let deltas = read_source(&*input.deltas, layout, stripe)?;
-        let largest_delta = LargestDelta::find_in_stripe(stripe, &deltas);
-        largest_delta.check_limit(layout, MAX_ABS_DELTA)?;
-        let base_hash =
-            self.cache.get_synced_hash(input.base_version, stripe).filter(|_| input.encoding == Encoding::Lossless);
-        let base = base_hash
-            .and_then(|hash| self.cache.read_stripe(layout, StripeKey { stripe, hash, format: WeightsFormat::F32 }));
-        let encoded = moefed_codec::encode_delta(&deltas, base.as_deref(), input.encoding);
-        Ok(EncodedStripe {
-            chunk: ChunkInfo { stripe, hash: Hash::compute(&encoded), length: encoded.len() as u32 },
-            offset: writer.append_chunk(&encoded)?,
-            raw_hash: compute_weights_hash(&deltas),
-            largest_delta,
-        })
+            offsets,
+            largest_delta: largest_deltas.max_by_key(LargestDelta::get_magnitude).expect("the gate has a stripe"),
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! The encoded chunks of submissions, kept until their round is published or they are refused.
 //!
 //! A submission has two files, named by its nonce: `.chunks` holds the chunks and `.entry` describes them. Every read
-//! is checked against the manifest's hash, so chunks may be uploaded before they are synced.
+//! is checked against the manifest's hash, so chunks may be uploaded before they are synced. The `.entry` file is written
+//! after the last chunk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,26 +10,39 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use moefed_platform::{File, OpenMode};
-use moefed_protocol::{Hash, Manifest, Receipt, StripeIndex, SubmissionId};
+use moefed_protocol::{ChunkInfo, Hash, Manifest, Receipt, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
+use super::largest_delta::LargestDelta;
 use super::state_directory::{Durability, StateDirectory};
 use super::submissions::{InputKey, InputRecord};
 use crate::{ClientError, Result};
 
 const SPOOL_DIRECTORY: &str = "spool";
+/// The written bytes of a submission that [`Spool`] lists.
+const COMPLETE: u64 = u64::MAX;
 
 fn get_file_name(nonce: u64, extension: &str) -> String {
     format!("{SPOOL_DIRECTORY}/{nonce:016x}.{extension}")
 }
 
-/// The delta with the largest magnitude, which is compared with the cluster's limit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct LargestDelta {
-    pub stripe: StripeIndex,
-    pub position: usize,
-    pub value: f32,
+/// Orders chunks for the upload. It is pseudorandom, so sites that share an expert load its replicas at different times.
+pub(super) fn get_upload_rank(chunk: &ChunkInfo) -> (Hash, StripeIndex) {
+    (chunk.hash, chunk.stripe)
+}
+
+/// Returns the offset of each of `chunks` in a file that holds them in upload order.
+pub(super) fn assign_offsets(chunks: &[ChunkInfo]) -> Vec<u64> {
+    let mut indexes: Vec<usize> = (0..chunks.len()).collect();
+    indexes.sort_by_key(|index| get_upload_rank(&chunks[*index]));
+    let (mut offsets, mut length) = (vec![0; chunks.len()], 0);
+    for index in indexes {
+        offsets[index] = length;
+        length += u64::from(chunks[index].length);
+    }
+    offsets
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,11 +59,31 @@ pub(super) struct SpooledSubmission {
     pub entry: SpoolEntry,
     pub receipt: Mutex<Option<Receipt>>,
     file: Arc<dyn File>,
+    /// The length of the file's prefix that can be read, or [`COMPLETE`].
+    written_bytes: watch::Sender<u64>,
 }
 
 impl SpooledSubmission {
     pub fn get_id(&self) -> SubmissionId {
         self.entry.record.submission_id
+    }
+
+    pub fn set_written_bytes(&self, written_bytes: u64) {
+        self.written_bytes.send_replace(written_bytes);
+    }
+
+    pub async fn wait_for_chunk(&self, index: usize) {
+        self.wait_for_bytes(self.entry.offsets[index] + u64::from(self.entry.manifest.chunks[index].length)).await;
+    }
+
+    /// Waits until [`Spool::add_submission`] has added this submission.
+    pub async fn wait_until_complete(&self) {
+        self.wait_for_bytes(COMPLETE).await;
+    }
+
+    async fn wait_for_bytes(&self, min_bytes: u64) {
+        let mut written_bytes = self.written_bytes.subscribe();
+        written_bytes.wait_for(|bytes| *bytes >= min_bytes).await.expect("self holds the sender");
     }
 
     /// Returns chunk `index` of the manifest.
@@ -63,20 +97,37 @@ impl SpooledSubmission {
     }
 }
 
-/// Appends chunks from several threads. Dropping it before [`Spool::add_submission`] removes its file.
+/// Writes chunks from several threads. Dropping it before [`Spool::add_submission`] removes its file.
 pub(super) struct ChunkWriter {
     directory: StateDirectory,
     name: String,
     file: Arc<dyn File>,
     length: AtomicU64,
+    /// The kernel serializes the writes to one file too, but its lock spins while it waits.
+    write_lock: Mutex<()>,
 }
 
 impl ChunkWriter {
     /// Returns the offset of `encoded`.
     pub fn append_chunk(&self, encoded: &[u8]) -> Result<u64> {
         let offset = self.length.fetch_add(encoded.len() as u64, Ordering::Relaxed);
-        self.directory.access_path(&self.name, |_, _| self.file.write_all_at(encoded, offset))?;
-        Ok(offset)
+        self.write_chunk(encoded, offset).map(|()| offset)
+    }
+
+    pub fn write_chunk(&self, encoded: &[u8], offset: u64) -> Result<()> {
+        let _write_guard = self.write_lock.lock();
+        self.directory.access_path(&self.name, |_, _| self.file.write_all_at(encoded, offset))
+    }
+
+    /// Returns a submission that reads this file, and is incomplete until [`Spool::add_submission`].
+    pub fn create_submission(&self, entry: SpoolEntry) -> Result<Arc<SpooledSubmission>> {
+        let receipt = Mutex::new(self.directory.read_receipt(entry.key)?);
+        Ok(Arc::new(SpooledSubmission {
+            entry,
+            receipt,
+            file: self.file.clone(),
+            written_bytes: watch::Sender::new(0),
+        }))
     }
 }
 
@@ -107,7 +158,8 @@ impl Spool {
                 continue;
             };
             let receipt = Mutex::new(directory.read_receipt(entry.key)?);
-            submissions.insert(entry.record.nonce, Arc::new(SpooledSubmission { entry, receipt, file }));
+            let submission = SpooledSubmission { entry, receipt, file, written_bytes: watch::Sender::new(COMPLETE) };
+            submissions.insert(submission.entry.record.nonce, Arc::new(submission));
         }
         let list_names = |nonce: &u64| ["chunks", "entry"].map(|extension| get_file_name(*nonce, extension));
         let used_names: Vec<_> = submissions.keys().flat_map(list_names).collect();
@@ -129,29 +181,34 @@ impl Spool {
     pub fn create_writer(&self, writer_id: u64) -> Result<ChunkWriter> {
         let name = get_file_name(writer_id, "partial");
         let file = self.directory.open_file(&name, OpenMode::Create)?;
-        Ok(ChunkWriter { directory: self.directory.clone(), name, file, length: AtomicU64::new(0) })
+        Ok(ChunkWriter {
+            directory: self.directory.clone(),
+            name,
+            file,
+            length: AtomicU64::new(0),
+            write_lock: Mutex::default(),
+        })
     }
 
     /// Adds a submission, or replaces the one with the same nonce. It survives a crash of the process from now on,
     /// and a power loss after [`Self::persist_submission`].
-    pub fn add_submission(&self, writer: &ChunkWriter, entry: SpoolEntry) -> Result<Arc<SpooledSubmission>> {
+    pub fn add_submission(&self, writer: &ChunkWriter, submission: &Arc<SpooledSubmission>) -> Result<()> {
         let _file_guard = self.file_lock.lock();
-        let nonce = entry.record.nonce;
+        let nonce = submission.entry.record.nonce;
         self.directory.access_path(&writer.name, |file_system, path| {
             file_system.rename(path, &path.with_file_name(format!("{nonce:016x}.chunks")))
         })?;
-        self.directory.write_record(&get_file_name(nonce, "entry"), &entry, Durability::Recomputable)?;
-        let receipt = Mutex::new(self.directory.read_receipt(entry.key)?);
-        let submission = Arc::new(SpooledSubmission { entry, receipt, file: writer.file.clone() });
+        self.directory.write_record(&get_file_name(nonce, "entry"), &submission.entry, Durability::Recomputable)?;
         self.submissions.lock().insert(nonce, submission.clone());
-        Ok(submission)
+        submission.set_written_bytes(COMPLETE);
+        Ok(())
     }
 
     /// Makes the input's id, the chunks and the entry durable.
     pub fn persist_submission(&self, submission: &SpooledSubmission) -> Result<()> {
         let _file_guard = self.file_lock.lock();
         let SpoolEntry { key, record, .. } = &submission.entry;
-        self.directory.write_input(*key, record)?;
+        self.directory.write_input(*key, record, Durability::Durable)?;
         if !self.submissions.lock().contains_key(&record.nonce) {
             return Ok(());
         }

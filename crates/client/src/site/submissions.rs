@@ -50,9 +50,13 @@ impl StateDirectory {
         self.read_record(&key.get_file_name("input"))
     }
 
-    pub(super) fn write_input(&self, key: InputKey, record: &InputRecord) -> Result<()> {
-        self.create_directory(&get_base_directory(key.base_version))?;
-        self.write_record(&key.get_file_name("input"), record, Durability::Durable)
+    pub(super) fn create_base_directory(&self, base_version: Version) -> Result<()> {
+        self.create_directory(&get_base_directory(base_version))
+    }
+
+    pub(super) fn write_input(&self, key: InputKey, record: &InputRecord, durability: Durability) -> Result<()> {
+        self.create_base_directory(key.base_version)?;
+        self.write_record(&key.get_file_name("input"), record, durability)
     }
 
     pub(super) fn read_receipt(&self, key: InputKey) -> Result<Option<Receipt>> {
@@ -60,7 +64,7 @@ impl StateDirectory {
     }
 
     pub(super) fn write_receipt(&self, key: InputKey, receipt: &Receipt, durability: Durability) -> Result<()> {
-        self.create_directory(&get_base_directory(key.base_version))?;
+        self.create_base_directory(key.base_version)?;
         self.write_record(&key.get_file_name("receipt"), receipt, durability)
     }
 

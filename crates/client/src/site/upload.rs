@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
+use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::{ApiError, ErrorCode, Receipt, StripeIndex, Verdict};
 use tokio::time::{Instant, sleep};
 
-use super::prepare::Prepared;
-use super::spool::SpooledSubmission;
+use super::prepare::{Prepared, SpoolMode};
+use super::spool::{SpooledSubmission, get_upload_rank};
 use super::state_directory::Durability;
 use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::connection::{Direction, Request};
@@ -25,23 +25,27 @@ impl Site {
     /// Prepares, uploads and commits `input`. The same input resumes its submission or returns the same receipt.
     /// A refusal is a receipt, not an error.
     pub async fn submit(&self, input: SubmissionInput) -> Result<Receipt> {
-        match self.upload_and_commit(self.prepare(input.clone()).await?).await {
+        match self.upload_and_commit(self.prepare_and_start_upload(input.clone()).await?).await {
             Err(error @ ClientError::SpoolDamaged(_)) => {
                 tracing::info!(%error, "encoding the deltas again");
-                self.upload_and_commit(PreparedSubmission(self.prepare_input(&input, true).await?)).await
+                self.upload_and_commit(self.prepare_input(&input, SpoolMode::ReplaceDamaged).await?).await
             }
             result => result,
         }
     }
 
     pub async fn upload_and_commit(&self, submission: PreparedSubmission) -> Result<Receipt> {
-        let submission = match submission.0 {
-            Prepared::Spooled(submission) => submission,
+        match submission.0 {
+            Prepared::Spooled(submission) => self.upload_submission(submission).await,
+            Prepared::Uploading(_, upload) => upload.await,
             Prepared::Decided(receipt) => {
                 self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
-                return Ok(receipt);
+                Ok(receipt)
             }
-        };
+        }
+    }
+
+    pub(super) async fn upload_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
         let maintain_others = async {
             if self.spool.list_submissions().iter().any(|other| !Arc::ptr_eq(other, &submission)) {
                 self.maintain_other_submissions(&submission).await;
@@ -65,9 +69,8 @@ impl Site {
             if submission.receipt.lock().is_some() {
                 continue;
             }
-            let (submission_id, manifest) = (submission.get_id(), &submission.entry.manifest);
-            self.connection.emit_event(Event::SubmissionPrepared { submission_id, manifest });
-            match self.upload_and_commit(PreparedSubmission(Prepared::Spooled(submission.clone()))).await {
+            self.announce_submission(&submission);
+            match self.upload_submission(submission.clone()).await {
                 Err(error @ ClientError::SpoolDamaged(_)) => {
                     tracing::warn!(%error, "cannot resume a submission");
                     self.remove_spooled(&submission).await;
@@ -83,9 +86,10 @@ impl Site {
         if let Some(receipt) = known_receipt.filter(|receipt| self.is_settled(receipt)) {
             return Ok(self.record_receipt(submission, receipt).await);
         }
-        let persist = {
+        let persist = async {
+            submission.wait_until_complete().await;
             let (spool, submission) = (self.spool.clone(), submission.clone());
-            run_blocking(move || spool.persist_submission(&submission))
+            run_blocking(move || spool.persist_submission(&submission)).await
         };
         let first_upload = async {
             let check_limit = async { Ok(self.check_delta_limit(submission).await) };
@@ -182,12 +186,12 @@ impl Site {
             Err(_) => Err(ClientError::InvalidResponse(format!("submission {id} has no stripe {stripe}"))),
         };
         let mut items = stripes.iter().map(find_chunk).collect::<Result<Vec<_>>>()?;
-        // Sites that share an expert then load its replicas at different times.
-        items.sort_by_cached_key(|_| generate_random_u64());
+        items.sort_by_key(|(index, _)| get_upload_rank(&manifest.chunks[*index]));
         let missing_bytes = items.iter().map(|(_, length)| length).sum();
         self.connection.emit_event(Event::UploadStarted { total_bytes: manifest.get_encoded_bytes(), missing_bytes });
         let transfer = |index: usize| async move {
             let (stripe, reader) = (manifest.chunks[index].stripe, submission.clone());
+            submission.wait_for_chunk(index).await;
             let encoded = run_compute(move || reader.read_chunk(index)).await?;
             let encoded_bytes = encoded.len() as u64;
             let request = Request::put(format!("/v1/submissions/{id}/chunks/{stripe}"), encoded).with_stripe(stripe);

@@ -2,6 +2,7 @@
 //! the machine.
 
 mod audit;
+mod backfill;
 mod cluster;
 mod compatibility;
 mod downloads;

@@ -47,15 +47,25 @@ pub fn run_site_process() -> anyhow::Result<()> {
     })
 }
 
-/// Records when the client first learns of a version that is at least the awaited one.
 #[derive(Default)]
-struct VersionObserver(Mutex<(Version, Option<f64>)>);
+struct TimingObserver {
+    /// The awaited version, and when the client first learned of it or of a later one.
+    version_seen_at: Mutex<(Version, Option<f64>)>,
+    /// When the latest submission got its id.
+    prepared_at: Mutex<Option<Instant>>,
+}
 
-impl Observer for VersionObserver {
+impl Observer for TimingObserver {
     fn observe(&self, event: &ClientEvent<'_>) {
-        let (awaited_version, seen_at) = &mut *self.0.lock();
-        if matches!(event, ClientEvent::VersionSeen { version } if version >= awaited_version) {
-            seen_at.get_or_insert_with(get_unix_seconds);
+        match event {
+            ClientEvent::VersionSeen { version } => {
+                let (awaited_version, seen_at) = &mut *self.version_seen_at.lock();
+                if version >= awaited_version {
+                    seen_at.get_or_insert_with(get_unix_seconds);
+                }
+            }
+            ClientEvent::SubmissionPrepared { .. } => *self.prepared_at.lock() = Some(Instant::now()),
+            _ => {}
         }
     }
 }
@@ -66,7 +76,7 @@ struct SimulatedSite<'a> {
     layout: Arc<ModelLayout>,
     state_directory: PathBuf,
     transport: Arc<RecordingTransport>,
-    version_observer: Arc<VersionObserver>,
+    observer: Arc<TimingObserver>,
 }
 
 impl<'a> SimulatedSite<'a> {
@@ -80,16 +90,13 @@ impl<'a> SimulatedSite<'a> {
         let ca_file = config.connection.ca_file.clone();
         let https = HttpsTransport::new(HttpsOptions { ca_file, link: Some(link.clone()), ..HttpsOptions::default() })?;
         let transport = Arc::new(RecordingTransport::new(https, link));
-        let version_observer = Arc::new(VersionObserver::default());
-        let options = ClientOptions {
-            timeout: plan.timeout,
-            observer: Some(version_observer.clone()),
-            ..ClientOptions::default()
-        };
+        let observer = Arc::new(TimingObserver::default());
+        let options =
+            ClientOptions { timeout: plan.timeout, observer: Some(observer.clone()), ..ClientOptions::default() };
         let state_directory = config.state_directory.clone();
         let client = Site::open(config, options, Arc::new(OsFileSystem), transport.clone()).await?;
         let layout = client.get_layout().await?;
-        Ok(Self { plan, client, layout, state_directory, transport, version_observer })
+        Ok(Self { plan, client, layout, state_directory, transport, observer })
     }
 
     async fn run_submissions(&self) -> anyhow::Result<()> {
@@ -147,7 +154,7 @@ impl<'a> SimulatedSite<'a> {
     /// Leaves `weights_digest` and `generation_seconds` unset.
     async fn sync_weights(&self, round: Version, submission: &SubmissionPlan) -> anyhow::Result<SyncRecord> {
         let min_version = Version(round.0 - 1);
-        *self.version_observer.0.lock() = (min_version, None);
+        *self.observer.version_seen_at.lock() = (min_version, None);
         let requested_at = get_unix_seconds();
         let experts: BTreeSet<_> = submission.tokens.iterate_experts().collect();
         let outcome = self.client.wait_and_sync(min_version, Some(&experts)).await?;
@@ -157,7 +164,12 @@ impl<'a> SimulatedSite<'a> {
             downloaded_bytes: downloads.values().sum(),
             downloaded_stripes: downloads.into_keys().collect(),
             requested_at,
-            version_seen_at: self.version_observer.0.lock().1.context("the client synced without seeing a version")?,
+            version_seen_at: self
+                .observer
+                .version_seen_at
+                .lock()
+                .1
+                .context("the client synced without seeing a version")?,
             finished_at: get_unix_seconds(),
             ..SyncRecord::default()
         })
@@ -185,20 +197,28 @@ impl<'a> SimulatedSite<'a> {
         delta_bytes: u64,
     ) -> anyhow::Result<Decision> {
         let (base_version, encoding) = (input.base_version, input.encoding);
-        let started_at = Instant::now();
-        let prepared = self.client.prepare(input).await?;
-        let prepared_at = Instant::now();
-        let (submission_id, encoded_bytes) = (prepared.get_id(), prepared.get_encoded_bytes());
-        emit_event(key, SiteEvent::Prepared(PrepareRecord { submission_id, base_version, encoding, encoded_bytes }));
+        let deltas = input.deltas.clone();
         {
-            let encoded_expert_bytes = self.plan.expert_bytes as f64 * encoded_bytes as f64 / delta_bytes as f64;
             let mut exchange = self.transport.exchange.lock();
             (exchange.begun_at, exchange.commit_sent_at) = (None, None);
-            exchange.crash = submission.crash.map(|crash| PendingCrash {
-                remaining_bytes: encoded_bytes.min((f64::from(crash.after_deltas) * encoded_expert_bytes) as u64),
-                loses_state: crash.lose_state,
-            });
         }
+        *self.observer.prepared_at.lock() = None;
+        let started_at = Instant::now();
+        let prepared = match submission.crash {
+            // The restarted process has no deltas, so the crash must find a complete spool at any link rate.
+            Some(_) => self.client.prepare(input).await?,
+            None => self.client.prepare_and_start_upload(input).await?,
+        };
+        let prepared_at = self.observer.prepared_at.lock().unwrap_or_else(Instant::now);
+        // Releasing a gigabyte on this thread would stop the link.
+        tokio::task::spawn_blocking(move || drop(deltas));
+        let (submission_id, encoded_bytes) = (prepared.get_id(), prepared.get_encoded_bytes());
+        emit_event(key, SiteEvent::Prepared(PrepareRecord { submission_id, base_version, encoding, encoded_bytes }));
+        let encoded_expert_bytes = self.plan.expert_bytes as f64 * encoded_bytes as f64 / delta_bytes as f64;
+        self.transport.exchange.lock().crash = submission.crash.map(|crash| PendingCrash {
+            remaining_bytes: encoded_bytes.min((f64::from(crash.after_deltas) * encoded_expert_bytes) as u64),
+            loses_state: crash.lose_state,
+        });
         let receipt = self.client.upload_and_commit(prepared).await?;
         Ok(self.create_decision(receipt, started_at, prepared_at))
     }

@@ -1,24 +1,55 @@
 //! A site's synthetic training: it generates the deltas from the weights that the client has cached.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use moefed_client::{Site, StripeSource};
 use moefed_protocol::round::compute_version_hash;
 use moefed_protocol::{Encoding, Hash, StripeIndex, Version};
-use parking_lot::Mutex;
-use tempfile::SpooledTempFile;
 
 use crate::history::SubmissionKey;
 use crate::synthetic::SyntheticGenerator;
 
 /// Larger deltas go to an unlinked file, so that many full-size sites fit one machine's memory.
-const MAX_MEMORY_BYTES: usize = 64 << 20;
+const MAX_MEMORY_BYTES: u64 = 64 << 20;
+
+/// Several threads can read it at once, as they can a real site's tensors.
+enum DeltaStorage {
+    Memory(Vec<u8>),
+    File(File),
+}
+
+impl DeltaStorage {
+    fn create(byte_count: u64, directory: &Path) -> io::Result<Self> {
+        match byte_count {
+            ..=MAX_MEMORY_BYTES => Ok(Self::Memory(vec![0; byte_count as usize])),
+            _ => tempfile::tempfile_in(directory).map(Self::File),
+        }
+    }
+
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Memory(contents) => contents[offset as usize..][..bytes.len()].copy_from_slice(bytes),
+            Self::File(file) => file.write_all_at(bytes, offset)?,
+        }
+        Ok(())
+    }
+
+    fn read_bytes(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::Memory(contents) => output.copy_from_slice(&contents[offset as usize..][..output.len()]),
+            Self::File(file) => file.read_exact_at(output, offset)?,
+        }
+        Ok(())
+    }
+}
 
 /// The deltas of one submission. They are complete before the submit call, so that generating them is not site time.
 pub(super) struct TrainedDeltas {
-    storage: Mutex<SpooledTempFile>,
+    storage: DeltaStorage,
     offsets: BTreeMap<StripeIndex, u64>,
     /// The hash of the hashes of the base stripes.
     pub weights_digest: Hash,
@@ -38,9 +69,8 @@ pub(super) struct TrainingInput<'a> {
 
 pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> anyhow::Result<TrainedDeltas> {
     let TrainingInput { generator, key, .. } = input;
-    let mut storage = SpooledTempFile::new_in(MAX_MEMORY_BYTES, input.state_directory);
-    storage.set_len(input.delta_bytes)?;
-    let mut offsets = BTreeMap::new();
+    let mut storage = DeltaStorage::create(input.delta_bytes, input.state_directory)?;
+    let (mut offsets, mut offset) = (BTreeMap::new(), 0);
     let mut base_hashes = Vec::new();
     let (mut base, mut shared, mut delta) = (Vec::new(), Vec::new(), Vec::new());
     for stripe in input.stripes.iter().copied() {
@@ -50,12 +80,13 @@ pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> an
         delta.resize(base.len(), 0.0);
         generator.fill_shared_update(key.round, stripe, &mut shared);
         generator.fill_delta(key.round, key.site, stripe, &base, &shared, &mut delta);
-        offsets.insert(stripe, storage.stream_position()?);
-        storage.write_all(bytemuck::cast_slice(&delta))?;
+        offsets.insert(stripe, offset);
+        storage.write_bytes(offset, bytemuck::cast_slice(&delta))?;
+        offset += size_of_val(&delta[..]) as u64;
     }
     let sample_bytes = moefed_codec::encode_delta(&delta, Some(&base), input.encoding).len() as u64;
     Ok(TrainedDeltas {
-        storage: Mutex::new(storage),
+        storage,
         offsets,
         weights_digest: compute_version_hash(&base_hashes),
         estimated_encoded_bytes: input.delta_bytes * sample_bytes / (4 * delta.len() as u64),
@@ -65,9 +96,7 @@ pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> an
 impl StripeSource for TrainedDeltas {
     fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
         let offset = *self.offsets.get(&stripe).ok_or_else(|| format!("stripe {stripe} was not trained"))?;
-        let mut storage = self.storage.lock();
-        let result: io::Result<()> =
-            storage.seek(SeekFrom::Start(offset)).and_then(|_| storage.read_exact(bytemuck::cast_slice_mut(output)));
+        let result = self.storage.read_bytes(offset, bytemuck::cast_slice_mut(output));
         result.map_err(|error| format!("cannot read the delta of stripe {stripe}: {error}"))
     }
 }

@@ -1,0 +1,66 @@
+//! Encodes the stripes of one input. The chunk of a stripe is the same in every pass, unless the source or the cached
+//! base has changed. Methods block.
+
+use std::sync::Arc;
+
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex};
+
+use super::SubmissionInput;
+use super::cache::Cache;
+use super::largest_delta::LargestDelta;
+use crate::weights::{StripeKey, compute_weights_hash};
+use crate::{ClientError, Result};
+
+pub(super) struct StripeEncoder {
+    pub layout: Arc<ModelLayout>,
+    pub cache: Arc<Cache>,
+    pub input: SubmissionInput,
+}
+
+/// What the manifest and the spool's entry record about one stripe.
+pub(super) struct StripeSummary {
+    pub chunk: ChunkInfo,
+    pub raw_hash: Hash,
+    pub largest_delta: LargestDelta,
+}
+
+impl StripeEncoder {
+    /// Returns the chunk of `stripe` and its summary, or an error if a delta is invalid.
+    pub fn validate_and_encode_stripe(&self, stripe: StripeIndex) -> Result<(Vec<u8>, StripeSummary)> {
+        let base = self.read_base(stripe);
+        let deltas = self.read_deltas(stripe, base.as_deref())?;
+        let largest_delta = LargestDelta::find_in_stripe(stripe, &deltas);
+        largest_delta.check_limit(&self.layout, MAX_ABS_DELTA)?;
+        let raw_hash = compute_weights_hash(&deltas);
+        let encoded = moefed_codec::encode_delta(&deltas, base.as_deref(), self.input.encoding);
+        let chunk = ChunkInfo { stripe, hash: Hash::compute(&encoded), length: encoded.len() as u32 };
+        Ok((encoded, StripeSummary { chunk, raw_hash, largest_delta }))
+    }
+
+    /// Returns the bytes of `chunk`, or `None` if its stripe now encodes to other bytes.
+    pub fn reproduce_chunk(&self, chunk: ChunkInfo) -> Result<Option<Vec<u8>>> {
+        let base = self.read_base(chunk.stripe);
+        let deltas = self.read_deltas(chunk.stripe, base.as_deref())?;
+        let encoded = moefed_codec::encode_delta(&deltas, base.as_deref(), self.input.encoding);
+        Ok((Hash::compute(&encoded) == chunk.hash).then_some(encoded))
+    }
+
+    pub fn compute_raw_hash(&self, stripe: StripeIndex) -> Result<Hash> {
+        Ok(compute_weights_hash(&self.read_deltas(stripe, None)?))
+    }
+
+    /// Returns `None` if the encoding has no use for the base, or the cache lacks it.
+    fn read_base(&self, stripe: StripeIndex) -> Option<Vec<f32>> {
+        let hash = self.cache.get_synced_hash(self.input.base_version, stripe);
+        let hash = hash.filter(|_| self.input.encoding == Encoding::Lossless)?;
+        self.cache.read_stripe(&self.layout, StripeKey { stripe, hash, format: WeightsFormat::F32 })
+    }
+
+    fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>) -> Result<Vec<f32>> {
+        let mut deltas = vec![0.0; self.layout.get_stripe(stripe).parameter_count];
+        self.input.deltas.read_deltas(stripe, base, &mut deltas).map_err(ClientError::InvalidInput)?;
+        Ok(deltas)
+    }
+}

@@ -1,0 +1,172 @@
+//! A large submission uploads while its spool is filled, and keeps the promises of one that is spooled first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use moefed_client::{ClientError, Event, Observer, StripeSource, SubmissionInput};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{RefusalReason, Settings, StripeIndex, SubmissionId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, run_with_cluster};
+
+const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
+
+#[derive(Default)]
+struct PreparedIds(Mutex<Vec<SubmissionId>>);
+
+impl Observer for PreparedIds {
+    fn observe(&self, event: &Event<'_>) {
+        if let Event::SubmissionPrepared { submission_id, .. } = event {
+            self.0.lock().push(*submission_id);
+        }
+    }
+}
+
+/// Returns a site for which every input is large, and the ids that it announces.
+fn create_backfilling_site(cluster: &TestCluster) -> (TestSite, Arc<PreparedIds>) {
+    let (mut north, ids) = (cluster.create_site("north"), Arc::new(PreparedIds::default()));
+    north.options.max_single_pass_bytes = 0;
+    north.options.observer = Some(ids.clone());
+    (north, ids)
+}
+
+/// Returns `create_input(0, 0..10, 1)`, whose source passes the number of reads so far and each stripe to `on_read`.
+fn create_observed_input(on_read: impl Fn(usize, StripeIndex, &mut [f32]) + Send + Sync + 'static) -> SubmissionInput {
+    let (input, read_count) = (create_input(0, 0..10, 1), AtomicUsize::new(0));
+    let source = input.deltas.clone();
+    let deltas: Arc<dyn StripeSource> = Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
+        source.read_stripe(stripe, output)?;
+        on_read(read_count.fetch_add(1, Ordering::Relaxed) + 1, stripe, output);
+        Ok(())
+    });
+    SubmissionInput { deltas, ..input }
+}
+
+#[test]
+fn chunks_leave_before_the_spool_is_complete_and_the_deltas_are_released_on_return() {
+    run_with_cluster(async |cluster| {
+        let (north, _) = create_backfilling_site(&cluster);
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        let input = create_input(0, 0..10, 1);
+        let deltas = Arc::downgrade(&input.deltas);
+        north.link.take_requests();
+        let prepared = site.prepare_and_start_upload(input).await.unwrap();
+        let early_requests = north.link.take_requests();
+        let early_count = early_requests.iter().filter(|request| request.contains("PUT")).count();
+        assert!(early_count > 0 && !early_requests.iter().any(|request| request.contains("/commit")));
+        assert_eq!(deltas.strong_count(), 0);
+        let receipt = site.upload_and_commit(prepared).await.unwrap();
+        assert_eq!(early_count + north.link.take_request_count("PUT"), CHUNK_COUNT);
+        cluster.verify_round(&receipt).await;
+    });
+}
+
+#[test]
+fn backfilled_spool_survives_a_power_loss_and_resumes_without_the_deltas() {
+    run_with_cluster(async |cluster| {
+        let (north, _) = create_backfilling_site(&cluster);
+        north.link.disconnect_after("PUT", 2);
+        let site = north.open().await;
+        assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::Unavailable { .. })));
+        north.disk.lose_power();
+        let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
+        assert_eq!((receipts.len(), north.link.take_request_count("PUT")), (1, CHUNK_COUNT - 2));
+        cluster.verify_round(&receipts[0]).await;
+    });
+}
+
+#[test]
+fn interrupted_backfill_is_not_resumed_and_its_input_keeps_the_id() {
+    run_with_cluster(async |cluster| {
+        let (north, ids) = create_backfilling_site(&cluster);
+        let (site, interruption) = (north.open().await, Arc::new(Notify::new()));
+        let notifier = interruption.clone();
+        let input = create_observed_input(move |read_count, _, _| {
+            if read_count == 2 * CHUNK_COUNT - 5 {
+                notifier.notify_one();
+            }
+        });
+        tokio::select! {
+            biased;
+            () = interruption.notified() => {}
+            result = site.submit(input) => panic!("the submission ended with {result:?}"),
+        }
+        assert_eq!(site.resume_submissions().await.unwrap(), []);
+        let site = north.reopen(site).await;
+        assert_eq!((site.resume_submissions().await.unwrap(), north.list_files("spool").len()), (vec![], 0));
+        let receipt = site.submit(create_input(0, 0..10, 1)).await.unwrap();
+        assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
+        cluster.verify_round(&receipt).await;
+    });
+}
+
+#[test]
+fn base_that_is_damaged_between_the_passes_gives_one_counted_submission() {
+    run_with_cluster(async |cluster| {
+        let (north, ids) = create_backfilling_site(&cluster);
+        let (north, layout) = (Arc::new(north), cluster.layout.clone());
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        let mut bases = BTreeMap::new();
+        let input = create_input(0, 0..10, 1);
+        for stripe in layout.list_submission_stripes(input.tokens.iterate_experts()) {
+            bases.insert(stripe, site.read_stripe(input.base_version, stripe).await.unwrap());
+        }
+        let damaged_site = north.clone();
+        let input = create_observed_input(move |read_count, stripe, deltas| {
+            // Only differences of weights are encoded against the base.
+            deltas.iter_mut().zip(&bases[&stripe]).for_each(|(delta, base)| *delta = (base + *delta) - base);
+            if read_count == CHUNK_COUNT + CHUNK_COUNT / 2 {
+                damaged_site.list_files("cache-1").iter().for_each(|path| damaged_site.damage_file(path));
+            }
+        });
+        let receipt = site.submit(input.clone()).await.unwrap();
+        let announced_ids = ids.0.lock().clone();
+        assert!(matches!(announced_ids[..], [first, second] if first != second && second == receipt.submission_id));
+        assert_eq!(site.submit(input).await.unwrap(), receipt);
+        cluster.verify_round(&receipt).await;
+    });
+}
+
+#[test]
+fn disk_that_fills_during_the_backfill_fails_the_call_before_the_commit() {
+    run_with_cluster(async |cluster| {
+        let (north, ids) = create_backfilling_site(&cluster);
+        let site = north.open().await;
+        north.disk.set_capacity_bytes(Some(1 << 20));
+        assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::Storage { .. })));
+        assert_eq!(north.link.take_request_count("/commit"), 0);
+        north.disk.set_capacity_bytes(None);
+        let receipt = site.submit(create_input(0, 0..10, 1)).await.unwrap();
+        assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
+        cluster.verify_round(&receipt).await;
+    });
+}
+
+#[test]
+fn concurrent_calls_with_one_input_share_its_submission() {
+    run_with_cluster(async |cluster| {
+        let site = create_backfilling_site(&cluster).0.open().await;
+        let submit = || site.submit(create_input(0, 0..10, 1));
+        let (receipt, other_receipt) = tokio::try_join!(submit(), submit()).unwrap();
+        assert_eq!(receipt, other_receipt);
+        cluster.verify_round(&receipt).await;
+    });
+}
+
+#[test]
+fn submission_that_is_refused_or_invalid_at_begin_leaves_no_spool() {
+    run_with_cluster(async |cluster| {
+        let settings = Settings { max_abs_delta: 1e-6, ..cluster.admin.get_round().await.unwrap().settings };
+        cluster.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
+        let (north, _) = create_backfilling_site(&cluster);
+        let site = north.open().await;
+        assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::InvalidInput(_))));
+        assert_eq!(site.submit(create_input(7, 0..10, 1)).await.unwrap().reason, Some(RefusalReason::UnknownBase));
+        assert_eq!((north.link.take_request_count("PUT"), north.list_files("spool").len()), (0, 0));
+    });
+}
