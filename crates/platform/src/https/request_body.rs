@@ -10,8 +10,9 @@ use hyper::body::{Body, Frame, SizeHint};
 
 use crate::TransferProgress;
 
-/// Granularity of [`TransferProgress::sent_bytes`], which leads the socket by up to three such frames.
-pub(super) const PROGRESS_FRAME_BYTES: usize = 64 << 10;
+/// Granularity of [`TransferProgress::sent_bytes`], which leads the socket by up to three such frames. With its
+/// 9-byte HTTP/2 header, a frame fills exactly four TLS records.
+pub(super) const PROGRESS_FRAME_BYTES: usize = (64 << 10) - 9;
 
 pub(super) struct RequestBody {
     pub unsent: Bytes,
