@@ -48,14 +48,15 @@ place of answers.
 | 7 | **Permanent loss of quorum.** A node was promoted within milliseconds of its first acknowledgement and crashed before recording that its ledger was complete. Another voter was destroyed, so the resume was refused. | once | ece6b25 |
 
 Findings 4 and 7 had passed the model check and the consensus crate's own fault tests. Fixes 1, 2 and 6 have unit tests. Fixes
-5 and 7 have none: each was verified by replaying its seed on the failing commit with only the fix applied.
+5 and 7 were first verified only by replaying their seeds; their [directed tests](#directed-tests) came later.
 
 ## Corrections to the test
 
 - The operator resumed the rounds once, and a pause that was still in transit arrived later. It now checks again.
 - With fewer than three nodes in service a draining voter has no successor, so readiness is not required then.
 - A node was destroyed while another voter had never received the ledger since the cluster's creation. That leaves one of
-  three voters with data, and refusing to resume is right. Destruction now waits until all nodes have been ready once (9144781).
+  three voters with data, and refusing to resume is right. Destruction then waited until all nodes had been ready once (9144781);
+  that guard has since been removed.
 - Two actions in one instant started the same spare twice (c9169d8).
 
 ## Can it fail?
@@ -89,8 +90,8 @@ A model that wrote neither the test nor the product reviewed two corrections by 
 **Destruction waits for the first readiness (9144781): the test was wrong, but it had found an undocumented limit.** A voter
 that never received the ledger cannot be told from a wiped one, so destroying a second of three exceeds the fault model. However,
 `cluster init` succeeds on a majority, so an operator can lose one disk of a cluster that acknowledges submissions and need a
-restore. docs/guarantees.md now says so. The guard is also wider than its cause: it waits for every node, non-voters too, and
-for their stripes, so no seed destroys a node before then. An equally strict guard would skip only a destruction that leaves no
+restore. The guard was also wider than its cause: it waited for every node, non-voters too, and
+for their stripes, so no seed destroyed a node before then. An equally strict guard would skip only a destruction that leaves no
 majority of voters with the ledger.
 
 **No readiness with fewer than three nodes in service (ccd2d3d): the test was wrong, and the replacement is weaker than
@@ -101,4 +102,25 @@ it. Acknowledgement and publication are still checked there; a survivor that nev
 defect is known. An equally strict check would exempt only runs with a draining voter, and still require
 `is_reconciled` of every survivor.
 
-The second stricter variant is now implemented, and 10,000 seeds pass with it. The first is not.
+The second stricter variant is now implemented, and 10,000 seeds pass with it. Instead of narrowing the first guard, we
+removed its cause: the creation now waits until every initial voter has stored the ledger, and a seed may destroy a node as soon
+as `create_cluster` has returned. The creation already required every voter to answer, so this asks nothing new of an operator.
+Seeds 200,000 to 204,999 pass without the guard.
+
+## Directed tests
+
+Each test was run with its fix taken out.
+
+| Fix | Test | Without the fix |
+|---|---|---|
+| 5 | `request_returns_to_a_node_that_was_unreachable_while_all_others_answer_but_serve_nothing` | times out |
+| 7 | `a_voter_counts_toward_resuming_from_the_moment_of_its_promotion` | 32 of 60 seeds fail |
+| 8: a node reports a complete ledger only once the mark is durable | the same | 4 of 60 seeds fail |
+| 9: the creation waits for every voter | `every_voter_counts_toward_resuming_from_the_moment_of_the_creation` | 20 of 20 seeds fail |
+
+**The test for fix 7 showed that the fix was incomplete.** The node reported the mark from memory, before its flush, so with a
+slow disk the leader could still promote it and a power loss could still erase the mark. No random seed had reached that.
+
+The first version of this test kept the demoted voter stopped as well. Two seeds then lost the last membership entry in the power
+loss and were back in the joint configuration, where two missing voters rightly block a resume. The test now restarts every node
+except the destroyed one.

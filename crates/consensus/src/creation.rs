@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use openraft::errors::{InitializeError, RaftError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::forwarding::encode_command;
 use crate::node::Node;
@@ -12,6 +12,7 @@ use crate::raft_types::{Membership, Peer};
 use crate::{ConsensusError, Member, StateMachine};
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl<M: StateMachine> Node<M> {
     pub async fn create_cluster(&self, first_command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
@@ -31,7 +32,22 @@ impl<M: StateMachine> Node<M> {
                 return Err(ConsensusError::AlreadyCreated);
             }
         }
+        self.wait_for_complete_voters(&members).await?;
         self.propose_command(encoded).await
+    }
+
+    /// Precedes the first command, so that a cluster survives the loss of a voter as soon as it exists.
+    async fn wait_for_complete_voters(&self, members: &[Member]) -> Result<(), ConsensusError> {
+        let deadline = Instant::now() + self.config.tuning.request_timeout;
+        for address in members.iter().filter(|member| member.is_voter).map(|member| &member.peer_address) {
+            while !self.is_peer_complete(address).await {
+                if Instant::now() >= deadline {
+                    return Err(ConsensusError::Unavailable(format!("voter {address} has not stored the new ledger")));
+                }
+                sleep(REPORT_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     /// Returns false if a node has a log, and fails if a seed or a future voter that could have one does not answer.

@@ -95,17 +95,21 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
-    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum.
     async fn are_new_voters_complete(&self, current: &Membership, voter_ids: &BTreeSet<u32>) -> bool {
         let current_voter_ids: BTreeSet<u32> = current.voter_ids().collect();
         for node_id in voter_ids.difference(&current_voter_ids) {
             let Some(peer) = current.get_node(node_id) else { return false };
-            if !self.fetch_report(&peer.address).await.is_ok_and(|report| report.is_complete) {
+            if !self.is_peer_complete(&peer.address).await {
                 return false;
             }
         }
         true
+    }
+
+    /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
+    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum.
+    pub async fn is_peer_complete(&self, address: &str) -> bool {
+        self.fetch_report(address).await.is_ok_and(|report| report.is_complete)
     }
 
     /// Returns this node, which leads, and the nodes that respond and have caught up.

@@ -2,7 +2,6 @@
 //! for damage to a minority of each group, and a group has three members.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_client::Admin;
@@ -107,9 +106,6 @@ pub async fn inject_faults(world: Arc<World>) {
     let snapshots = Mutex::new(vec![DiskSnapshot::default(); world.nodes.len()]);
     let injector = Arc::new(Injector { world: world.clone(), damage: Mutex::default(), snapshots });
     let (simulation, scenario) = (&world.simulation, &world.scenario);
-    if scenario.faults.contains(&Fault::Destruction) {
-        spawn(record_first_readiness(world.clone()));
-    }
     while !scenario.faults.is_empty() {
         if scenario.faults.contains(&Fault::Rollback) {
             for (node, snapshot) in world.nodes.iter().zip(&mut *injector.snapshots.lock()) {
@@ -125,15 +121,6 @@ pub async fn inject_faults(world: Arc<World>) {
 
 async fn are_all_nodes_ready(admin: &Admin) -> bool {
     admin.get_status().await.is_ok_and(|status| status.nodes.iter().all(|node| node.ready))
-}
-
-async fn record_first_readiness(world: Arc<World>) {
-    world.wait_until_created().await;
-    let admin = world.open_admin();
-    while !are_all_nodes_ready(&admin).await {
-        sleep(STATUS_POLL_INTERVAL).await;
-    }
-    world.has_been_ready.store(true, Ordering::Relaxed);
 }
 
 /// Ends every fault except the damage that it has done. The injector's tasks have been cancelled.
@@ -306,10 +293,6 @@ impl Injector {
         let node_index = previous_damage.map_or(preferred_index, |damage| damage.node_index);
         let node = &world.nodes[node_index];
         if !*world.is_created.borrow() || node.state.lock().is_destroyed {
-            return;
-        }
-        // A voter that has never received the ledger has an empty disk, so losing another is a second damage.
-        if fault == Fault::Destruction && !world.has_been_ready.load(Ordering::Relaxed) {
             return;
         }
         let is_permanent = matches!(fault, Fault::Corruption | Fault::Destruction)

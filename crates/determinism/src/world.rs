@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::FutureExt;
 use moefed_client::{Admin, ClientOptions};
@@ -35,8 +35,6 @@ pub struct World {
     pub durability: Mutex<DurabilityState>,
     pub request_monitor: RequestMonitor,
     pub is_created: watch::Sender<bool>,
-    /// Whether the status has shown all nodes ready at least once.
-    pub has_been_ready: AtomicBool,
     pub have_faults_stopped: watch::Sender<bool>,
     /// Owns the drivers' tasks that must outlive the process that starts them.
     pub main_process: SimulatedProcess,
@@ -58,7 +56,6 @@ impl World {
             durability: Mutex::default(),
             request_monitor: RequestMonitor::default(),
             is_created: watch::Sender::new(false),
-            has_been_ready: AtomicBool::new(false),
             have_faults_stopped: watch::Sender::new(false),
             main_process: get_current_process().expect("the world is created inside the simulation"),
             scenario,

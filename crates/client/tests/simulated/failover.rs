@@ -87,6 +87,21 @@ fn several_silent_nodes_are_left_together_whichever_they_are() {
 }
 
 #[test]
+fn request_returns_to_a_node_that_was_unreachable_while_all_others_answer_but_serve_nothing() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        let error = serde_json::to_string(&ApiError::new(ErrorCode::Unavailable, "no quorum")).unwrap();
+        let reachable_at = Instant::now() + Duration::from_secs(5);
+        north.link.set_faults(move |request| match request.contains("//node-2:") {
+            true => (Instant::now() < reachable_at).then_some(Fault::Refuse),
+            false => (!request.contains("/liveness")).then(|| Fault::Respond(503, error.clone())),
+        });
+        assert_eq!(site.get_round().await.unwrap().version, Version(0));
+    });
+}
+
+#[test]
 fn request_that_hangs_behind_a_single_address_is_hedged() {
     for pattern in ["POST https://node-0:1/v1/submissions", "PUT", "/commit"] {
         run_with_cluster(async |cluster| {

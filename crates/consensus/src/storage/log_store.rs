@@ -37,6 +37,8 @@ struct Shared {
     is_ballot_elected: bool,
     /// When this process last finished saving a ballot. `None` while it saves one.
     ballot_saved_at: Option<Instant>,
+    /// The value of `is_complete` in the hard state on the disk.
+    is_durably_complete: bool,
     queued_changes: Vec<Change>,
     flush_callbacks: Vec<Box<dyn FnOnce() + Send>>,
     appended_bytes: u64,
@@ -54,7 +56,8 @@ impl Shared {
 impl LogStore {
     pub(super) fn start(state: LogState, writer: SegmentWriter) -> Self {
         let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
-        let shared = Shared { state, file_bytes, ballot_saved_at, ..Shared::default() };
+        let is_durably_complete = state.hard_state.is_complete;
+        let shared = Shared { state, file_bytes, ballot_saved_at, is_durably_complete, ..Shared::default() };
         let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
         process::spawn_essential(store.clone().run_writer(writer));
         store
@@ -114,10 +117,12 @@ impl LogStore {
     pub async fn mark_complete(&self) {
         self.shared.lock().state.hard_state.is_complete = true;
         self.flush_changes().await;
+        self.shared.lock().is_durably_complete = true;
     }
 
+    /// True only once the mark is durable: the leader relies on it to outlast a power loss.
     pub fn is_complete(&self) -> bool {
-        self.shared.lock().state.hard_state.is_complete
+        self.shared.lock().is_durably_complete
     }
 
     pub fn get_ballot(&self) -> Option<Ballot> {

@@ -152,6 +152,43 @@ fn an_emptied_voter_never_counts_toward_resuming() {
     });
 }
 
+/// Destroys node 0 while the others lose power, and checks that the operator can resume without it.
+async fn verify_resume_without_node_0(cluster: &Cluster) {
+    cluster.cut_power(0..cluster.disks.len());
+    for node_id in 1..cluster.disks.len() {
+        cluster.start_node(node_id).await;
+    }
+    resume_on_majority(cluster, 1).await.unwrap();
+    cluster.check_running_nodes().await;
+}
+
+#[test]
+fn a_voter_counts_toward_resuming_from_the_moment_of_its_promotion() {
+    run_seeds(60, async |simulation| {
+        let cluster = Cluster::new(simulation.clone(), 4).create(3).await;
+        cluster.crash_node(3);
+        cluster.disks[3].wipe();
+        cluster.set_members(&[0, 1, 2, 3], &[0, 1, 3]).await;
+        cluster.start_node(3).await;
+        let flush_delay = Duration::from_millis([2, 400][simulation.choose_index(2)]);
+        cluster.get_node(3).unwrap().process.set_max_blocking_delay(flush_delay);
+        wait_until("node 3 is a voter", || cluster.get_status(1).voters == [0, 1, 3]).await;
+        verify_resume_without_node_0(&cluster).await;
+    });
+}
+
+#[test]
+fn every_voter_counts_toward_resuming_from_the_moment_of_the_creation() {
+    run_seeds(20, async |simulation| {
+        let cluster = Cluster::new(simulation, 3);
+        cluster.start_stopped_nodes().await;
+        cluster.get_node(2).unwrap().process.set_max_blocking_delay(Duration::from_millis(400));
+        let command = cluster.build_members_command(0..3, &[0, 1, 2].into());
+        cluster.call_node(0, |node| async move { node.create_cluster(command).await }).await.unwrap().unwrap();
+        verify_resume_without_node_0(&cluster).await;
+    });
+}
+
 #[test]
 fn assume_no_disk_rollback_resumes_a_majority_unasked() {
     run_seeds(10, async |simulation| {
