@@ -1,5 +1,6 @@
 //! The public handle of one node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -96,6 +97,11 @@ impl<M: StateMachine> Consensus<M> {
 
     pub fn subscribe_leader(&self) -> watch::Receiver<Option<u32>> {
         self.node.leader.leader_id.subscribe()
+    }
+
+    /// A leader that is in `node_ids` transfers its leadership to a voter that is not. It affects timing only.
+    pub fn set_slow_nodes(&self, node_ids: BTreeSet<u32>) {
+        *self.node.slow_node_ids.lock() = node_ids;
     }
 
     pub fn get_status(&self) -> ConsensusStatus {

@@ -24,6 +24,8 @@ use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 /// Request header: the node applies the ledger up to this index before it handles the request.
 /// Response header: the index that the node had applied. A client sends the highest that it has seen.
 pub const LOG_INDEX_HEADER: &str = "moefed-log-index";
+/// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
+pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeEndpoint {

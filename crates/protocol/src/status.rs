@@ -1,5 +1,7 @@
 //! The state of a running cluster, as operators see it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,6 +25,8 @@ pub struct ShardReport {
     pub lost_chunks: Vec<LostChunk>,
     /// Stripes that are moving to this node and are complete on it, each with the epoch that began the move.
     pub completed_moves: Vec<(StripeIndex, u64)>,
+    /// The replicas that currently store most chunks from this node long after the majority has.
+    pub late_replicas: BTreeSet<NodeId>,
     /// Disk space for new submissions, after what pending ones, the ledger and publication need.
     pub unreserved_bytes: i64,
     pub available_bytes: u64,

@@ -12,6 +12,8 @@ use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, Submis
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::slow_nodes::SlowNodes;
+
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(150);
 /// A node that is silent for this many ticks is down.
 pub(crate) const DOWN_TICK_COUNT: u32 = 4;
@@ -25,6 +27,7 @@ pub(crate) struct ClusterView {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
+    pub slow_nodes: SlowNodes,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
     pub lost_chunks: BTreeSet<LostChunk>,

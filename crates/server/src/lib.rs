@@ -16,6 +16,7 @@ mod peer;
 mod problems;
 mod replicated_ledger;
 mod runtime;
+mod slow_nodes;
 mod status;
 
 pub use api::build_openapi;

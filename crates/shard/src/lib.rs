@@ -12,6 +12,7 @@ mod cache;
 mod chunk;
 mod download;
 mod durability;
+mod lateness;
 mod ledger_view;
 mod magnitudes;
 mod peer_api;

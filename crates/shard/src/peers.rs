@@ -37,6 +37,10 @@ impl Peers {
         self.down_nodes.send_if_modified(|current| std::mem::replace(current, down_nodes) != *current);
     }
 
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.down_nodes.borrow().contains(&node)
+    }
+
     pub async fn wait_until_down(&self, nodes: &BTreeSet<NodeId>) {
         // The sender is a field of `self`, so the channel cannot close.
         let _ = self.down_nodes.subscribe().wait_for(|down_nodes| nodes.is_subset(down_nodes)).await;
@@ -79,7 +83,7 @@ impl Peers {
         read: impl Fn(NodeId) -> F,
     ) -> Result<Bytes, ApiError> {
         let mut candidates: Vec<_> = placement.iterate_holders().filter(|node| *node != self.node_id).collect();
-        candidates.sort_by_key(|node| self.down_nodes.borrow().contains(node));
+        candidates.sort_by_key(|node| self.is_down(*node));
         let mut candidates = candidates.into_iter();
         let mut reads = FuturesUnordered::new();
         let mut last_error = ApiError::unavailable("the stripe has no other replica");

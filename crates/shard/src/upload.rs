@@ -15,6 +15,7 @@ use moefed_protocol::{
     ApiError, ErrorCode, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, SubmissionId, Version,
 };
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Shard;
 use crate::blobs::BlobId;
@@ -22,9 +23,11 @@ use crate::chunk::Chunk;
 use crate::ledger_view::{describe_missing_majority, find_retained_weights, get_layout};
 use crate::peer_api::format_store_operation;
 
-/// A repair reads the chunk back from a disk, so a replica that is only briefly behind is worth waiting for. Meanwhile the
-/// chunk counts against the node's upload memory.
-const SKIP_DELAY: Duration = Duration::from_millis(250);
+/// A copy that is not stored this long after the majority is late, and is left to repair if it has not been sent. Repair
+/// reads the chunk back from a disk, so a short wait is cheaper. Meanwhile the chunk counts against the upload memory.
+const LATE_DELAY: Duration = Duration::from_millis(250);
+
+type CopyResult = (NodeId, Result<(), ApiError>);
 
 /// A chunk with what the ledger says about its submission.
 struct Arrival {
@@ -112,6 +115,10 @@ impl Shard {
             let Err(error) = result else {
                 stored.insert(node);
                 if placement.has_majority(|node| stored.contains(&node)) {
+                    stored.iter().for_each(|node| self.reporter.lateness.record_copy(*node, false));
+                    let is_outstanding = |node: &NodeId| !stored.contains(node) && !failed.contains(node);
+                    let outstanding = placement.iterate_holders().filter(is_outstanding).collect();
+                    spawn(self.clone().wait_for_minority(outstanding, results));
                     return Ok(());
                 }
                 continue;
@@ -131,23 +138,25 @@ impl Shard {
         Err(ApiError::unavailable("the node is shutting down"))
     }
 
-    /// Continues after the upload has been answered, unless `node` is so slow that its send window is still full
-    /// [`SKIP_DELAY`] later. Repair brings such a replica up to date.
-    async fn send_to_replica(
-        self,
-        node: NodeId,
-        blob: BlobId,
-        data: Bytes,
-        results: mpsc::Sender<(NodeId, Result<(), ApiError>)>,
-    ) {
-        let wait_until_skipped = async {
-            results.closed().await;
-            let _ = tokio::time::timeout(SKIP_DELAY, self.peers.wait_until_down(&[node].into())).await;
-        };
+    /// Records which of the `outstanding` copies are late. Dropping `results` cancels those that have not been sent.
+    async fn wait_for_minority(self, mut outstanding: BTreeSet<NodeId>, mut results: mpsc::Receiver<CopyResult>) {
+        outstanding.retain(|node| !self.peers.is_down(*node));
+        let deadline = Instant::now() + LATE_DELAY;
+        while !outstanding.is_empty()
+            && let Ok(Some((node, _))) = timeout_at(deadline, results.recv()).await
+        {
+            outstanding.remove(&node);
+            self.reporter.lateness.record_copy(node, false);
+        }
+        outstanding.into_iter().for_each(|node| self.reporter.lateness.record_copy(node, true));
+    }
+
+    /// Sends nothing if `results` closes while the send window of `node` is full. Repair then restores the copy.
+    async fn send_to_replica(self, node: NodeId, blob: BlobId, data: Bytes, results: mpsc::Sender<CopyResult>) {
         let _window = tokio::select! {
             biased;
             window = self.peers.reserve_send_window(node, data.len()) => window,
-            () = wait_until_skipped => return,
+            () = results.closed() => return,
         };
         let result = if node == self.node_id {
             self.store_verified_blob(blob, data).await

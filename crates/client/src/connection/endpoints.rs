@@ -19,6 +19,8 @@ use crate::{ClientError, Result};
 const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 /// A bulk connection that has answered within this time is assumed to be open.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a node that has delayed a transfer is avoided.
+const SLOW_MARK_LIFETIME: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -37,6 +39,7 @@ struct Endpoint {
     failed_at: Option<Instant>,
     /// When a request last had to move on from here. A node outside the quorum answers probes but serves nothing.
     stalled_at: Option<Instant>,
+    marked_slow_at: Option<Instant>,
     answered_at: Option<Instant>,
     bulk_used_at: Option<Instant>,
     is_probing: bool,
@@ -51,6 +54,7 @@ pub(super) struct Endpoints {
     connect_to_nodes: bool,
     max_direct_nodes: usize,
     reported_down: Option<(Instant, BTreeSet<NodeId>)>,
+    slow_nodes: BTreeSet<NodeId>,
     min_latency: Option<Duration>,
 }
 
@@ -78,6 +82,7 @@ impl Endpoints {
             connect_to_nodes: config.connect_to_nodes,
             max_direct_nodes: max_direct_nodes.max(1),
             reported_down: None,
+            slow_nodes: BTreeSet::new(),
             min_latency: None,
         })
     }
@@ -123,6 +128,31 @@ impl Endpoints {
         entry.failed_at.is_none() && !is_reported_down
     }
 
+    /// Returns whether the cluster reports the endpoint's node as slow, or this client has found it so.
+    pub fn is_slow(&self, index: EndpointIndex) -> bool {
+        let entry = &self.entries[index];
+        entry.node.is_some_and(|node| self.slow_nodes.contains(&node))
+            || !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME)
+    }
+
+    /// At most a third of the endpoints are marked at a time, which bounds the bytes that false alarms resend.
+    pub fn mark_slow(&mut self, index: EndpointIndex) {
+        let is_marked = |entry: &&Endpoint| !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME);
+        if !self.is_slow(index) && self.entries.iter().filter(is_marked).count() < self.entries.len() / 3 {
+            tracing::debug!(address = %self.entries[index].address, "node delays transfers");
+            self.entries[index].marked_slow_at = Some(Instant::now());
+        }
+    }
+
+    /// Returns whether no other endpoint has a transfer in flight.
+    pub fn has_all_transfers(&self, index: EndpointIndex) -> bool {
+        self.iterate_current().all(|other| other == index || Arc::strong_count(&self.entries[other].transfers) == 1)
+    }
+
+    pub fn set_slow_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.slow_nodes = nodes;
+    }
+
     /// Returns up to four other endpoints that are up. They are spread so that they lie in several zones, whether the
     /// nodes are listed zone by zone or alternately, and are the same each time, so that they add few connections.
     pub fn list_references(&self, suspect: EndpointIndex) -> Vec<EndpointIndex> {
@@ -132,6 +162,7 @@ impl Endpoints {
     }
 
     /// Returns the endpoint for the next attempt at a request, avoiding those in `tried` and those that are down.
+    /// A slow node is chosen only after the others.
     pub fn select_endpoint(&mut self, stripe: Option<StripeIndex>, tried: &[EndpointIndex]) -> EndpointIndex {
         let is_eligible = |index: &EndpointIndex| self.is_up(*index) && !tried.contains(index);
         let preferred = stripe.and_then(|stripe| {
@@ -142,17 +173,18 @@ impl Endpoints {
             let may_carry = |index: &EndpointIndex| carriers.len() < self.max_direct_nodes || carriers.contains(index);
             let replicas = self.stripe_replicas.get(stripe.to_usize()).into_iter().flatten();
             let replicas = replicas.filter_map(|node| self.node_endpoints.get(node).copied()).filter(may_carry);
-            let mut forwarders =
-                (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
+            let forwarders = (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
             // The leader wins unless its queue is clearly longer, so that a slow node gets only the share that it can take.
             let get_queue_length = |(rank, index): &(usize, EndpointIndex)| {
-                Arc::strong_count(&self.entries[*index].transfers) + usize::from(*rank > 0)
+                (self.is_slow(*index), Arc::strong_count(&self.entries[*index].transfers) + usize::from(*rank > 0))
             };
             let replica = replicas.filter(is_eligible).enumerate().min_by_key(get_queue_length);
-            replica.map(|(_, index)| index).or_else(|| forwarders.find(is_eligible))
+            replica
+                .map(|(_, index)| index)
+                .or_else(|| forwarders.filter(is_eligible).min_by_key(|index| self.is_slow(*index)))
         });
-        let find_any =
-            || self.iterate_current().filter(is_eligible).min_by_key(|index| self.entries[*index].stalled_at);
+        let get_delay_rank = |index: &EndpointIndex| (self.is_slow(*index), self.entries[*index].stalled_at);
+        let find_any = || self.iterate_current().filter(is_eligible).min_by_key(get_delay_rank);
         let index = preferred.or_else(find_any).unwrap_or_else(|| {
             let get_rank = |index: &EndpointIndex| {
                 (tried.iter().rposition(|other| other == index), self.entries[*index].failed_at)
@@ -291,6 +323,16 @@ mod tests {
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 4);
         transfers.clear();
         assert_eq!(endpoints.select_endpoint(stripe, &[]), 2);
+    }
+
+    #[test]
+    fn slow_node_is_the_last_choice() {
+        let mut endpoints = create_endpoints(3, true);
+        endpoints.set_slow_nodes([NodeId(0)].into());
+        for stripe in [Some(StripeIndex(0)), None] {
+            assert_eq!(endpoints.select_endpoint(stripe, &[]), 1);
+            assert_eq!(endpoints.select_endpoint(stripe, &[1, 2]), 0);
+        }
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! Requests to a cluster, with failover between its nodes.
 //!
 //! [`retry`] drives one request, [`endpoints`] chooses the node for each attempt, [`probe`] finds out whether a silent
-//! node is down, and [`window`] keeps the link busy with a set of transfers.
+//! node is down, and [`window`] keeps the link busy with a set of transfers, at the rate of [`link_estimate`].
 
 mod endpoints;
+mod link_estimate;
 mod probe;
 mod request;
 mod retry;
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
-use moefed_protocol::api::{ClusterInfo, LOG_INDEX_HEADER, RoundInfo};
+use moefed_protocol::api::{ClusterInfo, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER};
 use moefed_protocol::config::{ConnectionConfig, Token};
 use moefed_protocol::{Hash, Version};
 use parking_lot::Mutex;
@@ -25,8 +26,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use self::endpoints::{EndpointIndex, Endpoints};
+use self::link_estimate::LinkEstimate;
 pub(crate) use self::request::{Direction, Request, build_path, parse_json, parse_response};
-use self::window::RateEstimate;
 use crate::{ClientError, ClientOptions, Event, Result};
 
 /// A long poll returns at least this often, which is when a waiting site maintains its spool.
@@ -41,8 +42,8 @@ pub(crate) struct Connection {
     /// The highest ledger index that any response has reported.
     log_index: AtomicU64,
     endpoints: Mutex<Endpoints>,
-    uplink: Mutex<RateEstimate>,
-    downlink: Mutex<RateEstimate>,
+    uplink: Mutex<LinkEstimate>,
+    downlink: Mutex<LinkEstimate>,
 }
 
 /// Returns the HTTPS transport for `config`. It honours `HTTPS_PROXY` and `NO_PROXY`.
@@ -74,8 +75,8 @@ impl Connection {
             token_hash: token.compute_hash(),
             log_index: AtomicU64::new(0),
             endpoints: Mutex::new(endpoints),
-            uplink: Mutex::new(RateEstimate::new(Direction::Upload)),
-            downlink: Mutex::new(RateEstimate::new(Direction::Download)),
+            uplink: Mutex::new(LinkEstimate::new(Direction::Upload)),
+            downlink: Mutex::new(LinkEstimate::new(Direction::Download)),
         }))
     }
 
@@ -169,6 +170,11 @@ impl Connection {
         let http_request =
             builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
         let response = self.transport.send(http_request).await?;
+        if response.status().is_success() {
+            let slow_nodes = response.headers().get(SLOW_NODES_HEADER).and_then(|value| value.to_str().ok());
+            let slow_nodes = slow_nodes.unwrap_or_default().split(',').filter_map(|node| node.parse().ok());
+            self.endpoints.lock().set_slow_nodes(slow_nodes.collect());
+        }
         let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         match log_index {
             // A linearizable read answers with a lower index only after a restore, which starts a new log.

@@ -13,10 +13,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use moefed_platform::process::generate_random_u64;
 use moefed_platform::{TransferProgress, TransportError};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::endpoints::EndpointIndex;
-use super::{Connection, Request, parse_response};
+use super::link_estimate::LinkEstimate;
+use super::{Connection, Direction, Request, parse_response};
 use crate::{ClientError, Event, Result};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,13 +35,19 @@ const CONTROL_PROBE_DELAY: Duration = Duration::from_millis(350);
 const TRANSFER_PROBE_DELAY: Duration = Duration::from_millis(650);
 /// An attempt without progress for this long, plus the time that the link explains, is hedged.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A node that leaves the link idle for this long, plus two round trips, is slow. An attempt of that age is hedged
+/// when its node turns out to be slow.
+const SLOW_NODE_DELAY: Duration = Duration::from_millis(200);
 
 type AttemptResult = Result<http::Response<Bytes>, TransportError>;
 
 struct Attempt<'a> {
     endpoint: EndpointIndex,
     was_up: bool,
+    was_slow: bool,
     started_at: Instant,
+    /// The link's total idle time at the start.
+    initial_idle_duration: Duration,
     progress: TransferProgress,
     /// The sent and the received bytes at the last check.
     byte_counts: (u64, u64),
@@ -50,6 +58,8 @@ struct Attempt<'a> {
 struct RequestDriver<'a> {
     connection: &'a Arc<Connection>,
     request: &'a Request,
+    /// The direction of the link that carries the payload.
+    link: &'a Mutex<LinkEstimate>,
     attempts: Vec<Attempt<'a>>,
     tried: Vec<EndpointIndex>,
     failure_count: u32,
@@ -70,6 +80,7 @@ impl Connection {
         let mut driver = RequestDriver {
             connection: self,
             request,
+            link: self.get_link_estimate(request.get_direction().unwrap_or(Direction::Upload)),
             attempts: Vec::new(),
             tried: Vec::new(),
             failure_count: 0,
@@ -81,7 +92,7 @@ impl Connection {
             last_cause: "no node answered".into(),
         };
         loop {
-            driver.max_queued_bytes = driver.max_queued_bytes.max(self.get_queued_bytes(request));
+            driver.max_queued_bytes = driver.max_queued_bytes.max(driver.get_queued_bytes());
             if driver.is_attempt_due() {
                 // Before every attempt: the nodes that still seem up may all be outside the quorum.
                 self.start_rechecks();
@@ -113,21 +124,46 @@ fn add_jitter(minimum: Duration) -> Duration {
 }
 
 impl RequestDriver<'_> {
-    fn is_attempt_due(&self) -> bool {
-        let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay();
-        Instant::now() >= self.retry_at && self.attempts.iter().all(is_silent)
+    /// Returns the bytes that the link may carry before the response.
+    fn get_queued_bytes(&self) -> u64 {
+        self.request.get_direction().map_or(self.request.body.len() as u64, |_| self.link.lock().in_flight_bytes)
     }
 
-    fn get_hedge_delay(&self) -> Duration {
-        let round_trip = self.connection.endpoints.lock().get_round_trip();
-        let link_duration = self.connection.estimate_link_duration(self.request, self.max_queued_bytes);
-        self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
+    fn is_attempt_due(&self) -> bool {
+        Instant::now() >= self.retry_at && self.attempts.iter().all(|attempt| self.should_hedge(attempt))
+    }
+
+    fn should_hedge(&self, attempt: &Attempt) -> bool {
+        let link_duration = 2 * self.link.lock().estimate_duration(self.max_queued_bytes);
+        let endpoints = self.connection.endpoints.lock();
+        let round_trip = endpoints.get_round_trip();
+        if !attempt.was_slow && endpoints.is_slow(attempt.endpoint) {
+            return attempt.started_at.elapsed() >= SLOW_NODE_DELAY + 2 * round_trip;
+        }
+        let delay = (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6));
+        attempt.progressed_at.elapsed() >= self.request.server_wait + delay
+    }
+
+    /// Marks the node of a transfer as slow if the link has been idle while it was outstanding, unless the other nodes
+    /// may be just as slow.
+    fn detect_slow_node(&self, attempt: &Attempt) {
+        let (link, mut endpoints) = (self.link.lock(), self.connection.endpoints.lock());
+        let idle_duration = link.get_idle_duration() - attempt.initial_idle_duration;
+        let is_overtaken = link.latest_delivered_start > Some(attempt.started_at);
+        if idle_duration >= SLOW_NODE_DELAY + 2 * endpoints.get_round_trip()
+            && (is_overtaken || endpoints.has_all_transfers(attempt.endpoint))
+        {
+            endpoints.mark_slow(attempt.endpoint);
+        }
     }
 
     fn start_attempt(&mut self) {
         if !self.attempts.is_empty() {
-            tracing::debug!(request = self.request.description, delay = ?self.get_hedge_delay(), "hedging");
+            tracing::debug!(request = self.request.description, "hedging");
             self.hedge_count += 1;
+        }
+        if !self.tried.is_empty() && self.request.get_direction().is_some() {
+            self.link.lock().record_retransmission();
         }
         if self.attempts.len() == MAX_CONCURRENT_ATTEMPTS {
             self.attempts.remove(0);
@@ -137,7 +173,7 @@ impl RequestDriver<'_> {
             endpoints.mark_stalled(*previous);
         }
         let endpoint = endpoints.select_endpoint(self.request.stripe, &self.tried);
-        let was_up = endpoints.is_up(endpoint);
+        let (was_up, was_slow) = (endpoints.is_up(endpoint), endpoints.is_slow(endpoint));
         drop(endpoints);
         self.tried.push(endpoint);
         if self.tried.len() > MAX_TRIED_ENDPOINTS {
@@ -148,7 +184,9 @@ impl RequestDriver<'_> {
         self.attempts.push(Attempt {
             endpoint,
             was_up,
+            was_slow,
             started_at: now,
+            initial_idle_duration: self.link.lock().get_idle_duration(),
             progress,
             byte_counts: (0, 0),
             progressed_at: now,
@@ -188,6 +226,9 @@ impl RequestDriver<'_> {
         let is_control = self.request.get_direction().is_none() && self.request.server_wait.is_zero();
         let base_probe_delay = if is_control { CONTROL_PROBE_DELAY } else { TRANSFER_PROBE_DELAY };
         for mut attempt in std::mem::take(&mut self.attempts) {
+            if self.request.get_direction().is_some() {
+                self.detect_slow_node(&attempt);
+            }
             let sent_bytes = attempt.progress.sent_bytes.load(Ordering::Relaxed);
             let received_bytes = attempt.progress.received_bytes.load(Ordering::Relaxed);
             let mut endpoints = self.connection.endpoints.lock();
@@ -230,8 +271,7 @@ impl RequestDriver<'_> {
 
     fn check_timeout(&self) -> Result<()> {
         // A transfer that waits behind others on the link has not stalled.
-        let transferred_at =
-            self.request.get_direction().and_then(|direction| self.connection.get_last_transfer_time(direction));
+        let transferred_at = self.request.get_direction().and_then(|_| self.link.lock().delivered_at);
         let timeout = self.connection.options.timeout;
         if self.progressed_at.max(transferred_at.unwrap_or(self.progressed_at)).elapsed() < timeout {
             return Ok(());

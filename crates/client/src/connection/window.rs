@@ -11,7 +11,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Connection, Direction, Request};
+use super::link_estimate::LinkEstimate;
+use super::{Connection, Direction};
 use crate::Result;
 
 /// The node latency that leaves the link busy. It is also about how much link time a crash of the site wastes.
@@ -22,67 +23,20 @@ const MAX_TRANSFER_COUNT: usize = 128;
 const PACING_GAIN: f64 = 3.0;
 /// A shorter delay is below the timer's resolution.
 const MIN_PACING_DELAY: Duration = Duration::from_millis(2);
-/// The estimate is the highest sample of the current and the previous period.
-const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
-/// The rate that timeouts assume until one is measured: 0.2 Mbps.
-const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
 /// A smaller set of transfers measures latency, not the link.
 const MIN_MEASURED_BYTES: u64 = 256 << 10;
 
-/// What is known about one direction of the link. Rates are in bytes per second.
-pub(super) struct RateEstimate {
-    previous_peak: f64,
-    current_peak: f64,
-    period_started_at: Instant,
-    /// The mean rate of the last large set of transfers, or a value restored from an earlier run.
-    mean_rate: Option<f64>,
-    delivered_bytes: u64,
-    delivered_at: Option<Instant>,
-    in_flight_bytes: u64,
-}
-
-impl RateEstimate {
-    pub fn new(direction: Direction) -> Self {
-        Self {
-            previous_peak: if direction == Direction::Upload { 1e6 } else { 6e6 },
-            current_peak: 0.0,
-            period_started_at: Instant::now(),
-            mean_rate: None,
-            delivered_bytes: 0,
-            delivered_at: None,
-            in_flight_bytes: 0,
-        }
-    }
-
-    fn get_peak_rate(&self) -> f64 {
-        self.previous_peak.max(self.current_peak).max(1.0)
-    }
-
-    /// Samples the rate over the lifetime of one transfer, counting every transfer that ended within it.
-    fn record_delivery(&mut self, byte_count: u64, started_at: Instant, delivered_bytes_at_start: u64) {
-        let now = Instant::now();
-        self.delivered_bytes += byte_count;
-        self.delivered_at = Some(now);
-        let lifetime = (now - started_at).max(Duration::from_millis(1));
-        let sample = (self.delivered_bytes - delivered_bytes_at_start) as f64 / lifetime.as_secs_f64();
-        self.current_peak = self.current_peak.max(sample);
-        if now - self.period_started_at >= SAMPLE_PERIOD {
-            (self.previous_peak, self.current_peak, self.period_started_at) = (self.current_peak, sample, now);
-        }
-    }
-}
-
 /// Counts a transfer as in flight until it ends or is cancelled.
-struct InFlightBytes<'a>(&'a Mutex<RateEstimate>, u64);
+struct InFlightBytes<'a>(&'a Mutex<LinkEstimate>, u64);
 
 impl Drop for InFlightBytes<'_> {
     fn drop(&mut self) {
-        self.0.lock().in_flight_bytes -= self.1;
+        self.0.lock().end_transfer(self.1);
     }
 }
 
 impl Connection {
-    fn get_rate_estimate(&self, direction: Direction) -> &Mutex<RateEstimate> {
+    pub(super) fn get_link_estimate(&self, direction: Direction) -> &Mutex<LinkEstimate> {
         match direction {
             Direction::Upload => &self.uplink,
             Direction::Download => &self.downlink,
@@ -90,31 +44,11 @@ impl Connection {
     }
 
     pub fn get_mean_rate(&self, direction: Direction) -> Option<f64> {
-        self.get_rate_estimate(direction).lock().mean_rate
+        self.get_link_estimate(direction).lock().mean_rate
     }
 
     pub fn restore_mean_rate(&self, direction: Direction, mean_rate: Option<f64>) {
-        let mut estimate = self.get_rate_estimate(direction).lock();
-        estimate.mean_rate = mean_rate;
-        estimate.previous_peak = mean_rate.unwrap_or(estimate.previous_peak);
-    }
-
-    pub(super) fn get_last_transfer_time(&self, direction: Direction) -> Option<Instant> {
-        self.get_rate_estimate(direction).lock().delivered_at
-    }
-
-    /// Returns the bytes that the link may carry before the response to `request`.
-    pub(super) fn get_queued_bytes(&self, request: &Request) -> u64 {
-        let get_in_flight_bytes = |direction| self.get_rate_estimate(direction).lock().in_flight_bytes;
-        request.get_direction().map_or(request.body.len() as u64, get_in_flight_bytes)
-    }
-
-    /// Returns a generous bound on how long the link takes for `queued_bytes` in the direction of `request`.
-    pub(super) fn estimate_link_duration(&self, request: &Request, queued_bytes: u64) -> Duration {
-        let estimate = self.get_rate_estimate(request.get_direction().unwrap_or(Direction::Upload)).lock();
-        let has_sample = estimate.delivered_at.is_some();
-        let rate = if has_sample { estimate.current_peak.max(1.0) / 2.0 } else { SLOWEST_BYTES_PER_SECOND };
-        Duration::from_secs_f64(queued_bytes as f64 / rate.max(SLOWEST_BYTES_PER_SECOND / 2.0))
+        self.get_link_estimate(direction).lock().restore_mean_rate(mean_rate);
     }
 
     /// Runs `transfer` on each item, starting them in order, and returns the total bytes. An item comes with its
@@ -125,9 +59,9 @@ impl Connection {
         items: Vec<(T, u64)>,
         transfer: impl Fn(T) -> F,
     ) -> Result<u64> {
-        let estimate = self.get_rate_estimate(direction);
+        let estimate = self.get_link_estimate(direction);
         let started_at = Instant::now();
-        estimate.lock().period_started_at = started_at;
+        estimate.lock().begin_period();
         let (mut items, mut running) = (items.into_iter(), FuturesUnordered::new());
         let (mut window_bytes, mut total_bytes) = (0, 0);
         let (mut last_started_at, mut last_bytes) = (started_at, 0);
@@ -168,14 +102,13 @@ impl Connection {
 
 /// Returns the expected and the actual bytes of `transfer`.
 async fn measure_transfer(
-    estimate: &Mutex<RateEstimate>,
+    estimate: &Mutex<LinkEstimate>,
     expected_bytes: u64,
     transfer: impl Future<Output = Result<u64>>,
 ) -> Result<(u64, u64)> {
-    let (started_at, delivered_bytes_at_start) = (Instant::now(), estimate.lock().delivered_bytes);
-    estimate.lock().in_flight_bytes += expected_bytes;
+    let start = estimate.lock().begin_transfer(expected_bytes);
     let _in_flight = InFlightBytes(estimate, expected_bytes);
     let actual_bytes = transfer.await?;
-    estimate.lock().record_delivery(actual_bytes, started_at, delivered_bytes_at_start);
+    estimate.lock().record_delivery(actual_bytes, start);
     Ok((expected_bytes, actual_bytes))
 }

@@ -82,7 +82,13 @@ impl Controller {
                 recipients.push(node);
             }
         }
+        let reports = health_by_node.values().filter_map(NodeHealth::get_current_report);
+        let late_replicas: Vec<_> = reports.flat_map(|report| report.shard.late_replicas.iter().copied()).collect();
         drop(health_by_node);
+        view.slow_nodes = self.context.ledger.read(|ledger| {
+            previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
+        });
+        self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.iterate_nodes().map(|node| node.0).collect());
         let view = Arc::new(view);
         for node in recipients {
             spawn(self.clone().send_heartbeat(node, view.clone()));

@@ -1,0 +1,117 @@
+//! What the transfers so far say about one direction of the link: its rate, and when it was idle.
+//!
+//! The time that a transfer takes says little about its node, because most of it is spent in the site's own queue. But
+//! if the link is idle while the transfer is outstanding, the node is the cause, and that time is the site's overhead.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::Direction;
+
+/// The peak rate is the highest sample of the current and the previous period.
+const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+/// The rate that is assumed until one is measured: 0.2 Mbps.
+const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
+/// A sample can exceed the link's rate, so the link counts as busy for this many times as long as the samples explain.
+const BUSY_TIME_FACTOR: f64 = 1.5;
+
+/// Rates are in bytes per second.
+pub(super) struct LinkEstimate {
+    previous_peak: f64,
+    current_peak: f64,
+    period_started_at: Instant,
+    /// The mean rate of the last large set of transfers, or a value restored from an earlier run.
+    pub mean_rate: Option<f64>,
+    delivered_bytes: u64,
+    pub delivered_at: Option<Instant>,
+    /// The latest start of any delivered transfer. An outstanding transfer that started earlier has been overtaken.
+    pub latest_delivered_start: Option<Instant>,
+    pub in_flight_bytes: u64,
+    /// When the link will have carried all that has been started.
+    busy_until: Instant,
+    /// The total idle time before `busy_until`.
+    idle_duration: Duration,
+}
+
+pub(super) struct TransferStart {
+    time: Instant,
+    delivered_bytes: u64,
+}
+
+impl LinkEstimate {
+    pub fn new(direction: Direction) -> Self {
+        Self {
+            previous_peak: if direction == Direction::Upload { 1e6 } else { 6e6 },
+            current_peak: 0.0,
+            period_started_at: Instant::now(),
+            mean_rate: None,
+            delivered_bytes: 0,
+            delivered_at: None,
+            latest_delivered_start: None,
+            in_flight_bytes: 0,
+            busy_until: Instant::now(),
+            idle_duration: Duration::ZERO,
+        }
+    }
+
+    pub fn restore_mean_rate(&mut self, mean_rate: Option<f64>) {
+        self.mean_rate = mean_rate;
+        self.previous_peak = mean_rate.unwrap_or(self.previous_peak);
+    }
+
+    pub fn get_peak_rate(&self) -> f64 {
+        self.previous_peak.max(self.current_peak).max(1.0)
+    }
+
+    /// Returns the time that `byte_count` takes at the highest rate measured in the current period.
+    pub fn estimate_duration(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.current_peak.max(SLOWEST_BYTES_PER_SECOND))
+    }
+
+    /// Returns a lower bound on the total time for which the link has been idle.
+    pub fn get_idle_duration(&self) -> Duration {
+        self.idle_duration + self.busy_until.elapsed()
+    }
+
+    pub fn begin_period(&mut self) {
+        self.period_started_at = Instant::now();
+    }
+
+    pub fn begin_transfer(&mut self, byte_count: u64) -> TransferStart {
+        self.in_flight_bytes += byte_count;
+        self.add_busy_time(byte_count);
+        TransferStart { time: Instant::now(), delivered_bytes: self.delivered_bytes }
+    }
+
+    /// Accounts for a second attempt at a transfer, which is at most as large as all those in flight.
+    pub fn record_retransmission(&mut self) {
+        self.add_busy_time(self.in_flight_bytes);
+    }
+
+    pub fn end_transfer(&mut self, byte_count: u64) {
+        self.in_flight_bytes -= byte_count;
+        self.add_busy_time(0);
+    }
+
+    fn add_busy_time(&mut self, byte_count: u64) {
+        let (now, estimate) =
+            (Instant::now(), |byte_count| self.estimate_duration(byte_count).mul_f64(BUSY_TIME_FACTOR));
+        let busy_until = (self.busy_until.max(now) + estimate(byte_count)).min(now + estimate(self.in_flight_bytes));
+        (self.idle_duration, self.busy_until) = (self.get_idle_duration(), busy_until);
+    }
+
+    /// Samples the rate over the lifetime of one transfer, counting every transfer that ended within it.
+    pub fn record_delivery(&mut self, byte_count: u64, start: TransferStart) {
+        let now = Instant::now();
+        self.delivered_bytes += byte_count;
+        self.delivered_at = Some(now);
+        self.latest_delivered_start = self.latest_delivered_start.max(Some(start.time));
+        let lifetime = (now - start.time).max(Duration::from_millis(1));
+        let sample = (self.delivered_bytes - start.delivered_bytes) as f64 / lifetime.as_secs_f64();
+        self.current_peak = self.current_peak.max(sample);
+        if now - self.period_started_at >= SAMPLE_PERIOD {
+            (self.previous_peak, self.current_peak, self.period_started_at) = (self.current_peak, sample, now);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+"""Runs one workload on nodes whose network links differ in speed, and prints the overhead of each round.
+
+Each node has its own network namespace, and its link is limited in both directions by a token bucket. Sites are
+unlimited apart from their own simulated links. It needs `ip` and `tc`, and runs inside a private namespace:
+
+    unshare --map-root-user --net --mount python experiments/slow-nodes/run.py target/release/moefed \
+        --slow follower --slow-mbps 160 -- --workload deadline-burst --sites 60
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+
+def run_command(command: str) -> str:
+    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def create_network(node_count: int) -> None:
+    run_command("mount -t tmpfs tmpfs /run")
+    run_command("ip link set lo up")
+    run_command("ip link add name bridge0 up type bridge")
+    run_command("ip address add 10.9.0.1/24 dev bridge0")
+    for index in range(node_count):
+        run_command(f"ip netns add node-{index}")
+        run_command(f"ip link add name port{index} up type veth peer name eth0 netns node-{index}")
+        run_command(f"ip link set port{index} master bridge0")
+        run_command(f"ip -netns node-{index} address add 10.9.0.{10 + index}/24 dev eth0")
+        run_command(f"ip -netns node-{index} link set eth0 up")
+
+
+def limit_link(index: int, inbound_mbps: int | None, outbound_mbps: int | None) -> None:
+    for prefix, device, mbps in [("", f"port{index}", inbound_mbps), (f"-netns node-{index}", "eth0", outbound_mbps)]:
+        if mbps:
+            run_command(f"tc {prefix} qdisc replace dev {device} root tbf rate {mbps}mbit burst 256k latency 100ms")
+
+
+def provision_cluster(binary: Path, directory: Path, node_count: int, site_count: int) -> None:
+    (directory / "sites.csv").write_text("name\n" + "".join(f"site-{index:03}\n" for index in range(site_count)))
+    description = f'format = 1\nsites_file = "sites.csv"\nsite_state_directory = "{directory}/state"\n'
+    description += "[settings]\nretained_rounds = 1\n"
+    for index in range(node_count):
+        host = f"10.9.0.{10 + index}"
+        description += f'[[nodes]]\nname = "node-{index}"\ndata_directory = "{directory}/data-{index}"\n'
+        description += f'api_address = "{host}:7443"\npeer_address = "{host}:7444"\n'
+    (directory / "cluster.toml").write_text(description)
+    run_command(f"{binary} cluster provision --description {directory}/cluster.toml")
+
+
+def select_slow_nodes(arguments: argparse.Namespace, directory: Path) -> list[int]:
+    status = json.loads(run_command(f"{arguments.binary} status --config {directory}/admin.toml --json"))
+    leader = int(status["ledger_leader"].removeprefix("node-"))
+    nodes = {"none": [], "leader": [leader], "follower": [leader + 1], "two": [leader + 1, leader + 4]}
+    return [index % arguments.nodes for index in nodes[arguments.slow]]
+
+
+def run_workload(arguments: argparse.Namespace, directory: Path) -> None:
+    workload = run_command(f"{arguments.binary} simulate --print-workload {' '.join(arguments.workload_options)}")
+    (directory / "workload.json").write_text(workload)
+    provision_cluster(arguments.binary, directory, arguments.nodes, len(json.loads(workload)["sites"]))
+
+    def format_role(role: str, history: str | None) -> str:
+        command = f"{arguments.binary} simulate {role} --deployment {directory} --workload {directory}/workload.json"
+        return f"{command} --history {directory}/{history}.jsonl" if history else command
+
+    with ExitStack() as stack:
+        for index in range(arguments.nodes):
+            limit_link(index, arguments.node_mbps, arguments.node_mbps)
+            command = f"ip netns exec node-{index} {format_role('node', f'node-{index}')} --name node-{index}"
+            stack.callback(stack.enter_context(subprocess.Popen(command.split())).terminate)
+        run_command(format_role("create", None))
+        sites = stack.enter_context(subprocess.Popen(format_role("sites", "sites").split(), stdout=subprocess.PIPE))
+        stack.callback(sites.terminate)
+        assert sites.stdout and sites.stdout.readline() == b"ready\n"
+        for index in select_slow_nodes(arguments, directory):
+            limit_link(index, None if arguments.outbound_only else arguments.slow_mbps, arguments.slow_mbps)
+        run_command(format_role("observe", "observer") + (" --close-early" if arguments.close_early else ""))
+        sites.wait()
+        time.sleep(1)
+    histories = " ".join(str(path) for path in directory.glob("*.jsonl"))
+    run_command(f"{arguments.binary} simulate check {histories} --report {directory}/report.json")
+
+
+def print_report(path: Path) -> None:
+    report = json.loads(path.read_text())
+    for index, record in enumerate(report["rounds"], 1):
+        phases = " ".join(f"{name} {it['p99']:.2f}" for name, it in record["overhead_breakdown_seconds"].items())
+        print(f"round {index}: wall {record['wall_seconds']:.1f} p99 {record['p99_overhead_seconds']:.2f} ({phases})")
+    print(
+        f"p99 {report['overhead_seconds']['p99']:.2f} s, on time {report['on_time_fraction']}, "
+        f"{report['upload_bits_per_parameter']:.2f} bits a parameter, {len(report['violations'])} violations"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--node-mbps", type=int, help="the link of the other nodes; default: unlimited")
+    parser.add_argument("--slow", choices=["none", "leader", "follower", "two"], default="follower")
+    parser.add_argument("--slow-mbps", type=int, default=160)
+    parser.add_argument("--outbound-only", action="store_true")
+    parser.add_argument("--close-early", action="store_true")
+    parser.add_argument("--directory", type=Path)
+    parser.add_argument("workload_options", nargs="+")
+    arguments = parser.parse_args()
+    create_network(arguments.nodes)
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+        run_workload(arguments, Path(directory))
+        print_report(Path(directory) / "report.json")
+
+
+if __name__ == "__main__":
+    main()
