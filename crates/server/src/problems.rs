@@ -40,7 +40,7 @@ pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &Cluster
             Ok(_) => {}
             Err(cause) => problems.push(format!("{} is down ({cause}).", node.name)),
         }
-        if result.is_ok() && view.slow_nodes.contains(node.id) {
+        if result.is_ok() && view.slow_nodes.nodes.contains(&node.id) {
             problems.push(format!(
                 "{} stores chunks later than the other replicas, so sites avoid it: check its network and disk.",
                 node.name

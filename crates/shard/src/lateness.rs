@@ -8,8 +8,8 @@ use moefed_protocol::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The weight of one copy in the moving average. Six consecutive late copies make a replica late.
-const SAMPLE_WEIGHT: f32 = 0.125;
+/// The weight of one copy in the moving average. Three consecutive late copies make a replica late.
+const SAMPLE_WEIGHT: f32 = 0.25;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 
 /// For each replica, the moving average of the fraction of its copies that were late, and the time of the last copy.

@@ -19,7 +19,7 @@ use crate::{ClientError, Result};
 const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 /// A bulk connection that has answered within this time is assumed to be open.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(30);
-/// How long a node that has delayed a transfer is avoided.
+/// How long a node is avoided after a hedged attempt has overtaken it.
 const SLOW_MARK_LIFETIME: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -135,18 +135,8 @@ impl Endpoints {
             || !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME)
     }
 
-    /// At most a third of the endpoints are marked at a time, which bounds the bytes that false alarms resend.
     pub fn mark_slow(&mut self, index: EndpointIndex) {
-        let is_marked = |entry: &&Endpoint| !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME);
-        if !self.is_slow(index) && self.entries.iter().filter(is_marked).count() < self.entries.len() / 3 {
-            tracing::debug!(address = %self.entries[index].address, "node delays transfers");
-            self.entries[index].marked_slow_at = Some(Instant::now());
-        }
-    }
-
-    /// Returns whether no other endpoint has a transfer in flight.
-    pub fn has_all_transfers(&self, index: EndpointIndex) -> bool {
-        self.iterate_current().all(|other| other == index || Arc::strong_count(&self.entries[other].transfers) == 1)
+        self.entries[index].marked_slow_at = Some(Instant::now());
     }
 
     pub fn set_slow_nodes(&mut self, nodes: BTreeSet<NodeId>) {

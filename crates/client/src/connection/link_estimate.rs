@@ -25,8 +25,6 @@ pub(super) struct LinkEstimate {
     pub mean_rate: Option<f64>,
     delivered_bytes: u64,
     pub delivered_at: Option<Instant>,
-    /// The latest start of any delivered transfer. An outstanding transfer that started earlier has been overtaken.
-    pub latest_delivered_start: Option<Instant>,
     pub in_flight_bytes: u64,
     /// When the link will have carried all that has been started.
     busy_until: Instant,
@@ -48,7 +46,6 @@ impl LinkEstimate {
             mean_rate: None,
             delivered_bytes: 0,
             delivered_at: None,
-            latest_delivered_start: None,
             in_flight_bytes: 0,
             busy_until: Instant::now(),
             idle_duration: Duration::ZERO,
@@ -106,7 +103,6 @@ impl LinkEstimate {
         let now = Instant::now();
         self.delivered_bytes += byte_count;
         self.delivered_at = Some(now);
-        self.latest_delivered_start = self.latest_delivered_start.max(Some(start.time));
         let lifetime = (now - start.time).max(Duration::from_millis(1));
         let sample = (self.delivered_bytes - start.delivered_bytes) as f64 / lifetime.as_secs_f64();
         self.current_peak = self.current_peak.max(sample);

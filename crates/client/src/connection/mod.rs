@@ -1,8 +1,10 @@
 //! Requests to a cluster, with failover between its nodes.
 //!
 //! [`retry`] drives one request, [`endpoints`] chooses the node for each attempt, [`probe`] finds out whether a silent
-//! node is down, and [`window`] keeps the link busy with a set of transfers, at the rate of [`link_estimate`].
+//! node is down, [`early_hedge`] whether it is slow, and [`window`] keeps the link busy with a set of transfers,
+//! at the rate of [`link_estimate`].
 
+mod early_hedge;
 mod endpoints;
 mod link_estimate;
 mod probe;
@@ -23,6 +25,7 @@ use moefed_protocol::config::{ConnectionConfig, Token};
 use moefed_protocol::{Hash, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::endpoints::{EndpointIndex, Endpoints};
@@ -42,6 +45,7 @@ pub(crate) struct Connection {
     /// The highest ledger index that any response has reported.
     log_index: AtomicU64,
     endpoints: Mutex<Endpoints>,
+    early_hedge_permits: Arc<Semaphore>,
     uplink: Mutex<LinkEstimate>,
     downlink: Mutex<LinkEstimate>,
 }
@@ -75,6 +79,7 @@ impl Connection {
             token_hash: token.compute_hash(),
             log_index: AtomicU64::new(0),
             endpoints: Mutex::new(endpoints),
+            early_hedge_permits: Arc::new(Semaphore::new(early_hedge::PERMIT_COUNT)),
             uplink: Mutex::new(LinkEstimate::new(Direction::Upload)),
             downlink: Mutex::new(LinkEstimate::new(Direction::Download)),
         }))

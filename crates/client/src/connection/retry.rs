@@ -1,7 +1,8 @@
 //! Drives one request to its response: failover, hedging, backoff and the timeout.
 //!
 //! An attempt ends when it fails or its node is found to be down. One that is merely silent keeps running while a
-//! hedged attempt starts on another node, which is what gets a request past a paused node behind a load balancer.
+//! hedged attempt starts on another node, which is what gets a request past a slow node, or a paused one behind a load
+//! balancer.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,6 +17,7 @@ use moefed_platform::{TransferProgress, TransportError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::early_hedge::EarlyHedge;
 use super::endpoints::EndpointIndex;
 use super::link_estimate::LinkEstimate;
 use super::{Connection, Direction, Request, parse_response};
@@ -35,9 +37,6 @@ const CONTROL_PROBE_DELAY: Duration = Duration::from_millis(350);
 const TRANSFER_PROBE_DELAY: Duration = Duration::from_millis(650);
 /// An attempt without progress for this long, plus the time that the link explains, is hedged.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// A node that leaves the link idle for this long, plus two round trips, is slow. An attempt of that age is hedged
-/// when its node turns out to be slow.
-const SLOW_NODE_DELAY: Duration = Duration::from_millis(200);
 
 type AttemptResult = Result<http::Response<Bytes>, TransportError>;
 
@@ -64,6 +63,7 @@ struct RequestDriver<'a> {
     tried: Vec<EndpointIndex>,
     failure_count: u32,
     hedge_count: u32,
+    early_hedge: Option<EarlyHedge>,
     retry_at: Instant,
     /// The longest queue that the request has been part of. The queue drains while the request is still in it.
     max_queued_bytes: u64,
@@ -85,6 +85,7 @@ impl Connection {
             tried: Vec::new(),
             failure_count: 0,
             hedge_count: 0,
+            early_hedge: None,
             retry_at: now,
             max_queued_bytes: 0,
             max_byte_count: 0,
@@ -93,7 +94,7 @@ impl Connection {
         };
         loop {
             driver.max_queued_bytes = driver.max_queued_bytes.max(driver.get_queued_bytes());
-            if driver.is_attempt_due() {
+            if driver.is_attempt_due() || driver.begin_early_hedge() {
                 // Before every attempt: the nodes that still seem up may all be outside the quorum.
                 self.start_rechecks();
                 driver.start_attempt();
@@ -109,7 +110,10 @@ impl Connection {
                 Some(Ok(Err(ClientError::Api(error)))) if error.code.is_retryable() => {
                     driver.record_failure(error.message, error.retry_after_ms.map(Duration::from_millis));
                 }
-                Some(Ok(final_result)) => return final_result,
+                Some(Ok(final_result)) => {
+                    driver.end_early_hedge();
+                    return final_result;
+                }
                 Some(Err(error)) => driver.record_failure(error.to_string(), None),
                 None => driver.check_attempts(),
             }
@@ -130,30 +134,33 @@ impl RequestDriver<'_> {
     }
 
     fn is_attempt_due(&self) -> bool {
-        Instant::now() >= self.retry_at && self.attempts.iter().all(|attempt| self.should_hedge(attempt))
+        let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay();
+        Instant::now() >= self.retry_at && self.attempts.iter().all(is_silent)
     }
 
-    fn should_hedge(&self, attempt: &Attempt) -> bool {
+    fn get_hedge_delay(&self) -> Duration {
+        let round_trip = self.connection.endpoints.lock().get_round_trip();
         let link_duration = 2 * self.link.lock().estimate_duration(self.max_queued_bytes);
-        let endpoints = self.connection.endpoints.lock();
-        let round_trip = endpoints.get_round_trip();
-        if !attempt.was_slow && endpoints.is_slow(attempt.endpoint) {
-            return attempt.started_at.elapsed() >= SLOW_NODE_DELAY + 2 * round_trip;
-        }
-        let delay = (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6));
-        attempt.progressed_at.elapsed() >= self.request.server_wait + delay
+        self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
     }
 
-    /// Marks the node of a transfer as slow if the link has been idle while it was outstanding, unless the other nodes
-    /// may be just as slow.
-    fn detect_slow_node(&self, attempt: &Attempt) {
-        let (link, mut endpoints) = (self.link.lock(), self.connection.endpoints.lock());
-        let idle_duration = link.get_idle_duration() - attempt.initial_idle_duration;
-        let is_overtaken = link.latest_delivered_start > Some(attempt.started_at);
-        if idle_duration >= SLOW_NODE_DELAY + 2 * endpoints.get_round_trip()
-            && (is_overtaken || endpoints.has_all_transfers(attempt.endpoint))
-        {
-            endpoints.mark_slow(attempt.endpoint);
+    /// Returns whether an early hedge is due. A request without a payload gets one only if its node is known to be slow,
+    /// because repeating begins and commits would add to the load of a busy ledger.
+    fn begin_early_hedge(&mut self) -> bool {
+        let ([attempt], 0, None) = (&self.attempts[..], self.hedge_count, &self.early_hedge) else { return false };
+        let is_newly_slow = !attempt.was_slow && self.connection.endpoints.lock().is_slow(attempt.endpoint);
+        if is_newly_slow || self.request.get_direction().is_some() {
+            let idle_duration = self.link.lock().get_idle_duration() - attempt.initial_idle_duration;
+            self.early_hedge =
+                self.connection.begin_early_hedge(attempt.endpoint, attempt.started_at.elapsed(), idle_duration);
+        }
+        self.early_hedge.is_some()
+    }
+
+    fn end_early_hedge(&mut self) {
+        if let Some(hedge) = self.early_hedge.take() {
+            let has_overtaken = self.attempts.iter().any(|attempt| attempt.started_at < hedge.started_at);
+            self.connection.end_early_hedge(hedge, has_overtaken);
         }
     }
 
@@ -226,9 +233,6 @@ impl RequestDriver<'_> {
         let is_control = self.request.get_direction().is_none() && self.request.server_wait.is_zero();
         let base_probe_delay = if is_control { CONTROL_PROBE_DELAY } else { TRANSFER_PROBE_DELAY };
         for mut attempt in std::mem::take(&mut self.attempts) {
-            if self.request.get_direction().is_some() {
-                self.detect_slow_node(&attempt);
-            }
             let sent_bytes = attempt.progress.sent_bytes.load(Ordering::Relaxed);
             let received_bytes = attempt.progress.received_bytes.load(Ordering::Relaxed);
             let mut endpoints = self.connection.endpoints.lock();

@@ -18,6 +18,9 @@ use crate::Result;
 /// The node latency that leaves the link busy. It is also about how much link time a crash of the site wastes.
 const WINDOW_HORIZON: Duration = Duration::from_millis(700);
 const MAX_WINDOW_BYTES: u64 = 32 << 20;
+/// The upload window starts at this size and grows by the delivered bytes. All sites may start at once, so a rate that
+/// was measured while they were idle would overflow the nodes' buffers, and a refused chunk has to be sent again.
+const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 2 << 20;
 const MIN_TRANSFER_COUNT: usize = 3;
 const MAX_TRANSFER_COUNT: usize = 128;
 const PACING_GAIN: f64 = 3.0;
@@ -68,7 +71,11 @@ impl Connection {
         while items.len() + running.len() > 0 {
             let rate = estimate.lock().get_peak_rate();
             let horizon = WINDOW_HORIZON + 2 * self.endpoints.lock().get_round_trip();
-            let max_window_bytes = ((rate * horizon.as_secs_f64()) as u64).min(MAX_WINDOW_BYTES);
+            let limit_bytes = match direction {
+                Direction::Upload => MAX_WINDOW_BYTES.min(INITIAL_UPLOAD_WINDOW_BYTES + total_bytes),
+                Direction::Download => MAX_WINDOW_BYTES,
+            };
+            let max_window_bytes = limit_bytes.min((rate * horizon.as_secs_f64()) as u64);
             let has_capacity = running.len() < MIN_TRANSFER_COUNT
                 || (running.len() < MAX_TRANSFER_COUNT && window_bytes < max_window_bytes);
             let pacing_delay = Duration::from_secs_f64(last_bytes as f64 / (PACING_GAIN * rate));

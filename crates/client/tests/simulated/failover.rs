@@ -10,10 +10,10 @@ use crate::cluster::{
 };
 use crate::link::Fault;
 
-const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
+pub const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
 
 /// Submits every expert while `fault` runs, and returns the simulated seconds beyond the link time.
-async fn measure_overhead(
+pub async fn measure_overhead(
     cluster: &TestCluster,
     site: &TestSite,
     uplink_mbps: f64,

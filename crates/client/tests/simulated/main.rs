@@ -8,4 +8,5 @@ mod compatibility;
 mod downloads;
 mod failover;
 mod link;
+mod slow_nodes;
 mod submissions;

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tower_service::Service;
 
 use super::{SimulatedProcess, Simulation, get_current_process, wait_for_delay};
@@ -22,6 +22,9 @@ use crate::{TransferProgress, Transport, TransportError};
 
 /// Time after which a connection that carries nothing fails, like the keep-alive of the real transport.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// A message of at most this size has its own connection, and passes a link's queue within [`MAX_CONTROL_DELAY`].
+const MAX_CONTROL_BYTES: usize = 16 << 10;
+const MAX_CONTROL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkFaults {
@@ -56,7 +59,27 @@ struct Topology {
     listeners: BTreeMap<String, (SimulatedProcess, Weak<Handler>)>,
     /// The destination hosts that each source host cannot reach.
     blocked_routes: BTreeMap<String, BTreeSet<String>>,
+    limited_links: BTreeMap<String, LimitedLink>,
     faults: NetworkFaults,
+}
+
+/// One queue for all messages to and from a host.
+struct LimitedLink {
+    bytes_per_second: f64,
+    last_departure: Instant,
+}
+
+impl LimitedLink {
+    /// Returns when the message leaves the queue.
+    fn enqueue_message(&mut self, byte_count: usize) -> Instant {
+        let now = Instant::now();
+        if byte_count <= MAX_CONTROL_BYTES {
+            return self.last_departure.min(now + MAX_CONTROL_DELAY);
+        }
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
+        self.last_departure = self.last_departure.max(now) + duration;
+        self.last_departure
+    }
 }
 
 /// A message that meets a partition is delivered if the partition heals before the keep-alive timeout, as with TCP.
@@ -110,6 +133,12 @@ impl SimulatedNetwork {
         self.0.topology.lock().faults = faults;
     }
 
+    /// Limits the body bytes that `host` sends and receives together.
+    pub fn limit_link(&self, host: &str, bytes_per_second: f64) {
+        let link = LimitedLink { bytes_per_second, last_departure: Instant::now() };
+        self.0.topology.lock().limited_links.insert(host.into(), link);
+    }
+
     /// Stops the requests and the replies that `source_host` sends to `destination_host`, but not the reverse.
     pub fn block_route(&self, source_host: &str, destination_host: &str) {
         self.0.topology.lock().blocked_routes.entry(source_host.into()).or_default().insert(destination_host.into());
@@ -131,7 +160,14 @@ impl SimulatedNetwork {
     }
 
     /// Waits for the transit of one message. Returns false when the sender should see it fail.
-    async fn carry_message(&self, source_host: &str, destination_host: &str) -> bool {
+    async fn carry_message(&self, source_host: &str, destination_host: &str, byte_count: usize) -> bool {
+        for host in [source_host, destination_host] {
+            let departure =
+                self.0.topology.lock().limited_links.get_mut(host).map(|link| link.enqueue_message(byte_count));
+            if let Some(departure) = departure {
+                sleep_until(departure).await;
+            }
+        }
         let (simulation, faults) = (&self.0.simulation, self.0.topology.lock().faults);
         let is_stalled = simulation.choose_bool(faults.stall_probability);
         wait_for_delay(simulation.choose_duration(if is_stalled { faults.max_stall } else { faults.max_delay })).await;
@@ -157,7 +193,7 @@ impl SimulatedNetwork {
     /// dropped if the connection breaks.
     async fn deliver_request(self, source_host: Arc<str>, request: Request<Bytes>, mut reply: ReplySender) {
         let address = request.uri().authority().expect("a request has an authority").clone();
-        if !self.carry_message(&source_host, address.host()).await {
+        if !self.carry_message(&source_host, address.host(), request.body().len()).await {
             return drop(reply.send(Err(TransportError::Interrupted(format!("{address}: request lost")))));
         }
         let listener = self.0.topology.lock().listeners.get(address.as_str()).cloned();
@@ -213,7 +249,7 @@ impl Transport for SimulatedTransport {
             return Err(TransportError::Interrupted(format!("{address}: the server has ended")));
         };
         let response = result?;
-        if !network.carry_message(address.host(), &self.host).await {
+        if !network.carry_message(address.host(), &self.host, response.body().len()).await {
             return Err(TransportError::Interrupted(format!("{address}: reply lost")));
         }
         if let Some(progress) = progress {

@@ -1,0 +1,55 @@
+//! Tells a slow node from an overloaded cluster, by repeating a request on another node while the link is idle.
+//!
+//! If the repetition is much faster, the first node is slow and is avoided. Otherwise the bytes were wasted, and further
+//! repetitions are rationed. journal/slow-nodes.md has the measurements.
+
+use std::time::Duration;
+
+use moefed_platform::process::spawn;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep};
+
+use super::Connection;
+use super::endpoints::EndpointIndex;
+
+pub(super) const PERMIT_COUNT: usize = 3;
+/// An attempt is hedged once the link has been idle for this long, plus two round trips.
+const MAX_IDLE_DURATION: Duration = Duration::from_millis(200);
+/// How long a hedge that gained nothing keeps its permit.
+const PENALTY_DURATION: Duration = Duration::from_secs(3);
+
+pub(super) struct EarlyHedge {
+    suspect: EndpointIndex,
+    pub started_at: Instant,
+    /// The age of the suspect's attempt at `started_at`.
+    suspect_age: Duration,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Connection {
+    /// Returns a hedge if one is due for an attempt at `suspect`, during which the link was idle for `idle_duration`.
+    pub(super) fn begin_early_hedge(
+        &self,
+        suspect: EndpointIndex,
+        suspect_age: Duration,
+        idle_duration: Duration,
+    ) -> Option<EarlyHedge> {
+        if idle_duration < MAX_IDLE_DURATION + 2 * self.endpoints.lock().get_round_trip() {
+            return None;
+        }
+        let permit = self.early_hedge_permits.clone().try_acquire_owned().ok()?;
+        Some(EarlyHedge { suspect, started_at: Instant::now(), suspect_age, permit })
+    }
+
+    /// `has_overtaken` states whether the request was answered while the suspect's attempt was still outstanding.
+    pub(super) fn end_early_hedge(&self, hedge: EarlyHedge, has_overtaken: bool) {
+        if has_overtaken && hedge.started_at.elapsed() < hedge.suspect_age {
+            self.endpoints.lock().mark_slow(hedge.suspect);
+        } else {
+            spawn(async move {
+                sleep(PENALTY_DURATION).await;
+                drop(hedge.permit);
+            });
+        }
+    }
+}

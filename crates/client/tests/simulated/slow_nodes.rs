@@ -1,0 +1,75 @@
+//! A node that is slow but answers delays a site once, and only briefly.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{EXPERT_COUNT, NODE_COUNT, TestCluster, create_input, run_with_cluster};
+use crate::failover::{CHUNK_COUNT, measure_overhead};
+
+/// The node's share of one submission takes more than 10 s at this rate.
+const SLOW_BYTES_PER_SECOND: f64 = 1e5;
+
+/// Uploads from site "south" until the status names node `name` as slow, and publishes the round.
+async fn expose_slow_node(cluster: &TestCluster, name: &str) {
+    cluster.network.limit_link(name, SLOW_BYTES_PER_SECOND);
+    cluster.publish_round(0..EXPERT_COUNT).await;
+    let problems = cluster.admin.get_status().await.unwrap().problems;
+    let slow_nodes: Vec<_> = problems.iter().filter_map(|problem| problem.split_once(" stores chunks later")).collect();
+    assert!(matches!(slow_nodes[..], [(slow_name, _)] if slow_name == name), "{problems:?}");
+}
+
+#[test]
+fn any_node_that_becomes_slow_during_an_upload_costs_less_than_a_second() {
+    for index in 0..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            let fault = async {
+                sleep(Duration::from_millis(200)).await;
+                cluster.network.limit_link(&format!("node-{index}"), SLOW_BYTES_PER_SECOND);
+            };
+            let overhead = measure_overhead(&cluster, &cluster.create_site("north"), 20.0, 30, fault).await;
+            assert!(overhead < 1.0, "{overhead} s with node {index}");
+        });
+    }
+}
+
+#[test]
+fn download_leaves_a_slow_node_that_the_cluster_has_not_noticed() {
+    for index in 0..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            let north = cluster.create_site("north");
+            north.link.set_shape(20.0, 30);
+            let site = north.open().await;
+            site.get_layout().await.unwrap();
+            cluster.network.limit_link(&format!("node-{index}"), SLOW_BYTES_PER_SECOND);
+            let started_at = Instant::now();
+            site.sync(None).await.unwrap();
+            assert!(started_at.elapsed() < Duration::from_secs(1), "{:?} with node {index}", started_at.elapsed());
+            cluster.verify_weights(&site, 0, None).await;
+        });
+    }
+}
+
+#[test]
+fn site_sends_no_chunk_to_a_node_that_another_site_has_exposed_as_slow() {
+    run_with_cluster(async |cluster| {
+        expose_slow_node(&cluster, "node-3").await;
+        let north = cluster.create_site("north");
+        north.open().await.submit(create_input(1, 0..EXPERT_COUNT, 1)).await.unwrap();
+        let uploads: Vec<_> =
+            north.link.take_requests().into_iter().filter(|request| request.contains("PUT")).collect();
+        assert_eq!(uploads.len(), CHUNK_COUNT);
+        assert!(uploads.iter().all(|request| !request.contains("//node-3:")), "{uploads:?}");
+    });
+}
+
+#[test]
+fn slow_ledger_leader_transfers_its_leadership_and_catches_up_later() {
+    run_with_cluster(async |cluster| {
+        let slow_leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
+        expose_slow_node(&cluster, &slow_leader).await;
+        sleep(Duration::from_secs(6)).await;
+        assert_ne!(cluster.admin.get_status().await.unwrap().ledger_leader.unwrap(), slow_leader);
+        cluster.wait_until_ready().await;
+    });
+}
