@@ -69,13 +69,14 @@ def run_workload(arguments: argparse.Namespace, directory: Path) -> None:
 
     with ExitStack() as stack:
         for index in range(arguments.nodes):
-            limit_link(index, arguments.node_mbps, arguments.node_mbps)
             command = f"ip netns exec node-{index} {format_role('node', f'node-{index}')} --name node-{index}"
-            stack.callback(stack.enter_context(subprocess.Popen(command.split())).terminate)
+            stack.callback(stack.enter_context(subprocess.Popen(command.split(), stdout=subprocess.DEVNULL)).terminate)
         run_command(format_role("create", None))
         sites = stack.enter_context(subprocess.Popen(format_role("sites", "sites").split(), stdout=subprocess.PIPE))
         stack.callback(sites.terminate)
         assert sites.stdout and sites.stdout.readline() == b"ready\n"
+        for index, mbps in enumerate(arguments.node_mbps):
+            limit_link(index, mbps, mbps)
         for index in select_slow_nodes(arguments, directory):
             limit_link(index, None if arguments.outbound_only else arguments.slow_mbps, arguments.slow_mbps)
         run_command(format_role("observe", "observer") + (" --close-early" if arguments.close_early else ""))
@@ -100,7 +101,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--nodes", type=int, default=6)
-    parser.add_argument("--node-mbps", type=int, help="the link of the other nodes; default: unlimited")
+    parser.add_argument("--node-mbps", type=json.loads, default=[], help="a JSON list of each node's link rate")
     parser.add_argument("--slow", choices=["none", "leader", "follower", "two"], default="follower")
     parser.add_argument("--slow-mbps", type=int, default=160)
     parser.add_argument("--outbound-only", action="store_true")

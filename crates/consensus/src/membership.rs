@@ -5,7 +5,6 @@
 //! and every possible candidate are always marked electable. Recovery depends on that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, RaftMetrics};
@@ -19,8 +18,6 @@ use crate::{Member, StateMachine};
 
 /// A node that is at most this many entries behind has caught up.
 pub(crate) const MAX_LAG_ENTRY_COUNT: u64 = 512;
-/// Limits the transfers of leadership when overload makes one node after another slow.
-const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq)]
 enum Step {
@@ -145,11 +142,10 @@ impl<M: StateMachine> Node<M> {
             .or_else(|| self.find_faster_voter(membership, current_ids).map(Step::TransferLeadership))
     }
 
-    /// Returns `None` unless this node is slow and has led for [`MIN_LEADERSHIP_DURATION`].
+    /// Returns `None` unless this node is slow.
     fn find_faster_voter(&self, membership: &Membership, current_ids: &BTreeSet<u32>) -> Option<u32> {
         let slow_node_ids = self.slow_node_ids.lock();
-        if !slow_node_ids.contains(&self.config.node_id) || self.storage.log.get_ballot_age() < MIN_LEADERSHIP_DURATION
-        {
+        if !slow_node_ids.contains(&self.config.node_id) {
             return None;
         }
         membership.voter_ids().find(|node_id| current_ids.contains(node_id) && !slow_node_ids.contains(node_id))

@@ -23,6 +23,11 @@ pub(crate) struct SlowNodes {
 }
 
 impl SlowNodes {
+    /// Yields the slow nodes, and those that would be slow if their replica set had no slower one.
+    pub fn iterate_reported(&self) -> impl Iterator<Item = NodeId> {
+        self.tick_counts.keys().copied()
+    }
+
     /// Returns the state one tick later. `late_replicas` yields a node once for each node that reports it as late.
     pub fn compute_next(&self, late_replicas: impl Iterator<Item = NodeId>, stripes: &[StripePlacement]) -> Self {
         let mut report_counts = BTreeMap::<NodeId, usize>::new();

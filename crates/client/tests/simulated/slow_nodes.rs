@@ -68,7 +68,7 @@ fn slow_ledger_leader_transfers_its_leadership_and_catches_up_later() {
     run_with_cluster(async |cluster| {
         let slow_leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
         expose_slow_node(&cluster, &slow_leader).await;
-        sleep(Duration::from_secs(6)).await;
+        sleep(Duration::from_secs(1)).await;
         assert_ne!(cluster.admin.get_status().await.unwrap().ledger_leader.unwrap(), slow_leader);
         cluster.wait_until_ready().await;
     });

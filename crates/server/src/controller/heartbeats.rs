@@ -88,7 +88,8 @@ impl Controller {
         view.slow_nodes = self.context.ledger.read(|ledger| {
             previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
         });
-        self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.nodes.iter().map(|node| node.0).collect());
+        // No reported node is a successor, so the leadership does not alternate when all nodes are overloaded.
+        self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.iterate_reported().map(|node| node.0).collect());
         let view = Arc::new(view);
         for node in recipients {
             spawn(self.clone().send_heartbeat(node, view.clone()));
