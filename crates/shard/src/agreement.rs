@@ -17,7 +17,7 @@ use crate::peer_api::REPORT_HASHES;
 use crate::publisher::ReportRequest;
 
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(2);
-const POLL_DELAY: Duration = Duration::from_millis(100);
+const POLL_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoundHashes {

@@ -16,11 +16,10 @@ use crate::cache::Cache;
 use crate::ledger_view::{LedgerReader, get_layout};
 use crate::peer_api::format_read_operation;
 use crate::peers::Peers;
+use crate::weights::Weights;
 
-/// Holds the bases that base-aware chunks are decoded against, and the versions that downloads are encoded from.
-const WEIGHTS_CACHE_BYTES: usize = 160 << 20;
-
-pub(crate) type Weights = Arc<Vec<f32>>;
+/// With the connections and the store's buffers, this keeps a node within 512 MB beyond its sums.
+const CACHE_BYTES: usize = 288 << 20;
 
 /// A chunk of `submission` or, without one, a stripe's weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,28 +61,19 @@ impl fmt::Display for BlobId {
     }
 }
 
-/// Lets the store write cached weights without a copy.
-struct WeightsBytes(Weights);
-
-impl AsRef<[u8]> for WeightsBytes {
-    fn as_ref(&self) -> &[u8] {
-        bytemuck::cast_slice(&self.0)
-    }
-}
-
 pub(crate) struct Blobs {
     node_id: NodeId,
     store: Store,
     ledger: LedgerReader,
     peers: Arc<Peers>,
-    pub weights_cache: Cache<BlobKey, Weights>,
+    /// Holds the bases that chunks are decoded against, the versions that downloads are encoded from, and downloads.
+    pub cache: Cache,
     pub repaired_count: AtomicU64,
 }
 
 impl Blobs {
     pub fn new(node_id: NodeId, store: Store, ledger: LedgerReader, peers: Arc<Peers>) -> Self {
-        let weights_cache = Cache::new(WEIGHTS_CACHE_BYTES);
-        Self { node_id, store, ledger, peers, weights_cache, repaired_count: AtomicU64::new(0) }
+        Self { node_id, store, ledger, peers, cache: Cache::new(CACHE_BYTES), repaired_count: AtomicU64::new(0) }
     }
 
     /// Stores `data`, which has been verified against `blob.hash`, durably.
@@ -95,13 +85,14 @@ impl Blobs {
     }
 
     pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
-        self.weights_cache.insert(BlobKey::Weights { stripe, hash }, 4 * weights.len(), weights.clone());
-        self.put_blob(BlobId::for_weights(stripe, hash), Bytes::from_owner(WeightsBytes(weights))).await
+        let data = weights.into_bytes();
+        self.cache.insert(BlobKey::Weights { stripe, hash }, data.clone());
+        self.put_blob(BlobId::for_weights(stripe, hash), data).await
     }
 
     /// Makes the weights `hash` the first to leave the cache.
     pub fn demote_weights(&self, stripe: StripeIndex, hash: Hash) {
-        self.weights_cache.demote(&BlobKey::Weights { stripe, hash });
+        self.cache.demote(&BlobKey::Weights { stripe, hash });
     }
 
     pub async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
@@ -138,11 +129,9 @@ impl Blobs {
 
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
         let parameter_count = self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
-        let load = async {
-            let data = self.load_blob(BlobId::for_weights(stripe, hash)).await?;
-            Ok(Arc::new(run_sized_compute(data.len(), move || bytemuck::pod_collect_to_vec(&data)).await))
-        };
-        self.weights_cache.get_or_load(BlobKey::Weights { stripe, hash }, 4 * parameter_count, load).await
+        let blob = BlobId::for_weights(stripe, hash);
+        let load = async { Ok(Weights::from_blob(self.load_blob(blob).await?).into_bytes()) };
+        self.cache.get_or_load(blob.get_key(), 4 * parameter_count, load).await.map(Weights::from_aligned_bytes)
     }
 
     pub async fn load_version_weights(&self, stripe: StripeIndex, version: Version) -> Result<Weights, ApiError> {

@@ -66,7 +66,7 @@ impl Chunk {
                 buffer.resize(parameter_count, 0.0);
             }
             let deltas = &mut buffer[..parameter_count];
-            moefed_codec::decode_delta(&encoded, base.as_deref().map(Vec::as_slice), deltas).map(|()| consume(deltas))
+            moefed_codec::decode_delta(&encoded, base.as_deref(), deltas).map(|()| consume(deltas))
         };
         let result = run_sized_compute(4 * parameter_count, move || DECODE_BUFFER.with_borrow_mut(decode)).await;
         result

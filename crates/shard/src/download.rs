@@ -1,6 +1,7 @@
 //! Serves published weights, encoded against the stripe that the site holds.
 //!
-//! Each variant is encoded once per node: concurrent requests share one encoding, and the store keeps it for later ones.
+//! Concurrent requests share one encoding, and the cache keeps it for later ones. If the model is too large for the
+//! cache, the store keeps it too.
 
 use std::sync::atomic::Ordering;
 
@@ -16,11 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Shard;
 use crate::blobs::BlobId;
-use crate::cache::Cache;
 use crate::ledger_view::{find_retained_weights, get_layout};
 use crate::peer_api::ENCODE_WEIGHTS;
-
-const DOWNLOAD_CACHE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct DownloadRequest {
@@ -28,15 +26,6 @@ pub(crate) struct DownloadRequest {
     hash: Hash,
     held: Option<Hash>,
     format: WeightsFormat,
-}
-
-/// Encoded stripes. The `variant` of a key is the hash of its [`DownloadRequest`].
-pub(crate) struct Downloads(pub Cache<BlobKey, Bytes>);
-
-impl Default for Downloads {
-    fn default() -> Self {
-        Self(Cache::new(DOWNLOAD_CACHE_BYTES))
-    }
 }
 
 fn encode_download(weights: &[f32], held: Option<&[f32]>, format: WeightsFormat) -> Vec<u8> {
@@ -73,7 +62,7 @@ impl Shard {
             return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has no bf16 format")));
         }
         let request = DownloadRequest { stripe, hash, held, format };
-        let encoded = if placement.is_held_by(self.node_id) {
+        let encoded = if placement.is_held_by(self.node_id) && !self.is_merge_pending(stripe, hash) {
             self.load_download(request).await?
         } else {
             let body = Bytes::from(encode_message(&request));
@@ -82,6 +71,14 @@ impl Shard {
         };
         self.reporter.served_weights_bytes.fetch_add(encoded.len() as u64, Ordering::Relaxed);
         Ok(encoded)
+    }
+
+    /// Returns whether the other replicas have published the weights `hash`, and this one is about to compute them.
+    fn is_merge_pending(&self, stripe: StripeIndex, hash: Hash) -> bool {
+        let key = BlobKey::Weights { stripe, hash };
+        self.publisher.is_computing(self.ledger.read(Ledger::get_latest_version))
+            && !self.blobs.cache.contains(&key)
+            && !self.store.contains(&key)
     }
 
     pub(crate) async fn serve_forwarded_download(&self, request: DownloadRequest) -> Result<Bytes, ApiError> {
@@ -102,6 +99,8 @@ impl Shard {
             if let Some(encoded) = self.store.get(&key).await {
                 return Ok(encoded);
             }
+            // A cache that has lost the weights will lose their encoding too.
+            let should_store = !self.blobs.cache.contains(&BlobKey::Weights { stripe, hash });
             let weights = self.blobs.load_weights(stripe, hash).await?;
             let held = match request.held {
                 // The held stripe only saves bytes, so the download goes on without it.
@@ -109,18 +108,20 @@ impl Shard {
                 None => None,
             };
             let (checksum, encoded) = run_sized_compute(4 * parameter_count, move || {
-                let encoded = encode_download(&weights, held.as_deref().map(Vec::as_slice), format);
-                (Hash::compute(&encoded), Bytes::from(encoded.into_boxed_slice()))
+                let encoded = encode_download(&weights, held.as_deref(), format);
+                (should_store.then(|| Hash::compute(&encoded)), Bytes::from(encoded.into_boxed_slice()))
             })
             .await;
             if let Some(held) = request.held {
                 self.blobs.demote_weights(stripe, held);
             }
-            let (store, stored) = (self.store.clone(), encoded.clone());
-            // If the disk is full, the next cache miss encodes the stripe again.
-            spawn(async move { store.put(key, checksum, stored).await });
+            if let Some(checksum) = checksum {
+                let (store, stored) = (self.store.clone(), encoded.clone());
+                // If the disk is full, the next cache miss encodes the stripe again.
+                spawn(async move { store.put(key, checksum, stored).await });
+            }
             Ok(encoded)
         };
-        self.downloads.0.get_or_load(key, 4 * parameter_count, load).await
+        self.blobs.cache.get_or_load(key, 4 * parameter_count, load).await
     }
 }

@@ -25,6 +25,7 @@ mod report;
 mod scrub;
 mod sums;
 mod upload;
+mod weights;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -37,7 +38,7 @@ use moefed_store::Store;
 
 pub use crate::agreement::RoundHashes;
 use crate::blobs::Blobs;
-use crate::download::Downloads;
+pub use crate::cache::CacheReservation;
 pub use crate::durability::Durability;
 use crate::ledger_view::LedgerReader;
 pub use crate::ledger_view::LedgerView;
@@ -61,7 +62,6 @@ pub struct Shard {
     blobs: Arc<Blobs>,
     sums: Arc<Sums>,
     publisher: Arc<Publisher>,
-    downloads: Arc<Downloads>,
     reporter: Arc<Reporter>,
     magnitudes: Arc<Magnitudes>,
 }
@@ -77,7 +77,6 @@ impl Shard {
             blobs: Arc::new(Blobs::new(node_id, store.clone(), ledger.clone(), peers.clone())),
             sums: Arc::new(Sums::new(resources.sum_memory_bytes)),
             publisher: Arc::default(),
-            downloads: Arc::default(),
             reporter: Arc::default(),
             magnitudes: Arc::default(),
             store,
@@ -101,6 +100,11 @@ impl Shard {
     /// be repeated until the result changes.
     fn get_revisions(&self) -> (u64, u64) {
         (self.ledger.get_applied_index(), self.store.get_revision())
+    }
+
+    /// Shrinks the cache by `size_bytes` of a request body, so that the node's memory does not grow with its load.
+    pub fn reserve_cache_bytes(&self, size_bytes: usize) -> CacheReservation {
+        self.blobs.cache.reserve_bytes(size_bytes)
     }
 
     /// Sets the nodes that are believed to be down. They are tried last and not waited for; no result depends on it.

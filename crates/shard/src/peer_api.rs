@@ -50,6 +50,7 @@ impl Shard {
     pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ApiError> {
         match operation.split('/').collect::<Vec<_>>()[..] {
             ["store", stripe, hash, ref submission @ ..] => {
+                let _reservation = self.reserve_cache_bytes(body.len());
                 self.accept_replicated_blob(parse_blob(stripe, hash, submission)?, body).await?;
                 Ok(Bytes::new())
             }

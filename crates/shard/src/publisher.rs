@@ -2,6 +2,9 @@
 //!
 //! One task does both, so the sums never serve two rounds at once. A hash is reported only while its weights are
 //! durable on this node.
+//!
+//! A publication needs only a majority of each stripe's replicas. A node therefore first merges the stripes in whose
+//! leading majority it is, reports them, and merges the remaining third afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,15 +14,16 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_ledger::Ledger;
 use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
-use moefed_protocol::{ApiError, Hash, ModelLayout, StripeIndex, Version};
+use moefed_protocol::{ApiError, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, Version};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use crate::Shard;
-use crate::blobs::{BlobId, Weights};
+use crate::blobs::BlobId;
 use crate::chunk::Chunk;
 use crate::ledger_view::{HeldStripes, get_layout};
 use crate::sums::{ChunkSet, Operation, RunningSum, SharedSum, SumRound};
+use crate::weights::Weights;
 
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -38,12 +42,20 @@ pub(crate) struct ReportRequest {
     pub stripes_to_rebuild: BTreeSet<StripeIndex>,
 }
 
+/// The stripes of a round that have been attempted at least once.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Attempted {
+    #[default]
+    Nothing,
+    LeadingStripes,
+    AllStripes,
+}
+
 #[derive(Default)]
 struct Results {
     round: Version,
     hashes: BTreeMap<StripeIndex, Hash>,
-    /// Every stripe has been attempted at least once.
-    is_attempted: bool,
+    attempted: Attempted,
 }
 
 #[derive(Default)]
@@ -55,8 +67,18 @@ impl Publisher {
     /// Returns whether this node is still computing `version`, in which case fetching its weights would be wasted.
     pub fn is_computing(&self, version: Version) -> bool {
         let results = self.results.borrow();
-        results.round == version && version > Version(0) && !results.is_attempted
+        results.round == version && version > Version(0) && results.attempted < Attempted::AllStripes
     }
+
+    fn record_attempt(&self, attempted: Attempted) {
+        self.results.send_modify(|results| results.attempted = attempted.max(results.attempted));
+    }
+}
+
+/// Returns whether `node` is in the shortest prefix of the stripe's holders that is a majority.
+fn is_in_leading_majority(placement: &StripePlacement, node: NodeId) -> bool {
+    let iterate_predecessors = || placement.iterate_holders().take_while(|holder| *holder != node);
+    !placement.has_majority(|holder| iterate_predecessors().any(|predecessor| predecessor == holder))
 }
 
 /// The chunks that each stripe of this node should contain in one round.
@@ -182,7 +204,7 @@ impl Shard {
             if let Some(plan) = self.plan_round(round) {
                 self.compute_stripes(plan).await;
             }
-            self.publisher.results.send_modify(|results| results.is_attempted = true);
+            self.publisher.record_attempt(Attempted::AllStripes);
             if tokio::time::timeout(RETRY_DELAY, self.ledger.wait_for(find_published)).await.is_ok() {
                 break;
             }
@@ -195,17 +217,39 @@ impl Shard {
         }
     }
 
-    async fn compute_stripes(&self, plan: RoundPlan) {
+    async fn compute_stripes(&self, mut plan: RoundPlan) {
         self.sums.begin_round(plan.round);
+        let durable_hashes = self.list_durable_hashes(plan.round.round);
+        plan.targets.retain(|stripe, _| !durable_hashes.contains_key(stripe));
+        let (leading_targets, other_targets) = self.ledger.read(|ledger| {
+            let is_leading = |stripe| is_in_leading_majority(ledger.get_placement().get_stripe(stripe), self.node_id);
+            plan.targets.into_iter().partition(|(stripe, _)| is_leading(*stripe))
+        });
+        let mut errors = self.compute_targets(&plan.layout, plan.round, leading_targets).await;
+        self.publisher.record_attempt(Attempted::LeadingStripes);
+        errors.extend(self.compute_targets(&plan.layout, plan.round, other_targets).await);
+        if let Some(error) = errors.first()
+            && self.publisher.is_computing(plan.round.round)
+        {
+            tracing::warn!(%error, round = %plan.round.round, stripe_count = errors.len(), "cannot compute weights");
+        }
+    }
+
+    /// Merges each stripe, stores its weights and records their hash. Returns the errors of the stripes that failed.
+    async fn compute_targets(
+        &self,
+        layout: &Arc<ModelLayout>,
+        round: SumRound,
+        targets: BTreeMap<StripeIndex, ChunkSet>,
+    ) -> Vec<ApiError> {
         let unsynced_bytes = Arc::new(Semaphore::new(UNSYNCED_WEIGHTS_BYTES));
         let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
-        let durable_hashes = self.list_durable_hashes(plan.round.round);
         let mut tasks = Vec::new();
-        for (stripe, target) in plan.targets.into_iter().filter(|(stripe, _)| !durable_hashes.contains_key(stripe)) {
-            let size_bytes = 4 * plan.layout.get_stripe(stripe).parameter_count as u32;
+        for (stripe, target) in targets {
+            let size_bytes = 4 * layout.get_stripe(stripe).parameter_count as u32;
             let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
             let merge_slot = merge_slots.clone().acquire_owned().await;
-            let (shard, layout, round) = (self.clone(), plan.layout.clone(), plan.round);
+            let (shard, layout) = (self.clone(), layout.clone());
             tasks.push(spawn(async move {
                 let sum = shard.sums.get_or_create(&layout, stripe, round.round);
                 let sum = sum.unwrap_or_else(|| RunningSum::create(&layout, stripe, round));
@@ -221,12 +265,7 @@ impl Shard {
                 Ok::<_, ApiError>(())
             }));
         }
-        let mut errors = futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err());
-        if let Some(error) = errors.next()
-            && !self.publisher.results.borrow().is_attempted
-        {
-            tracing::warn!(%error, round = %plan.round.round, stripe_count = 1 + errors.count(), "cannot compute weights");
-        }
+        futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err()).collect()
     }
 
     /// Lets the new weights displace their own base in the cache, not the base of a stripe that is yet to be merged. The
@@ -257,7 +296,7 @@ impl Shard {
             let (sum, target, base) = (sum.clone(), target.clone(), base.clone());
             let result = run_sized_compute(4 * base.len(), move || {
                 let weights = sum.lock().compute_weights(round, &target, &base)?;
-                Some((Hash::compute(bytemuck::cast_slice(&weights)), Arc::new(weights)))
+                Some((Hash::compute(bytemuck::cast_slice(&weights)), Weights::from_values(weights)))
             });
             // `None` means that an upload which began before the close has added its chunk meanwhile.
             if let Some(result) = result.await {
@@ -291,7 +330,7 @@ impl Shard {
             }
         }
         let mut results = self.publisher.results.subscribe();
-        let is_attempted = |results: &Results| results.round == request.round && results.is_attempted;
+        let is_attempted = |results: &Results| results.round == request.round && results.attempted > Attempted::Nothing;
         let _ = tokio::time::timeout(REPORT_TIMEOUT, results.wait_for(is_attempted)).await;
         Ok(self.list_durable_hashes(request.round))
     }
@@ -305,5 +344,33 @@ impl Shard {
     fn raise_mismatch_alarm(&self, round: Version, stripe: StripeIndex) {
         tracing::error!(%round, %stripe, "another replica computed different weights; check this node's memory");
         self.reporter.hash_mismatch_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moefed_protocol::placement::ReplicaMove;
+
+    use super::*;
+
+    fn list_leading_nodes(replicas: &[u32], replica_move: Option<(u32, u32)>) -> Vec<u32> {
+        let replica_move = replica_move
+            .map(|(outgoing, incoming)| ReplicaMove { outgoing: NodeId(outgoing), incoming: NodeId(incoming) });
+        let placement =
+            StripePlacement { replicas: replicas.iter().copied().map(NodeId).collect(), replica_move, epoch: 0 };
+        placement
+            .iterate_holders()
+            .filter(|node| is_in_leading_majority(&placement, *node))
+            .map(|node| node.0)
+            .collect()
+    }
+
+    #[test]
+    fn leading_nodes_are_a_majority_before_and_after_a_move() {
+        assert_eq!(list_leading_nodes(&[4], None), [4]);
+        assert_eq!(list_leading_nodes(&[4, 0], None), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], None), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], Some((1, 2))), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], Some((4, 2))), [4, 0, 1]);
     }
 }

@@ -1,4 +1,4 @@
-//! Deletes the blobs that the ledger no longer expects on this node, from the store and from the caches.
+//! Deletes the blobs that the ledger no longer expects on this node, from the store and from the cache.
 //!
 //! A blob is stored only after this node has applied the entry that expects it, so one that the ledger does not list
 //! has been released by a later entry. The check and the removal happen under one ledger read: an entry that expects
@@ -29,8 +29,7 @@ impl Shard {
             }
             self.ledger.read(|ledger| {
                 self.magnitudes.remove_released(ledger);
-                self.blobs.weights_cache.retain_keys(|key| self.is_expected(ledger, key));
-                self.downloads.0.retain_keys(|key| self.is_expected(ledger, key));
+                self.blobs.cache.retain_keys(|key| self.is_expected(ledger, key));
             });
             self.store.reclaim().await;
             let wait_for_change = self.ledger.wait_for(|ledger| (get_progress(ledger) != progress).then_some(()));

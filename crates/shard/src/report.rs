@@ -34,9 +34,9 @@ pub(crate) struct Reporter {
 }
 
 impl Shard {
-    /// Returns an upper bound on the bytes in the weights cache and the download cache.
+    /// Returns an upper bound on the bytes of cached weights and downloads.
     pub fn get_cache_bytes(&self) -> u64 {
-        (self.blobs.weights_cache.get_total_bytes() + self.downloads.0.get_total_bytes()) as u64
+        self.blobs.cache.get_cached_bytes() as u64
     }
 
     pub fn get_report(&self) -> ShardReport {

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use http::request::Parts;
 use moefed_platform::process::run_compute;
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
+use moefed_shard::CacheReservation;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -49,13 +50,16 @@ macro_rules! define_extractor {
 define_extractor!(Path);
 define_extractor!(Query);
 
+/// A request body's share of `upload_memory_bytes`, and the memory that the cache has given up for it.
+pub(super) type BodyReservation = (Reservation, CacheReservation);
+
 /// Reads a body of at most `max_bytes`. Its memory is reserved before the first byte is read.
 pub(super) async fn read_body(
     context: &NodeContext,
     account: &Arc<str>,
     body: Body,
     max_bytes: usize,
-) -> Result<(Bytes, Reservation), ApiError> {
+) -> Result<(Bytes, BodyReservation), ApiError> {
     let create_size_error =
         || ApiError::new(ErrorCode::TooLarge, format!("the request body exceeds {max_bytes} bytes"));
     let declared_bytes = body.size_hint().exact();
@@ -63,7 +67,8 @@ pub(super) async fn read_body(
         return Err(create_size_error());
     }
     let capacity_bytes = declared_bytes.map_or(max_bytes, |declared_bytes| declared_bytes as usize);
-    let reservation = context.admission.uploads.try_reserve_bytes(account, capacity_bytes)?;
+    let budget_share = context.admission.uploads.try_reserve_bytes(account, capacity_bytes)?;
+    let reservation = (budget_share, context.shard.reserve_cache_bytes(capacity_bytes));
     let (mut frames, mut data) = (body.into_data_stream(), Vec::with_capacity(capacity_bytes));
     loop {
         let cause = match timeout(BODY_PROGRESS_TIMEOUT, frames.next()).await {
@@ -85,7 +90,7 @@ pub(super) async fn read_json<T: DeserializeOwned + Send + 'static>(
     account: &Arc<str>,
     body: Body,
     max_bytes: usize,
-) -> Result<(T, Reservation), ApiError> {
+) -> Result<(T, BodyReservation), ApiError> {
     // Parsing less than this takes under a millisecond, which a wait behind merges would exceed.
     const MAX_INLINE_BYTES: usize = 256 << 10;
     let (data, reservation) = read_body(context, account, body, max_bytes).await?;
@@ -104,19 +109,19 @@ pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Re
     size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
 }
 
-struct ReservedBytes {
+struct ReservedBytes<R> {
     data: Bytes,
-    _reservation: Reservation,
+    _reservation: R,
 }
 
-impl AsRef<[u8]> for ReservedBytes {
+impl<R> AsRef<[u8]> for ReservedBytes<R> {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }
 }
 
 /// Keeps `reservation` until the last reference to `data` is dropped.
-pub(super) fn attach_reservation(data: Bytes, reservation: Reservation) -> Bytes {
+pub(super) fn attach_reservation(data: Bytes, reservation: impl Send + 'static) -> Bytes {
     Bytes::from_owner(ReservedBytes { data, _reservation: reservation })
 }
 
