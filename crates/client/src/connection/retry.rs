@@ -250,7 +250,9 @@ impl RequestDriver<'_> {
                 && !endpoints.is_up(attempt.endpoint)
                 && !endpoints.list_references(attempt.endpoint).is_empty();
             let probe_delay = base_probe_delay + 2 * endpoints.get_round_trip();
-            let is_silent = attempt.started_at.elapsed() >= probe_delay
+            // No node answers before it has the whole body, and a large one takes longer than `probe_delay`.
+            let is_silent = (attempt.progressed_at.elapsed() + CHECK_INTERVAL).min(attempt.started_at.elapsed())
+                >= probe_delay
                 && !endpoints.has_answered_since(attempt.endpoint, now - probe_delay);
             let address = endpoints.get_address(attempt.endpoint);
             drop(endpoints);
