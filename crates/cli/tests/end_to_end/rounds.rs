@@ -65,6 +65,29 @@ fn invalid_submission_names_its_cause_and_nothing_of_it_is_merged() {
 }
 
 #[test]
+fn submission_without_a_positive_count_is_refused_and_the_weights_carry_forward() {
+    let mut cluster = TestCluster::start();
+    for (tokens, expected_text) in [(&[(1, 0), (14, 0)][..], "expert 1 is 0"), (&[], "no expert")] {
+        let submission = cluster.prepare_submission("site-000", tokens);
+        cluster.build_submit_command(&submission).expect_error(2, expected_text);
+    }
+    cluster.build_admin_command("round close").expect_error(3, "empty");
+    cluster.submit_accepted("site-001", &[(2, 1)]);
+    cluster.close_round();
+}
+
+#[test]
+fn order_of_the_tensors_in_the_deltas_file_changes_neither_the_receipt_nor_the_merge() {
+    let mut cluster = TestCluster::start();
+    let submission = cluster.prepare_submission("site-000", &[(1, 5), (14, 6)]);
+    let command = cluster.build_submit_command(&submission);
+    submission.deltas.save_in_reverse_order(&cluster.get_deltas_path("site-000"));
+    let receipt = command.expect_json(0);
+    assert_eq!(cluster.submit(&submission, "accepted"), receipt);
+    cluster.close_round();
+}
+
+#[test]
 fn site_killed_during_its_upload_counts_in_full_or_not_at_all() {
     let mut cluster = TestCluster::start();
     let tokens = Vec::from_iter((0..EXPERT_COUNT).map(|expert| (expert, 7)));

@@ -1,4 +1,5 @@
-//! A rolling upgrade under load. `MOEFED_UPGRADE_BINARY` names the new release; the default is the binary under test.
+//! A rolling upgrade of the nodes under load, from `MOEFED_PREVIOUS_BINARY` to `MOEFED_UPGRADE_BINARY`. The binary under
+//! test is the default of both, and runs every site and operator command.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -31,14 +32,15 @@ fn run_round(cluster: &mut TestCluster) {
 
 #[test]
 fn every_round_is_exact_while_each_node_in_turn_restarts_with_the_new_binary() {
-    let new_binary = PathBuf::from(std::env::var_os("MOEFED_UPGRADE_BINARY").unwrap_or(BINARY.into()));
-    let mut cluster = TestCluster::start();
+    let [old_binary, new_binary] = ["MOEFED_PREVIOUS_BINARY", "MOEFED_UPGRADE_BINARY"]
+        .map(|variable| PathBuf::from(std::env::var_os(variable).unwrap_or(BINARY.into())));
+    let mut cluster = TestCluster::start_with(|options| options.binary = old_binary.clone());
     let admin_config_path = cluster.nodes.get_admin_config_path();
     let names = cluster.nodes.list_node_names();
     let directories: Vec<_> = names.iter().map(|name| cluster.get_path(&format!("nodes/{name}"))).collect();
     // The upgrading thread must own the processes, because the other thread borrows `cluster` mutably.
     cluster.nodes.stop().unwrap();
-    let mut nodes: Vec<_> = directories.iter().map(|path| NodeProcess::new(BINARY.into(), path.clone())).collect();
+    let mut nodes: Vec<_> = directories.iter().map(|path| NodeProcess::new(old_binary.clone(), path.clone())).collect();
     nodes.iter().for_each(|node| node.start().unwrap());
     cluster.wait_until_ready();
 

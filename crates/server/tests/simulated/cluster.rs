@@ -31,12 +31,19 @@ pub struct ClusterOptions {
     pub parameter_count: u64,
     pub settings: Settings,
     pub resources: NodeResources,
+    pub tuning: NodeTuning,
 }
 
 impl Default for ClusterOptions {
     fn default() -> Self {
-        let settings = build_settings();
-        Self { node_count: 5, zone_count: 0, parameter_count: 256, settings, resources: NodeResources::default() }
+        Self {
+            node_count: 5,
+            zone_count: 0,
+            parameter_count: 256,
+            settings: build_settings(),
+            resources: NodeResources::default(),
+            tuning: NodeTuning::default(),
+        }
     }
 }
 
@@ -134,9 +141,14 @@ impl TestCluster {
         let (spec, mut nodes) = (self.options.create_node_spec(index), self.options.list_node_specs());
         nodes.extend((index >= self.options.node_count).then(|| spec.clone()));
         let config = NodeConfig { resources: self.options.resources.clone(), ..build_node_config(spec.id, nodes) };
-        let (process, node) =
-            test_cluster::start_node(&self.simulation, &self.network, config, NodeTuning::default(), disk.clone())
-                .await;
+        let (process, node) = test_cluster::start_node(
+            &self.simulation,
+            &self.network,
+            config,
+            self.options.tuning.clone(),
+            disk.clone(),
+        )
+        .await;
         self.nodes.lock().insert(index, TestNode { process, disk, router: node.get_api_router() });
     }
 

@@ -46,6 +46,43 @@ fn shard_without_a_majority_delays_only_what_needs_it_and_the_round_publishes_wh
     });
 }
 
+/// Cuts the power of all nodes at the leader's `step_count`th step after the close of round 1 is sent, and verifies the
+/// round. Returns whether a client had seen its publication before the power loss.
+fn lose_power_during_first_publication(step_count: u64) -> bool {
+    let mut was_published = false;
+    run_with_cluster(ClusterOptions { node_count: 3, ..Default::default() }, async |cluster| {
+        let receipts = [cluster.submit_accepted(0).await, cluster.submit_accepted(1).await];
+        let leader = cluster.get_node(cluster.find_leader().await).process;
+        leader.crash_after_steps(Some(step_count));
+        let close = async {
+            cluster.execute_action(AdminAction::CloseRound { round: Version(1) }).await;
+            cluster.admin.wait_for_version(Version(1)).await.unwrap();
+            was_published = leader.is_alive();
+        };
+        let lose_power = async {
+            leader.wait_for_exit().await;
+            for node in (0..3).map(|index| cluster.get_node(index)) {
+                node.process.crash();
+                node.disk.lose_power();
+            }
+            for index in 0..3 {
+                cluster.start_node(index).await;
+            }
+        };
+        tokio::join!(biased; close, lose_power);
+        assert_eq!(cluster.wait_until_ready().await.version, Version(1));
+        cluster.verify_version(Version(1), &receipts).await;
+        assert_eq!(cluster.run_round().await[0].round, Some(Version(2)));
+    });
+    was_published
+}
+
+#[test]
+fn power_loss_at_any_step_of_the_first_publication_yields_that_version_once() {
+    let step_count = (0..500).position(lose_power_during_first_publication).expect("a publication has under 500 steps");
+    assert!(step_count > 10, "the close and the publication took only {step_count} steps");
+}
+
 #[test]
 fn round_blocked_on_a_lost_chunk_names_it_and_takes_it_again() {
     run_with_cluster(create_nine_nodes(), async |cluster| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{RoundInfo, SubmissionState, VersionManifest};
 use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
+use tokio::time::sleep;
 
 use crate::cluster::{ClusterOptions, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
@@ -25,6 +26,36 @@ fn round_closes_at_its_deadline_and_its_publication_wakes_long_polls() {
         assert_eq!([record.due_at_ms, record.closed_at_ms], [Some(record.opened_at_ms + 7777); 2]);
         assert!(manifest.round.server_time_ms - record.closed_at_ms.unwrap() < 100);
         cluster.verify_version(Version(1), &[receipt]).await;
+    });
+}
+
+#[test]
+fn disk_usage_and_running_sums_level_off_over_hundreds_of_rounds() {
+    let mut options = ClusterOptions { node_count: 3, parameter_count: 4096, ..Default::default() };
+    options.tuning.store.segment_bytes = 256 << 10;
+    options.tuning.consensus.segment_bytes = 32 << 10;
+    options.tuning.consensus.snapshot_entry_count = 64;
+    options.tuning.consensus.retained_entry_count = 16;
+    run_with_cluster(options, async |cluster| {
+        // Returns the peak disk usage and the last report of node 0, which holds every stripe.
+        let run_100_rounds = async || {
+            let mut peak_disk_bytes = 0;
+            for _ in 0..100 {
+                cluster.run_round().await;
+                sleep(Duration::from_millis(300)).await;
+                peak_disk_bytes = peak_disk_bytes.max(cluster.get_node(0).disk.count_used_bytes());
+            }
+            (peak_disk_bytes, cluster.wait_until_ready().await.nodes.swap_remove(0).shard.unwrap())
+        };
+        let (first_disk_bytes, first_report) = run_100_rounds().await;
+        let (second_disk_bytes, second_report) = run_100_rounds().await;
+        // Receipts and round records are permanent, and take a few kB a round.
+        let max_growth_bytes = (second_report.received_chunk_bytes - first_report.received_chunk_bytes) / 20;
+        assert!(
+            second_disk_bytes < first_disk_bytes + max_growth_bytes,
+            "{first_disk_bytes}, then {second_disk_bytes}"
+        );
+        assert_eq!(second_report.sum_bytes, first_report.sum_bytes);
     });
 }
 

@@ -63,6 +63,10 @@ impl TestCluster {
         self.directory.path().join(relative_path)
     }
 
+    pub fn get_deltas_path(&self, site: &str) -> PathBuf {
+        self.get_path(&format!("{site}-deltas.safetensors"))
+    }
+
     pub fn get_version(&self) -> u64 {
         self.versions.len() as u64 - 1
     }
@@ -102,7 +106,7 @@ impl TestCluster {
 
     pub fn build_submit_command(&self, submission: &Submission) -> Moefed {
         let Submission { site, base_version, tokens, deltas } = submission;
-        let deltas_path = self.get_path(&format!("{site}-deltas.safetensors"));
+        let deltas_path = self.get_deltas_path(site);
         let tokens_path = self.get_path(&format!("{site}-tokens.json"));
         deltas.save(&deltas_path);
         std::fs::write(&tokens_path, json!(tokens).to_string()).unwrap();

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensors};
+use serde_json::json;
 
 use super::Submission;
 
@@ -32,11 +33,22 @@ impl Model {
 
     pub fn save(&self, path: &Path) {
         let views = self.0.iter().map(|(name, values)| {
-            let shape =
-                if name == ROUTER_NAME { vec![EXPERT_COUNT as usize, ROUTER_WIDTH] } else { vec![values.len()] };
-            (name, TensorView::new(Dtype::F32, shape, bytemuck::cast_slice(values)).unwrap())
+            (name, TensorView::new(Dtype::F32, get_shape(name, values), bytemuck::cast_slice(values)).unwrap())
         });
         safetensors::serialize_to_file(views, None, path).unwrap();
+    }
+
+    /// Writes the file without the safetensors library, which always sorts the tensors by name.
+    pub fn save_in_reverse_order(&self, path: &Path) {
+        let (mut entries, mut data) = (Vec::new(), Vec::new());
+        for (name, values) in self.0.iter().rev() {
+            let offsets = [data.len(), data.len() + 4 * values.len()];
+            let entry = json!({"dtype": "F32", "shape": get_shape(name, values), "data_offsets": offsets});
+            entries.push(format!("{name:?}: {entry}"));
+            data.extend_from_slice(bytemuck::cast_slice(values));
+        }
+        let header = format!("{{{}}}", entries.join(", "));
+        std::fs::write(path, [&(header.len() as u64).to_le_bytes()[..], header.as_bytes(), &data].concat()).unwrap();
     }
 
     #[track_caller]
@@ -68,6 +80,10 @@ impl Model {
         }
         merged
     }
+}
+
+fn get_shape(tensor_name: &str, values: &[f32]) -> Vec<usize> {
+    if tensor_name == ROUTER_NAME { vec![EXPERT_COUNT as usize, ROUTER_WIDTH] } else { vec![values.len()] }
 }
 
 fn get_weight(submission: &Submission, tensor_name: &str, element_index: usize) -> Option<i128> {
