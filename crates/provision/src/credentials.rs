@@ -16,7 +16,7 @@ use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, SiteC
 use moefed_protocol::limits::validate_name;
 
 use crate::authority::Listener;
-use crate::deployment::{get_admin_config_path, get_site_config_path};
+use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
 use crate::description::TrustAnchor;
 use crate::files::{read_input, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
@@ -38,7 +38,7 @@ impl LockedDeployment {
         match (name, role) {
             (OPERATOR_NAME | AUDITOR_NAME, _) => get_admin_config_path(&self.directory),
             (_, Role::Site) => get_site_config_path(&self.directory, name),
-            _ => self.directory.join("accounts").join(format!("{name}.toml")),
+            _ => self.directory.join(ACCOUNTS_DIRECTORY).join(format!("{name}.toml")),
         }
     }
 

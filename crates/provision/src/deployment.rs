@@ -30,6 +30,7 @@ use crate::files::{create_private_directory, write_private_file, write_toml};
 use crate::{Description, ensure_input};
 
 pub const DEFAULT_VALID_DAYS: u16 = 397;
+pub(crate) const ACCOUNTS_DIRECTORY: &str = "accounts";
 
 /// What has been provisioned so far. It holds no token.
 #[derive(Serialize, Deserialize)]
@@ -82,9 +83,11 @@ impl Deployment {
         Ok(Self { directory: directory.into(), inventory: load_config(get_inventory_path(directory))? })
     }
 
-    /// Opens the directory that holds `admin_config_path`.
+    /// Opens the directory that holds `admin_config_path`, either directly or in its `accounts` subdirectory.
     pub fn open_beside(admin_config_path: &Path) -> Result<Self> {
-        Self::open(get_parent_directory(admin_config_path))
+        let directory = get_parent_directory(admin_config_path);
+        let is_further_account = directory.ends_with(ACCOUNTS_DIRECTORY) && !Self::is_provisioned(directory);
+        Self::open(if is_further_account { get_parent_directory(directory) } else { directory })
     }
 
     /// Waits for any other command that is changing the directory, and reads it again.

@@ -96,6 +96,9 @@ impl AddCommand {
             client.execute(AdminAction::AddAccounts { accounts: batch.to_vec() }).await?;
         }
         context.print_result(&json!({"added_accounts": new_names}), || {
+            if new_names.is_empty() {
+                return "No new accounts: the cluster has every name already.".into();
+            }
             let get_path = |name| deployment.get_credentials_path(name, self.role).display().to_string();
             let lines: String = new_names.iter().map(|name| format!("{name}: {}\n", get_path(name))).collect();
             format!("{lines}New accounts: {}. Each needs its file and the ca.pem beside it.", new_names.len())

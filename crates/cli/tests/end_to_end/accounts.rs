@@ -55,4 +55,9 @@ fn operators_have_their_own_tokens_and_names_in_the_action_log() {
     build_command("alice", "audit").expect_error(2, "auditor_token");
     assert_eq!(build_command("bob", "audit").expect_json(0)["matches"], true);
     build_command("bob", "round resume").expect_error(2, "operator_token");
+
+    build_command("alice", "account revoke operator").expect_json(0);
+    build_command("alice", "account revoke alice").expect_error(3, "only active operator");
+    build_command("alice", "account rotate-token operator").expect_json(0);
+    assert_eq!(cluster.run_admin_command("round resume")["operator"], "operator");
 }

@@ -72,7 +72,7 @@ fn start_proxied_cluster() -> ProxiedCluster {
 fn start_nginx(proxied: &ProxiedCluster, edit: impl FnOnce(String) -> String) -> Background {
     let (directory, port) = (proxied.cluster.get_path("nginx"), &proxied.public_port);
     let servers: String = proxied.api_addresses.iter().map(|address| format!("server {address};")).collect();
-    let lines = NGINX_EXAMPLE.lines().filter(|line| !line.contains(".example.org"));
+    let lines = NGINX_EXAMPLE.lines().filter(|line| !line.contains(".meridale.example"));
     let server = Vec::from_iter(lines)
         .join("\n")
         .replace("upstream moefed {", &format!("upstream moefed {{ {servers}"))
