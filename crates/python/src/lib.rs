@@ -11,6 +11,11 @@ mod privacy;
 mod site;
 mod task;
 
+/// glibc returns each stripe's buffers to the kernel, and their page faults took a quarter of a submission's CPU time.
+/// Tuning glibc would change the whole process; this allocator serves only this module. See journal/python-package.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
