@@ -154,6 +154,23 @@ def interrupt_handler():
     signal.signal(signal.SIGINT, previous_handler)
 
 
+def test_large_background_upload_resumes_after_its_arrays_change(start_cluster):
+    # The deltas have 69 MB, so their upload begins before the spool is complete. At this rate it outlasts the test.
+    cluster = start_cluster(create_plain_model(seed=0, hidden_width=170_000))
+    with moefed.Site(cluster.get_site_config(0), max_uplink_mbps=0.1) as site:
+        weights = site.sync().read_weights(range(6))
+        deltas = {name: (array + np.float32(0.25)) - array for name, array in weights.items()}
+        expected = {name: weights[name] + delta for name, delta in deltas.items()}
+        upload = site.submit_in_background(0, deltas, dict.fromkeys(range(6), 1))
+        for delta in deltas.values():
+            delta.fill(np.nan)
+        assert not upload.is_done()
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        assert [receipt.status for receipt in site.resume_submissions()] == [Status.ACCEPTED]
+    for name, tensor in export_tensors(cluster, cluster.close_round()).items():
+        np.testing.assert_array_equal(tensor, expected[name])
+
+
 def test_waiting_releases_the_gil_and_ctrl_c_ends_it(site, interrupt_handler):
     # The timer's thread can send the signal only if the waiting thread has released the GIL.
     with pytest.raises(KeyboardInterrupt):

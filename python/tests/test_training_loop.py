@@ -1,11 +1,13 @@
 """Rounds, deadlines, upload selection, background uploads and crashes."""
 
+import math
 import os
 import signal
 import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -111,6 +113,35 @@ def test_estimate_uses_the_measured_link_rate_after_an_upload(start_cluster):
             assert selection.link_seconds == pytest.approx(8e-6 * selection.delta_bytes / uplink_mbps, rel=0.01)
             training_round.submit()
             cluster.close_round()
+
+
+def test_training_ends_one_upload_before_the_deadline_at_the_measured_rate(start_cluster, monkeypatch):
+    # The link is really throttled. The training clock is simulated, so that machine load cannot decide the result.
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr("moefed.torch.training_round.time", clock)
+    monkeypatch.setattr("moefed.torch.deadline.time", clock)
+    monkeypatch.setattr("moefed.torch.deadline.REFRESH_SECONDS", math.inf)
+    step_seconds, policy = 0.125, UploadPolicy(margin_seconds=0.5, assumed_uplink_mbps=1000)
+    model = create_plain_model(seed=0, hidden_width=WIDE_HIDDEN_WIDTH)
+    cluster = start_cluster(model)
+    with moefed.torch.Site(cluster.get_site_config(0), model, policy, max_uplink_mbps=8) as site:
+        first_round = next(site.iterate_rounds())
+        run_training_step(model, list(range(6)))
+        first_round.submit()
+        cluster.close_round()
+    # The restarted site has no throttle, so only the stored measurement tells it the rate.
+    with moefed.torch.Site(cluster.get_site_config(0), model, policy) as site:
+        measured_mbps = site.client.get_uplink_mbps()
+        assert measured_mbps <= 8
+        latest_deadline = site.client.get_round().remaining_seconds
+        training_round = next(site.iterate_rounds())
+        earliest_deadline = site.client.get_round().remaining_seconds
+        run_training_step(model, list(range(6)))
+        while training_round.has_time_left():
+            clock.seconds += step_seconds
+        link_seconds = 8e-6 * training_round.get_selection().delta_bytes / measured_mbps
+        assert clock.seconds + link_seconds + policy.margin_seconds <= latest_deadline
+        assert clock.seconds + 1.2 * link_seconds + policy.margin_seconds + 2 * step_seconds >= earliest_deadline
 
 
 def test_early_close_ends_the_time_and_defers_the_submission(cluster, model):
