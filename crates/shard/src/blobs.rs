@@ -19,7 +19,7 @@ use crate::peers::Peers;
 use crate::weights::Weights;
 
 /// With the connections and the store's buffers, this keeps a node within 512 MB beyond its sums.
-const CACHE_BYTES: usize = 288 << 20;
+const CACHE_BYTES: usize = 224 << 20;
 
 /// A chunk of `submission` or, without one, a stripe's weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
