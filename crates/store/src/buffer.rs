@@ -4,33 +4,48 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use memmap2::MmapMut;
 use moefed_platform::File;
 use moefed_platform::file_system::BLOCK_BYTES;
 
+/// The buffer from which a writer writes its batches. It is reused, because writing to memory that was never touched
+/// is several times slower.
+///
+/// It asks for huge pages. Direct I/O passes each physically contiguous range to the disk as one segment, and 1,024
+/// segments for 4 MiB halve the throughput of a virtual disk (journal/round-speed.md).
 #[derive(Default)]
-pub(crate) struct AlignedBuffer(Vec<u8>);
+pub(crate) struct BatchBuffer(Option<MmapMut>);
 
-impl AlignedBuffer {
-    /// Returns `byte_count` aligned bytes with unspecified contents. The allocation is reused if it is large enough.
-    pub fn get_slice(&mut self, byte_count: usize) -> &mut [u8] {
-        if self.0.len() < byte_count + BLOCK_BYTES {
-            self.0 = vec![0; byte_count + BLOCK_BYTES];
-        }
-        let range = self.get_range(byte_count);
-        &mut self.0[range]
+impl BatchBuffer {
+    /// Returns `byte_count` aligned bytes with unspecified contents.
+    pub fn get_slice(&mut self, byte_count: usize) -> io::Result<&mut [u8]> {
+        let mapping = match self.0.take().filter(|mapping| mapping.len() >= byte_count) {
+            Some(mapping) => mapping,
+            None => map_huge_pages(byte_count.next_power_of_two())?,
+        };
+        Ok(&mut self.0.insert(mapping)[..byte_count])
     }
+}
 
-    fn get_range(&self, byte_count: usize) -> Range<usize> {
-        let address = self.0.as_ptr().addr();
-        let start = address.next_multiple_of(BLOCK_BYTES) - address;
-        start..start + byte_count
-    }
+fn map_huge_pages(byte_count: usize) -> io::Result<MmapMut> {
+    let mapping = MmapMut::map_anon(byte_count)?;
+    // A kernel without transparent huge pages refuses the advice, and the mapping works without it.
+    #[cfg(target_os = "linux")]
+    let _ = mapping.advise(memmap2::Advice::HugePage);
+    Ok(mapping)
+}
+
+/// Returns a zeroed heap allocation, and a range of `byte_count` aligned bytes within it.
+pub(crate) fn allocate_blocks(byte_count: usize) -> (Vec<u8>, Range<usize>) {
+    let allocation = vec![0; byte_count + BLOCK_BYTES];
+    let address = allocation.as_ptr().addr();
+    let start = address.next_multiple_of(BLOCK_BYTES) - address;
+    (allocation, start..start + byte_count)
 }
 
 /// Reads `byte_count` bytes at `offset`. Both are multiples of the block size.
 pub(crate) fn read_blocks(file: &dyn File, offset: u64, byte_count: usize) -> io::Result<Bytes> {
-    let mut buffer = AlignedBuffer::default();
-    file.read_exact_at(buffer.get_slice(byte_count), offset)?;
-    let range = buffer.get_range(byte_count);
-    Ok(Bytes::from(buffer.0).slice(range))
+    let (mut allocation, range) = allocate_blocks(byte_count);
+    file.read_exact_at(&mut allocation[range.clone()], offset)?;
+    Ok(Bytes::from(allocation).slice(range))
 }

@@ -20,7 +20,7 @@ use moefed_record::{RecordError, decode_record, encode_record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::buffer::{AlignedBuffer, read_blocks};
+use crate::buffer::{allocate_blocks, read_blocks};
 use crate::key::{BlobClass, BlobKey};
 
 const FORMAT_VERSION: u32 = 1;
@@ -94,9 +94,9 @@ pub(crate) fn read_header(file: &dyn File, salt: u64, offset: u64) -> Result<Rec
 pub(crate) fn write_footer(file: &dyn File, salt: u64, headers: &[RecordHeader], offset: u64) -> io::Result<u64> {
     let mut encoded = encode_record(FORMAT_VERSION, &(salt, headers));
     encoded.extend((encoded.len() as u32).to_le_bytes());
-    let mut buffer = AlignedBuffer::default();
     let footer_bytes = encoded.len().next_multiple_of(BLOCK_BYTES);
-    let footer = buffer.get_slice(footer_bytes);
+    let (mut allocation, range) = allocate_blocks(footer_bytes);
+    let footer = &mut allocation[range];
     footer[footer_bytes - encoded.len()..].copy_from_slice(&encoded);
     file.write_all_at(footer, offset)?;
     Ok(offset + footer_bytes as u64)

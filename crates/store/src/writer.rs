@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::buffer::AlignedBuffer;
+use crate::buffer::BatchBuffer;
 use crate::index::{Location, OpenSegment};
 use crate::key::{BlobClass, BlobKey};
 use crate::segment::{Extent, RecordHeader, SegmentId, encode_blob_record, get_record_bytes, write_footer};
 use crate::{SharedState, StoreError};
 
-/// A batch ends with the blob that reaches this length, which the disk writes in about 4 ms.
+/// A batch of several blobs has at most this length, which the disk writes in 1 to 4 ms.
 const BATCH_BYTES: usize = 4 << 20;
 /// Chunks that follow a commit wait until this long after its start, unless [`MIN_BATCH_BYTES`] are queued. On a fast
 /// disk each would otherwise get its own fsync, which costs more CPU than decoding it (journal/round-speed.md).
@@ -36,6 +36,12 @@ pub(crate) struct Blob {
     pub data: Bytes,
     /// Set by compaction: the copy enters the index only if the key is still at this location.
     pub replaced_location: Option<Location>,
+}
+
+impl Blob {
+    fn get_record_bytes(&self) -> usize {
+        get_record_bytes(self.data.len())
+    }
 }
 
 type WriteResult = Option<Result<(), StoreError>>;
@@ -58,8 +64,7 @@ struct QueueState {
     pending_puts: BTreeMap<BlobKey, watch::Receiver<WriteResult>>,
     queued_bytes: usize,
     writer_count: usize,
-    /// Reused, because writing to memory that was never touched is several times slower.
-    idle_buffers: Vec<AlignedBuffer>,
+    idle_buffers: Vec<BatchBuffer>,
 }
 
 impl Default for WriteQueue {
@@ -75,8 +80,11 @@ impl QueueState {
 
     fn take_batch(&mut self) -> Vec<QueuedBlob> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some(queued) = self.blobs.pop_front_if(|_| batch_bytes < BATCH_BYTES) {
-            batch_bytes += get_record_bytes(queued.blob.data.len());
+        while let Some(queued) = self
+            .blobs
+            .pop_front_if(|queued| batch.is_empty() || batch_bytes + queued.blob.get_record_bytes() <= BATCH_BYTES)
+        {
+            batch_bytes += queued.blob.get_record_bytes();
             batch.push(queued);
         }
         self.queued_bytes -= batch_bytes;
@@ -93,7 +101,7 @@ pub(crate) fn require_sync_success(result: io::Result<()>, path: &Path) {
 
 impl SharedState {
     pub async fn write_blob(self: &Arc<Self>, blob: Blob) -> Result<(), StoreError> {
-        let permit_count = get_record_bytes(blob.data.len()).min(QUEUE_BYTES) as u32;
+        let permit_count = blob.get_record_bytes().min(QUEUE_BYTES) as u32;
         let permit = self.get_queue(blob.key.get_class()).byte_permits.clone().acquire_many_owned(permit_count).await;
         let Some(mut receiver) = self.enqueue_blob(blob, permit.expect("the semaphore is never closed")) else {
             return Ok(());
@@ -122,7 +130,7 @@ impl SharedState {
             }
             queue.pending_puts.insert(blob.key, receiver.clone());
         }
-        queue.queued_bytes += get_record_bytes(blob.data.len());
+        queue.queued_bytes += blob.get_record_bytes();
         queue.blobs.push_back(QueuedBlob { blob, result, _permit: permit });
         let needs_writer = queue.writer_count == 0 || queue.is_batch_due(class);
         if needs_writer && queue.writer_count < self.options.writer_count.max(1) {
@@ -135,7 +143,7 @@ impl SharedState {
     }
 
     /// Writes batches until the queue of `class` is empty. Only the last writer waits for a batch to fill.
-    async fn run_writer(self: Arc<Self>, class: BlobClass, mut buffer: AlignedBuffer) {
+    async fn run_writer(self: Arc<Self>, class: BlobClass, mut buffer: BatchBuffer) {
         loop {
             let batch = {
                 let mut queue = self.get_queue(class).state.lock();
@@ -170,17 +178,18 @@ impl SharedState {
         }
     }
 
-    fn commit_batch(&self, class: BlobClass, blobs: &[&Blob], buffer: &mut AlignedBuffer) -> Result<(), StoreError> {
-        let batch_bytes: usize = blobs.iter().map(|blob| get_record_bytes(blob.data.len())).sum();
+    fn commit_batch(&self, class: BlobClass, blobs: &[&Blob], buffer: &mut BatchBuffer) -> Result<(), StoreError> {
+        let batch_bytes: usize = blobs.iter().map(|blob| blob.get_record_bytes()).sum();
         // Weights are what the reserve is for, and compaction frees more than it writes.
         let may_use_reserve = class == BlobClass::Weights || blobs.iter().all(|blob| blob.replaced_location.is_some());
         let reserved_bytes = if may_use_reserve { 0 } else { self.reserved_bytes.load(Ordering::Relaxed) };
         if self.measure_available_bytes()? < reserved_bytes.saturating_add(batch_bytes as u64) {
             return Err(StoreError::DiskFull);
         }
+        let buffer = buffer.get_slice(batch_bytes).map_err(|error| StoreError::from_io(&self.directory, error))?;
         let idle_segment = self.index.lock().take_open_segment(class);
         let mut segment = idle_segment.map_or_else(|| self.create_segment(class), Ok)?;
-        let result = self.append_records(&mut segment, blobs, buffer.get_slice(batch_bytes));
+        let result = self.append_records(&mut segment, blobs, buffer);
 
         // After a failed write the segment is closed, so that none of its blocks is written twice.
         let is_closed = result.is_err() || segment.file_bytes >= self.options.segment_bytes;
