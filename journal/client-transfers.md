@@ -83,7 +83,7 @@ What went wrong on the way:
   begin must be resent or buffered by the node, and a refused submission would cost uplink.
 - **Sending before encoding ends.** The submission id is the hash of all chunk hashes, so begin waits for the encoder.
   For 40 experts of 40 MB a whole unthrottled `site submit` took 9.9 CPU-seconds, TLS included; encoding uses up to 8
-  cores at the default stripe size.
+  cores at the default stripe size. journal/site-encoding.md shortens that wait.
 
 ## Memory
 

@@ -78,8 +78,35 @@ count. Its cost in accuracy and in time was not measured.
 - A partial export names a fused tensor's rows `NAME[i]`. Writing the whole tensor with zeros for absent experts would load
   without complaint and give wrong outputs.
 
-## Timing against the CLI is not settled
+## Timing against the CLI
 
-The target is 1.10 times the CLI's time. The medians of NumPy and PyTorch were 0.86 and 0.98 at a load average of 300, and 1.11
-and 1.06 beside a test run. A third run of five repeats was stopped by its timeout before its verification; its trials gave about
-1.3 for both, with the CLI itself between 2.2 and 3.9 s. It needs a run on an idle machine.
+The target is 1.10 times the CLI's time. Runs on a loaded machine gave medians from 0.86 to 1.3. On the idle machine, at commit
+120ccdc, five repeats gave 1.075 for NumPy and 1.054 for PyTorch, but Python used 13% and 21% more CPU. That had two causes.
+
+| Cause | Change | Effect |
+|---|---|---|
+| The interpreter's glibc returned every stripe's buffers to the kernel. The CLI tunes its own allocator. | The module has its own mimalloc, which leaves the rest of the process alone | For 400 MB of deltas, 257,000 to 320,000 page faults and 2.5 CPU seconds became 2,000 to 14,000 and 1.7 (three runs each, not alternated) |
+| The PyTorch loop read and hashed the base twice, to subtract it and to encode against it | The encoder passes its base to the source | Not measured by itself. PyTorch now uses no more CPU than NumPy |
+
+A large submission is now encoded twice (journal/site-encoding.md), which adds to both costs. Medians afterwards, as a
+fraction of the CLI's, on eight cores that the client shared with three nodes:
+
+| Run | Load average | NumPy, time | PyTorch, time | NumPy, CPU | PyTorch, CPU |
+|---|---|---|---|---|---|
+| 1,000 Mbps, three repeats | 28 to 32 | 0.99 | 0.98 | 0.99 | 0.92 |
+| Unthrottled, three repeats | 32 to 42 | 1.26 | 0.93 | 1.03 | 0.85 |
+| Unthrottled, five repeats | 60 to 119 | 0.92 | 0.88 | 0.88 | 0.82 |
+
+The unthrottled times follow the other load on the machine: the CLI alone took 2.7 to 5.7 s. In the run that missed, NumPy took
+0.91, 1.26 and 1.04 times the CLI's time of the same repeat. The final code has no run on an idle machine.
+
+The allocator keeps some buffers from the sync, so the growth of peak RSS now understates what a submission uses. The CLI's whole
+process, at most 126 MB, is the better estimate.
+
+## Meeting a real deadline
+
+The test of `has_time_left` simulates the training clock, because a real deadline would make it depend on the machine's load. It
+was tried once for real: 69 MB of deltas, 60 s rounds that another site kept from being empty, and a 15 Mbps link that the planner
+was told had 20. All four rounds were accepted, 14.1, 12.0, 7.9 and 3.7 s before the deadline. The early ones ended too soon because
+the planner assumes the previous round's compression, and these deltas shrank from 38 to 19 MB. Deltas that grow by more than 15%
+from one round to the next can miss the deadline, and are then deferred.
