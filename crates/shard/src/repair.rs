@@ -60,8 +60,7 @@ impl Shard {
             let mut missing_blobs = self.update_inventory(&mut state, resources.reserved_disk_bytes);
             let placement_epoch = state.validity.0;
 
-            missing_blobs
-                .retain(|missing| missing.blob.submission.is_some() || !self.publisher.is_computing(missing.version));
+            missing_blobs.retain(|missing| !self.is_being_computed(missing));
             missing_blobs.sort_by_key(|missing| (state.failure_counts.get(&missing.blob).copied(), !missing.is_urgent));
             let mut remaining_bytes = (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as i64;
             let batch: Vec<_> = missing_blobs
@@ -85,6 +84,12 @@ impl Shard {
                 }
             }
         }
+    }
+
+    /// Every publication precedes the merges of the third replicas. Their results need no repair, and a node that only
+    /// lacks those is ready.
+    fn is_being_computed(&self, missing: &MissingBlob) -> bool {
+        missing.blob.submission.is_none() && self.publisher.is_computing(missing.version)
     }
 
     /// Returns the missing blobs. An idle node whose store is complete does not scan it.
@@ -213,7 +218,8 @@ impl Shard {
         let incomplete_stripes: BTreeSet<StripeIndex> = missing_ids.iter().map(|blob| blob.stripe).collect();
         inventory.completed_moves =
             incoming_moves.into_iter().filter(|(stripe, _)| !incomplete_stripes.contains(stripe)).collect();
-        inventory.missing_blob_count = missing_blobs.len() as u64;
+        inventory.missing_blob_count =
+            missing_blobs.iter().filter(|missing| !self.is_being_computed(missing)).count() as u64;
         inventory.lost_chunks = missing_blobs
             .iter()
             .filter(|missing| missing.is_urgent && state.failure_counts.contains_key(&missing.blob))

@@ -74,6 +74,8 @@ struct Network {
     /// Requests between nodes wait while this is true.
     is_paused: watch::Sender<bool>,
     isolated_nodes: Mutex<BTreeSet<usize>>,
+    /// This node's reads of blobs from other replicas wait.
+    stalled_reader: watch::Sender<Option<usize>>,
 }
 
 struct Endpoint {
@@ -91,6 +93,9 @@ impl Transport for Endpoint {
         let shard = self.network.shards.lock().get(&destination).cloned().filter(|_| !is_isolated);
         let shard = shard.ok_or_else(|| TransportError::Connect("isolated".into()))?;
         let operation = request.uri().path().strip_prefix("/peer/shard/").unwrap();
+        if operation.starts_with("read/") {
+            self.network.stalled_reader.subscribe().wait_for(|node| *node != Some(self.node_index)).await.unwrap();
+        }
         let (status, body) = match shard.handle_peer_request(operation, request.body().clone()).await {
             Ok(body) => (200, body),
             Err(error) => (error.code.get_http_status(), serde_json::to_vec(&error).unwrap().into()),
@@ -228,6 +233,10 @@ impl Cluster {
 
     pub fn set_network_paused(&self, is_paused: bool) {
         self.network.is_paused.send_replace(is_paused);
+    }
+
+    pub fn set_stalled_reader(&self, node_index: Option<usize>) {
+        self.network.stalled_reader.send_replace(node_index);
     }
 
     fn apply_operation(&self, operation: Operation) {

@@ -3,7 +3,7 @@ mod cluster;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, wait_until};
+use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, Submission, wait_until};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::placement::ReplicaMove;
@@ -166,6 +166,63 @@ async fn replica_that_missed_a_round_is_repaired() {
     cluster.isolate_nodes(&[]);
     wait_until("node 2 is reconciled", || cluster.shards[2].get_report().is_reconciled).await;
     assert_eq!(cluster.stores[2].list_keys(), cluster.stores[0].list_keys());
+}
+
+async fn upload_to_all_replicas(cluster: &Cluster, site: &str, delta: f32) -> Submission {
+    let submission = cluster.upload_submission(site, 1, delta).await;
+    let keys = [GATE_STRIPE, EXPERT_STRIPE].map(|stripe| BlobKey::Chunk { submission: submission.id, stripe });
+    let is_stored = || cluster.stores.iter().all(|store| keys.iter().all(|key| store.contains(key)));
+    wait_until("every replica stores the chunks", is_stored).await;
+    submission
+}
+
+#[tokio::test]
+async fn replica_that_still_merges_a_published_version_is_reconciled_and_serves_it() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let mut on_time = Vec::new();
+    for site in ["a", "b", "c"] {
+        on_time.push(upload_to_all_replicas(&cluster, site, 0.5).await);
+        cluster.commit_submission(on_time.last().unwrap()).await;
+        wait_until("node 2 has begun its sums", || cluster.shards[2].get_report().sum_bytes > 0).await;
+    }
+    // The merge on node 2 stalls on the fetch of a straggler's chunk, which it has to subtract.
+    let straggler = upload_to_all_replicas(&cluster, "d", 3.0).await;
+    cluster.stores[2].remove(&BlobKey::Chunk { submission: straggler.id, stripe: EXPERT_STRIPE });
+    cluster.set_stalled_reader(Some(2));
+    let round = cluster.close_round();
+    cluster.publish_round(round, &on_time.iter().collect::<Vec<_>>()).await;
+
+    // A scan that counts a submission of the next round has seen the publication.
+    let fresh = upload_to_all_replicas(&cluster, "a", 0.5).await;
+    cluster.commit_submission(&fresh).await;
+    let (shard, hash) = (&cluster.shards[2], cluster.get_expert_hash());
+    let has_scanned = || shard.get_report().round_chunk_bytes.iter().any(|(scanned, _)| *scanned == round.get_next());
+    wait_until("node 2 has scanned its store", has_scanned).await;
+    assert!(shard.get_report().is_reconciled);
+    let read_from =
+        async |node: usize| cluster.shards[node].read_weights(EXPERT_STRIPE, hash, None, WeightsFormat::F32).await;
+    assert_eq!(read_from(2).await.unwrap(), read_from(0).await.unwrap());
+    let weights_key = BlobKey::Weights { stripe: EXPERT_STRIPE, hash };
+    assert!(!cluster.stores[2].contains(&weights_key));
+    cluster.set_stalled_reader(None);
+    wait_until("node 2 stores the weights", || cluster.stores[2].contains(&weights_key)).await;
+}
+
+#[tokio::test]
+async fn download_is_stored_only_if_its_weights_were_not_cached() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    cluster.run_round().await;
+    let hash = cluster.get_expert_hash();
+    let key = BlobKey::Weights { stripe: EXPERT_STRIPE, hash };
+    wait_until("all replicas publish", || cluster.stores.iter().all(|store| store.contains(&key))).await;
+    let restarted = cluster.start_shard(2, cluster.copy_ledger());
+    for shard in [&cluster.shards[1], &restarted] {
+        shard.read_weights(EXPERT_STRIPE, hash, None, WeightsFormat::F32).await.unwrap();
+    }
+    let has_download =
+        |node: usize| cluster.stores[node].list_keys().iter().any(|key| matches!(key, BlobKey::Download { .. }));
+    wait_until("node 2 stores the download", || has_download(2)).await;
+    assert!(!has_download(1));
 }
 
 #[tokio::test]
