@@ -96,9 +96,11 @@ fraction of the CLI's, on eight cores that the client shared with three nodes:
 | 1,000 Mbps, three repeats | 28 to 32 | 0.99 | 0.98 | 0.99 | 0.92 |
 | Unthrottled, three repeats | 32 to 42 | 1.26 | 0.93 | 1.03 | 0.85 |
 | Unthrottled, five repeats | 60 to 119 | 0.92 | 0.88 | 0.88 | 0.82 |
+| Unthrottled, five repeats | 26 to 36 | 1.02 | 0.98 | 0.98 | 0.92 |
 
 The unthrottled times follow the other load on the machine: the CLI alone took 2.7 to 5.7 s. In the run that missed, NumPy took
-0.91, 1.26 and 1.04 times the CLI's time of the same repeat. The final code has no run on an idle machine.
+0.91, 1.26 and 1.04 times the CLI's time of the same repeat. Over all 13 unthrottled repeats, the medians are 0.98 and 0.92.
+The final code has no run on an idle machine.
 
 The allocator keeps some buffers from the sync, so the growth of peak RSS now understates what a submission uses. The CLI's whole
 process, at most 126 MB, is the better estimate.
