@@ -37,6 +37,29 @@ slips). Three were misread silently, and each is now an error that names the val
 
 Of the rest, 66 gave the expected result. The others were refused with the line and the cause, or had a key deleted on purpose.
 
+A later run also covered the tokens file, the layout file, a workload, a kit and a `node.toml`: 145 more variants. None was
+misread, and every rejection named the line or the value.
+
+## The operator guide, followed on systemd
+
+Each machine was a debootstrap root with systemd as PID 1 of its own namespaces, on one bridge, with the unedited
+`deploy/cluster.toml`. The unit started, restarted after SIGKILL and stopped cleanly, with its hardening options as written.
+
+| Finding | Change |
+|---|---|
+| The example has a `public_address`, but the guide never set one up, so the first `site check` failed. The package lacked `nginx.conf`. | A section in the guide; the package has the file. |
+| With `accounts/alice.toml`, a second operator could not add accounts or rotate tokens, and so could not reinstate `operator`. | The commands find the deployment from `accounts/`. |
+| The guide's command left Prometheus's token readable by all users. | `umask 077`. |
+| After a `remove-node`, the installed `node.toml` files still listed that node, and a later restore waited for it. | The guides say to install the files again. |
+| A node with an empty disk that cannot resolve its peers stays in "catching up" and logs no cause. | Only the runbook names it; the log is still silent. |
+
+The rolling upgrade went from 120ccdc to 165558c and back, one `dpkg -i` and restart at a time, on four saturated cores. Between the
+two, the order of publication, a field of the nodes' reports and the client's upload had changed, but no ledger command. Four sites
+used the old client, four the new one, and four alternated on one state directory; half went through a TCP load balancer. Rounds
+took 2 s. Of 885 submissions, 627 were accepted, 254 deferred and 4 refused as `expired`, having outlasted two rounds. No command
+failed otherwise, the 75 audits matched and listed exactly the receipts, and all sites wrote identical files for each version.
+In a first run the auditing script fell behind the retention of 8 rounds, so only 23 of its 84 versions could be audited; those matched.
+
 ## Ports for local clusters
 
 A killed node has to get its port back, while dozens of test clusters choose ports at the same time. Ports are drawn below the
