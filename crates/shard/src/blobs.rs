@@ -12,6 +12,7 @@ use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, ErrorCode, Hash, NodeId, StripeIndex, SubmissionId, Version};
 use moefed_store::{BlobKey, Store, StoreError};
 
+use crate::arrivals::ArrivingChunks;
 use crate::cache::Cache;
 use crate::ledger_view::{LedgerReader, get_layout};
 use crate::peer_api::format_read_operation;
@@ -68,12 +69,21 @@ pub(crate) struct Blobs {
     peers: Arc<Peers>,
     /// Holds the bases that chunks are decoded against, the versions that downloads are encoded from, and downloads.
     pub cache: Cache,
+    pub arriving_chunks: ArrivingChunks,
     pub repaired_count: AtomicU64,
 }
 
 impl Blobs {
     pub fn new(node_id: NodeId, store: Store, ledger: LedgerReader, peers: Arc<Peers>) -> Self {
-        Self { node_id, store, ledger, peers, cache: Cache::new(CACHE_BYTES), repaired_count: AtomicU64::new(0) }
+        Self {
+            node_id,
+            store,
+            ledger,
+            peers,
+            cache: Cache::new(CACHE_BYTES),
+            arriving_chunks: ArrivingChunks::default(),
+            repaired_count: AtomicU64::new(0),
+        }
     }
 
     /// Stores `data`, which has been verified against `blob.hash`, durably.

@@ -7,6 +7,7 @@
 //! The ledger is the only source of truth. Everything in memory here can be rebuilt from it and from stored blobs.
 
 mod agreement;
+mod arrivals;
 mod blobs;
 mod cache;
 mod chunk;

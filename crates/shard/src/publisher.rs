@@ -181,7 +181,10 @@ impl Shard {
         let operations = sum.lock().plan_operations(target);
         let apply_operation = |(operation, chunk): (Operation, Chunk)| async move {
             let result = async {
-                let encoded = self.blobs.load_blob(chunk.get_blob()).await?;
+                let encoded = match self.blobs.arriving_chunks.find_chunk(chunk.get_blob()) {
+                    Some(encoded) => encoded,
+                    None => self.blobs.load_blob(chunk.get_blob()).await?,
+                };
                 let (sum, applied_chunk) = (sum.clone(), chunk.clone());
                 let apply = move |deltas: &[f32]| sum.lock().apply_operation(round, operation, applied_chunk, deltas);
                 chunk.decode_deltas(encoded, layout, &self.blobs, apply).await

@@ -193,6 +193,7 @@ impl Shard {
                 Ok::<_, ApiError>((magnitude, sums.add_on_arrival(&layout, round, chunk, deltas)))
             }
         };
+        let _arrival_guard = self.blobs.arriving_chunks.insert_chunk(blob, data.clone());
         let (magnitude, is_added) = chunk.decode_deltas(data.clone(), &layout, &self.blobs, validate_and_add).await??;
         self.magnitudes.record_chunk(submission, magnitude);
         self.reporter.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);

@@ -76,6 +76,7 @@ struct Network {
     isolated_nodes: Mutex<BTreeSet<usize>>,
     /// This node's reads of blobs from other replicas wait.
     stalled_reader: watch::Sender<Option<usize>>,
+    read_operations: Mutex<Vec<String>>,
 }
 
 struct Endpoint {
@@ -94,6 +95,7 @@ impl Transport for Endpoint {
         let shard = shard.ok_or_else(|| TransportError::Connect("isolated".into()))?;
         let operation = request.uri().path().strip_prefix("/peer/shard/").unwrap();
         if operation.starts_with("read/") {
+            self.network.read_operations.lock().push(operation.into());
             self.network.stalled_reader.subscribe().wait_for(|node| *node != Some(self.node_index)).await.unwrap();
         }
         let (status, body) = match shard.handle_peer_request(operation, request.body().clone()).await {
@@ -237,6 +239,12 @@ impl Cluster {
 
     pub fn set_stalled_reader(&self, node_index: Option<usize>) {
         self.network.stalled_reader.send_replace(node_index);
+    }
+
+    /// Returns how often a replica has asked another for a chunk of `submission`.
+    pub fn count_chunk_reads(&self, submission: &Submission) -> usize {
+        let suffix = submission.id.to_string();
+        self.network.read_operations.lock().iter().filter(|operation| operation.ends_with(&suffix)).count()
     }
 
     fn apply_operation(&self, operation: Operation) {

@@ -176,15 +176,21 @@ async fn upload_to_all_replicas(cluster: &Cluster, site: &str, delta: f32) -> Su
     submission
 }
 
+/// With these in a sum, subtracting one straggler takes fewer operations than starting from zero.
+async fn commit_three_submissions(cluster: &Cluster) -> Vec<Submission> {
+    let mut submissions = Vec::new();
+    for site in ["a", "b", "c"] {
+        submissions.push(upload_to_all_replicas(cluster, site, 0.5).await);
+        cluster.commit_submission(submissions.last().unwrap()).await;
+        wait_until("node 2 has begun its sums", || cluster.shards[2].get_report().sum_bytes > 0).await;
+    }
+    submissions
+}
+
 #[tokio::test]
 async fn replica_that_still_merges_a_published_version_is_reconciled_and_serves_it() {
     let mut cluster = Cluster::start(NodeResources::default()).await;
-    let mut on_time = Vec::new();
-    for site in ["a", "b", "c"] {
-        on_time.push(upload_to_all_replicas(&cluster, site, 0.5).await);
-        cluster.commit_submission(on_time.last().unwrap()).await;
-        wait_until("node 2 has begun its sums", || cluster.shards[2].get_report().sum_bytes > 0).await;
-    }
+    let on_time = commit_three_submissions(&cluster).await;
     // The merge on node 2 stalls on the fetch of a straggler's chunk, which it has to subtract.
     let straggler = upload_to_all_replicas(&cluster, "d", 3.0).await;
     cluster.stores[2].remove(&BlobKey::Chunk { submission: straggler.id, stripe: EXPERT_STRIPE });
@@ -206,6 +212,24 @@ async fn replica_that_still_merges_a_published_version_is_reconciled_and_serves_
     assert!(!cluster.stores[2].contains(&weights_key));
     cluster.set_stalled_reader(None);
     wait_until("node 2 stores the weights", || cluster.stores[2].contains(&weights_key)).await;
+}
+
+#[tokio::test]
+async fn straggler_whose_write_is_in_progress_is_subtracted_without_a_fetch() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let on_time = commit_three_submissions(&cluster).await;
+    let straggler = cluster.begin_submission("d", 1, 3.0);
+    let (shard, data) = (cluster.shards[2].clone(), straggler.chunks[&EXPERT_STRIPE].clone());
+    let operation = format!("store/{EXPERT_STRIPE}/{}/{}", Hash::compute(&data), straggler.id);
+    // One poll adds the chunk and queues its write. The removal restores the store's state before that write ends.
+    let mut request = std::pin::pin!(tokio::task::unconstrained(shard.handle_peer_request(&operation, data)));
+    assert!(futures::poll!(&mut request).is_pending());
+    let key = BlobKey::Chunk { submission: straggler.id, stripe: EXPERT_STRIPE };
+    wait_until("node 2 stores the chunk", || cluster.stores[2].contains(&key)).await;
+    cluster.stores[2].remove(&key);
+    cluster.isolate_nodes(&[1]);
+    cluster.publish_round(cluster.close_round(), &on_time.iter().collect::<Vec<_>>()).await;
+    assert_eq!(cluster.count_chunk_reads(&straggler), 0);
 }
 
 #[tokio::test]
