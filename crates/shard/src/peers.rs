@@ -5,17 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use moefed_platform::{Lane, Transport};
 use moefed_protocol::{ApiError, NodeId, StripePlacement};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::ledger_view::LedgerReader;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A read goes to the next replica too when the previous one has not answered within this time.
+/// A read goes to the next replica too when the previous one has not answered within this time, plus twice the
+/// usual duration of a read. If this node's own link is slow, a second copy would only slow it further.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// Payload bytes that may be in flight to one peer, and so in that peer's memory: 600 MB/s if a write takes 20 ms.
 const SEND_WINDOW_BYTES: usize = 12 << 20;
@@ -26,11 +28,20 @@ pub(crate) struct Peers {
     transport: Arc<dyn Transport>,
     down_nodes: watch::Sender<BTreeSet<NodeId>>,
     send_windows: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    /// A moving average.
+    read_duration: Mutex<Duration>,
 }
 
 impl Peers {
     pub fn new(node_id: NodeId, ledger: LedgerReader, transport: Arc<dyn Transport>) -> Self {
-        Self { node_id, ledger, transport, down_nodes: watch::Sender::default(), send_windows: Mutex::default() }
+        Self {
+            node_id,
+            ledger,
+            transport,
+            down_nodes: watch::Sender::default(),
+            send_windows: Mutex::default(),
+            read_duration: Mutex::default(),
+        }
     }
 
     pub fn set_down_nodes(&self, down_nodes: BTreeSet<NodeId>) {
@@ -87,11 +98,17 @@ impl Peers {
         let mut candidates = candidates.into_iter();
         let mut reads = FuturesUnordered::new();
         let mut last_error = ApiError::unavailable("the stripe has no other replica");
+        let hedge_delay = HEDGE_DELAY + 2 * *self.read_duration.lock();
         loop {
-            reads.extend(candidates.next().map(&read));
-            match tokio::time::timeout(HEDGE_DELAY, reads.next()).await {
-                Ok(Some(Ok(data))) => return Ok(data),
-                Ok(Some(Err(error))) => last_error = error,
+            let started_at = Instant::now();
+            reads.extend(candidates.next().map(|node| read(node).map(move |result| (result, started_at.elapsed()))));
+            match tokio::time::timeout(hedge_delay, reads.next()).await {
+                Ok(Some((Ok(data), duration))) => {
+                    let mut average = self.read_duration.lock();
+                    *average = (7 * *average + duration) / 8;
+                    return Ok(data);
+                }
+                Ok(Some((Err(error), _))) => last_error = error,
                 Ok(None) => return Err(last_error),
                 Err(_) => {}
             }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use moefed_platform::process::spawn;
+use moefed_protocol::StripeIndex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
@@ -27,18 +28,25 @@ pub(super) struct EarlyHedge {
 }
 
 impl Connection {
-    /// Returns a hedge if one is due for an attempt at `suspect`, during which the link was idle for `idle_duration`.
+    /// Returns a hedge if one is due for the attempt at `suspect` that began at `attempted_at`, and during which the link
+    /// was idle for `idle_duration`. None is due if the node that would get it has a backlog too.
     pub(super) fn begin_early_hedge(
         &self,
+        stripe: Option<StripeIndex>,
         suspect: EndpointIndex,
-        suspect_age: Duration,
+        attempted_at: Instant,
         idle_duration: Duration,
     ) -> Option<EarlyHedge> {
-        if idle_duration < MAX_IDLE_DURATION + 2 * self.endpoints.lock().get_round_trip() {
+        let mut endpoints = self.endpoints.lock();
+        if idle_duration < MAX_IDLE_DURATION + 2 * endpoints.get_round_trip() {
+            return None;
+        }
+        let alternative = endpoints.select_endpoint(stripe, &[suspect]);
+        if endpoints.is_slow(alternative) || !endpoints.has_drained_since(alternative, attempted_at) {
             return None;
         }
         let permit = self.early_hedge_permits.clone().try_acquire_owned().ok()?;
-        Some(EarlyHedge { suspect, started_at: Instant::now(), suspect_age, permit })
+        Some(EarlyHedge { suspect, started_at: Instant::now(), suspect_age: attempted_at.elapsed(), permit })
     }
 
     /// `has_overtaken` states whether the request was answered while the suspect's attempt was still outstanding.

@@ -35,6 +35,8 @@ struct Endpoint {
     carries_stripes: bool,
     /// Every transfer in flight holds a clone.
     transfers: Arc<()>,
+    /// When a transfer last began with no other in flight.
+    queue_began_at: Option<Instant>,
     /// The time of the last failure, unless a response followed it.
     failed_at: Option<Instant>,
     /// When a request last had to move on from here. A node outside the quorum answers probes but serves nothing.
@@ -186,8 +188,18 @@ impl Endpoints {
     }
 
     /// Counts a transfer in the endpoint's queue until the result is dropped.
-    pub fn begin_transfer(&self, index: EndpointIndex) -> Arc<()> {
-        self.entries[index].transfers.clone()
+    pub fn begin_transfer(&mut self, index: EndpointIndex) -> Arc<()> {
+        let entry = &mut self.entries[index];
+        if Arc::strong_count(&entry.transfers) == 1 {
+            entry.queue_began_at = Some(Instant::now());
+        }
+        entry.transfers.clone()
+    }
+
+    /// Returns whether the endpoint's queue has been empty at some moment after `time`.
+    pub fn has_drained_since(&self, index: EndpointIndex, time: Instant) -> bool {
+        let entry = &self.entries[index];
+        Arc::strong_count(&entry.transfers) == 1 || entry.queue_began_at > Some(time)
     }
 
     pub fn record_response(&mut self, index: EndpointIndex, lane: Lane, latency: Duration) {

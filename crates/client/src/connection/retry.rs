@@ -151,8 +151,12 @@ impl RequestDriver<'_> {
         let is_newly_slow = !attempt.was_slow && self.connection.endpoints.lock().is_slow(attempt.endpoint);
         if is_newly_slow || self.request.get_direction().is_some() {
             let idle_duration = self.link.lock().get_idle_duration() - attempt.initial_idle_duration;
-            self.early_hedge =
-                self.connection.begin_early_hedge(attempt.endpoint, attempt.started_at.elapsed(), idle_duration);
+            self.early_hedge = self.connection.begin_early_hedge(
+                self.request.stripe,
+                attempt.endpoint,
+                attempt.started_at,
+                idle_duration,
+            );
         }
         self.early_hedge.is_some()
     }

@@ -88,6 +88,9 @@ impl Controller {
         view.slow_nodes = self.context.ledger.read(|ledger| {
             previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
         });
+        if view.slow_nodes.nodes != previous_view.slow_nodes.nodes {
+            tracing::info!(nodes = ?view.slow_nodes.nodes, "the slow nodes changed");
+        }
         // No reported node is a successor, so the leadership does not alternate when all nodes are overloaded.
         self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.iterate_reported().map(|node| node.0).collect());
         let view = Arc::new(view);
