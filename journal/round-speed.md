@@ -59,7 +59,7 @@ The final build, on another machine, gave 2.3 s and 4.8 s, with 81% on time in t
 those runs; the disk's slow periods would fit. I repeated them on a third machine to get one, and both pairs are reported:
 0.91 s and 1.05 s, all on time. Every phase matched the second build's except **close to publish, which rose from
 0.27-0.40 s to 0.44-0.72 s**. That is probably the price of the memory changes: with a 160 MiB cache some bases are read
-from disk at the close, and new weights come from one locked heap. Neither was isolated. Try a 192 MiB cache first.
+from disk at the close, and new weights come from one locked heap. Neither was isolated. node-efficiency.md continues from here.
 
 ## Not done
 

@@ -19,7 +19,8 @@ use crate::peer_api::format_read_operation;
 use crate::peers::Peers;
 use crate::weights::Weights;
 
-/// With the connections and the store's buffers, this keeps a node within 512 MB beyond its sums.
+/// Leaves about 280 of a node's 512 MB beyond its sums for connections, the store's buffers and everything else; see
+/// journal/node-efficiency.md.
 const CACHE_BYTES: usize = 224 << 20;
 
 /// A chunk of `submission` or, without one, a stripe's weights.

@@ -12,7 +12,7 @@ use moefed_platform::file_system::BLOCK_BYTES;
 /// is several times slower.
 ///
 /// It asks for huge pages. Direct I/O passes each physically contiguous range to the disk as one segment, and 1,024
-/// segments for 4 MiB halve the throughput of a virtual disk (journal/round-speed.md).
+/// segments for 4 MiB halve the throughput of a virtual disk (journal/node-efficiency.md).
 #[derive(Default)]
 pub(crate) struct BatchBuffer(Option<MmapMut>);
 
