@@ -97,7 +97,8 @@ fn build_parameters(common_name: &str, hosts: Vec<String>, validity: Duration) -
 
 fn load_or_generate_key(path: &Path) -> Result<KeyPair> {
     if !path.try_exists()? {
-        write_private_file(path, KeyPair::generate()?.serialize_pem())?;
+        // The default of rcgen is P-384, whose handshakes take several times the CPU (journal/separate-machines.md).
+        write_private_file(path, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?.serialize_pem())?;
     }
     load_key(path)
 }
