@@ -19,6 +19,12 @@ pub trait StripeSource: Send + Sync {
     fn read_deltas(&self, stripe: StripeIndex, _base: Option<&[f32]>, output: &mut [f32]) -> Result<(), String> {
         self.read_stripe(stripe, output)
     }
+
+    /// Returns whether another process could supply the same deltas after a crash. If not, none of them is sent before
+    /// all are in the spool.
+    fn is_reproducible(&self) -> bool {
+        true
+    }
 }
 
 /// Called from several threads at once, in any order.

@@ -85,12 +85,6 @@ impl Input {
         }))
     }
 
-    /// Noise cannot be drawn again after a crash without disclosing a second sample, so no chunk that may have noise
-    /// is uploaded before the spool is complete.
-    pub fn must_spool_first(&self) -> bool {
-        self.privacy.is_some()
-    }
-
     /// Passes the submission to `consume`. If that finds the cached base damaged, downloads it and calls it again.
     pub async fn run_submission<T, F: Future<Output = Result<T, ClientError>>>(
         self: Arc<Self>,

@@ -42,15 +42,31 @@ impl Privacy {
         }
         let scale = self.clip_norm / squared_norm.sqrt().max(self.clip_norm);
         let deviation = self.noise_multiplier * self.clip_norm;
-        let seed: [u8; 32] = rand::random();
-        Ok(Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
-            source.read_stripe(stripe, output)?;
-            let mut generator = StdRng::from_seed(Hash::compute(&[&seed[..], &stripe.0.to_le_bytes()].concat()).0);
-            for delta in output {
-                let noise = if deviation > 0.0 { deviation * generator.sample::<f64, _>(StandardNormal) } else { 0.0 };
-                *delta = (scale * f64::from(*delta) + noise) as f32;
-            }
-            Ok(())
-        }))
+        Ok(Arc::new(PerturbedSource { source, scale, deviation, seed: rand::random() }))
+    }
+}
+
+struct PerturbedSource {
+    source: Arc<dyn StripeSource>,
+    scale: f64,
+    deviation: f64,
+    seed: [u8; 32],
+}
+
+impl StripeSource for PerturbedSource {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        let Self { source, scale, deviation, seed } = self;
+        source.read_stripe(stripe, output)?;
+        let mut generator = StdRng::from_seed(Hash::compute(&[&seed[..], &stripe.0.to_le_bytes()].concat()).0);
+        for delta in output {
+            let noise = if *deviation > 0.0 { deviation * generator.sample::<f64, _>(StandardNormal) } else { 0.0 };
+            *delta = (scale * f64::from(*delta) + noise) as f32;
+        }
+        Ok(())
+    }
+
+    /// The seed ends with the process, and new noise would disclose a second sample of the deltas already sent.
+    fn is_reproducible(&self) -> bool {
+        false
     }
 }

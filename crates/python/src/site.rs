@@ -142,23 +142,13 @@ impl Site {
 
     fn submit(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<String> {
         let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
-        let must_spool_first = input.must_spool_first();
-        let submit = input.run_submission(move |site, input| async move {
-            if must_spool_first {
-                site.upload_and_commit(site.prepare(input).await?).await
-            } else {
-                site.submit(input).await
-            }
-        });
+        let submit = input.run_submission(|site, input| async move { site.submit(input).await });
         self.start_call(|_| submit)?.wait(py).map(encode_json)
     }
 
     fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Submission> {
         let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
-        let must_spool_first = input.must_spool_first();
-        let prepare = input.run_submission(move |site, input| async move {
-            if must_spool_first { site.prepare(input).await } else { site.prepare_and_start_upload(input).await }
-        });
+        let prepare = input.run_submission(|site, input| async move { site.prepare_and_start_upload(input).await });
         let prepared = self.start_call(|_| prepare)?.wait(py)?;
         Ok(Submission { encoded_bytes: prepared.get_encoded_bytes(), prepared: Mutex::new(Some(prepared)) })
     }

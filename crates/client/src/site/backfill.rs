@@ -6,6 +6,7 @@
 //! Invariants:
 //! - A chunk is uploaded only from the spool, and the commit is sent only after the backfill has ended.
 //! - Until then [`super::spool::Spool`] does not list the submission, so nothing resumes or maintains it.
+//! - The upload holds no lock, because the caller may leave it paused for any time.
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ impl Site {
         submission: Arc<SpooledSubmission>,
     ) -> Result<Prepared> {
         let (site, uploaded) = (self.clone(), submission.clone());
-        let upload = async move { site.upload_submission(uploaded).await }.boxed();
+        let upload = async move { site.decide_or_discard_submission(uploaded).await }.boxed();
         let upload = match future::select(self.backfill_spool(encoder, writer, &submission).boxed(), upload).await {
             Either::Left((backfill_result, upload)) => backfill_result.map(|()| upload)?,
             Either::Right((upload_result, backfill)) => {

@@ -16,6 +16,8 @@ use crate::{ClientError, Result};
 pub(super) struct StripeEncoder {
     pub layout: Arc<ModelLayout>,
     pub cache: Arc<Cache>,
+    /// The format in which the site reads its weights.
+    pub weights_format: WeightsFormat,
     pub input: SubmissionInput,
 }
 
@@ -51,11 +53,14 @@ impl StripeEncoder {
         Ok(compute_weights_hash(&self.read_deltas(stripe, None)?))
     }
 
-    /// Returns `None` if the encoding has no use for the base, or the cache lacks it.
+    /// Returns `None` if the encoding has no use for the base, or the cache lacks it. A bf16 site may still hold the f32
+    /// stripe from an earlier run, but it did not train from that one, so its source must not subtract it.
     fn read_base(&self, stripe: StripeIndex) -> Option<Vec<f32>> {
-        let hash = self.cache.get_synced_hash(self.input.base_version, stripe);
-        let hash = hash.filter(|_| self.input.encoding == Encoding::Lossless)?;
-        self.cache.read_stripe(&self.layout, StripeKey { stripe, hash, format: WeightsFormat::F32 })
+        if self.input.encoding != Encoding::Lossless || self.weights_format != WeightsFormat::F32 {
+            return None;
+        }
+        let hash = self.cache.get_synced_hash(self.input.base_version, stripe)?;
+        self.cache.read_stripe(&self.layout, StripeKey { stripe, hash, format: self.weights_format })
     }
 
     fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>) -> Result<Vec<f32>> {

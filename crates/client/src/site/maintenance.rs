@@ -31,7 +31,19 @@ impl Site {
         self.maintain_submissions_best_effort(self.spool.list_submissions(), round).await;
     }
 
-    pub(super) async fn maintain_other_submissions(&self, excluded: &Arc<SpooledSubmission>) {
+    /// Runs the `upload` of `submission`, and maintains the other submissions meanwhile.
+    pub(super) async fn maintain_spool_during<T>(
+        &self,
+        submission: &Arc<SpooledSubmission>,
+        upload: impl Future<Output = T>,
+    ) -> T {
+        tokio::join!(biased; upload, self.maintain_other_submissions(submission)).0
+    }
+
+    async fn maintain_other_submissions(&self, excluded: &Arc<SpooledSubmission>) {
+        if self.spool.list_submissions().iter().all(|submission| Arc::ptr_eq(submission, excluded)) {
+            return;
+        }
         let Ok(round) = self.connection.poll_round(None).await else { return };
         self.observe_round(&round);
         let mut submissions = self.spool.list_submissions();

@@ -65,7 +65,7 @@ pub(super) enum SpoolMode {
     SinglePass,
     /// Like `SinglePass`, even if the input is spooled already.
     ReplaceDamaged,
-    /// Leaves the chunks of a large input to [`super::backfill`].
+    /// Leaves the chunks of a large, reproducible input to [`super::backfill`].
     BackfillIfLarge,
 }
 
@@ -95,8 +95,9 @@ impl Site {
         self.prepare_input(&input, SpoolMode::SinglePass).await
     }
 
-    /// Like [`Self::prepare`], but the upload of an input above [`crate::ClientOptions::max_single_pass_bytes`] begins
-    /// before its spool is complete. The upload pauses from this call's return until [`Self::upload_and_commit`].
+    /// Like [`Self::prepare`], but the upload of a reproducible input above
+    /// [`crate::ClientOptions::max_single_pass_bytes`] begins before its spool is complete. The upload pauses from this
+    /// call's return until [`Self::upload_and_commit`].
     pub async fn prepare_and_start_upload(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
         match self.prepare_input(&input, SpoolMode::BackfillIfLarge).await {
             Err(error @ ClientError::SpoolDamaged(_)) => {
@@ -113,7 +114,8 @@ impl Site {
         let stripes = layout.list_submission_stripes(input.tokens.iterate_experts());
         self.connection.start_connecting(&stripes);
         let delta_bytes: u64 = stripes.iter().map(|stripe| 4 * layout.get_stripe(*stripe).parameter_count as u64).sum();
-        let encoder = Arc::new(StripeEncoder { layout, cache: self.cache.clone(), input: input.clone() });
+        let (cache, weights_format) = (self.cache.clone(), self.connection.options.weights_format);
+        let encoder = Arc::new(StripeEncoder { layout, cache, weights_format, input: input.clone() });
         let _prepare_guard = self.state.prepare_lock.lock().await;
         let mut previous = None;
         if let Some(key) = self.find_input_key(&encoder, &stripes).await? {
@@ -134,7 +136,8 @@ impl Site {
         let (spool, fresh_nonce) = (self.spool.clone(), generate_random_u64());
         let writer = Arc::new(run_blocking(move || spool.create_writer(fresh_nonce)).await?);
         let draft = Draft { encoder, stripes, writer, fresh_nonce, previous };
-        if mode == SpoolMode::BackfillIfLarge && delta_bytes > self.connection.options.max_single_pass_bytes {
+        let is_large = delta_bytes > self.connection.options.max_single_pass_bytes;
+        if mode == SpoolMode::BackfillIfLarge && is_large && input.deltas.is_reproducible() {
             self.spool_with_backfill(draft).await.map(PreparedSubmission)
         } else {
             self.spool_in_single_pass(draft).await.map(PreparedSubmission)

@@ -37,7 +37,7 @@ impl Site {
     pub async fn upload_and_commit(&self, submission: PreparedSubmission) -> Result<Receipt> {
         match submission.0 {
             Prepared::Spooled(submission) => self.upload_submission(submission).await,
-            Prepared::Uploading(_, upload) => upload.await,
+            Prepared::Uploading(submission, upload) => self.maintain_spool_during(&submission, upload).await,
             Prepared::Decided(receipt) => {
                 self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
                 Ok(receipt)
@@ -45,13 +45,12 @@ impl Site {
         }
     }
 
-    pub(super) async fn upload_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
-        let maintain_others = async {
-            if self.spool.list_submissions().iter().any(|other| !Arc::ptr_eq(other, &submission)) {
-                self.maintain_other_submissions(&submission).await;
-            }
-        };
-        let (result, ()) = tokio::join!(biased; self.decide_submission(&submission), maintain_others);
+    async fn upload_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
+        self.maintain_spool_during(&submission, self.decide_or_discard_submission(submission.clone())).await
+    }
+
+    pub(super) async fn decide_or_discard_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
+        let result = self.decide_submission(&submission).await;
         if matches!(
             result,
             Err(ClientError::InvalidInput(_) | ClientError::Api(ApiError { code: ErrorCode::InvalidInput, .. }))

@@ -9,8 +9,10 @@ use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{RefusalReason, Settings, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, run_with_cluster};
+use crate::link::Fault;
 
 const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
 
@@ -62,6 +64,30 @@ fn chunks_leave_before_the_spool_is_complete_and_the_deltas_are_released_on_retu
         let receipt = site.upload_and_commit(prepared).await.unwrap();
         assert_eq!(early_count + north.link.take_request_count("PUT"), CHUNK_COUNT);
         cluster.verify_round(&receipt).await;
+    });
+}
+
+struct IrreproducibleSource(Arc<dyn StripeSource>);
+
+impl StripeSource for IrreproducibleSource {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        self.0.read_stripe(stripe, output)
+    }
+
+    fn is_reproducible(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn irreproducible_input_sends_nothing_before_its_spool_is_complete() {
+    run_with_cluster(async |cluster| {
+        let ((north, _), input) = (create_backfilling_site(&cluster), create_input(0, 0..10, 1));
+        let input = SubmissionInput { deltas: Arc::new(IrreproducibleSource(input.deltas)), ..input };
+        let site = north.open().await;
+        let prepared = site.prepare_and_start_upload(input).await.unwrap();
+        assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
+        cluster.verify_round(&site.upload_and_commit(prepared).await.unwrap()).await;
     });
 }
 
@@ -168,5 +194,23 @@ fn submission_that_is_refused_or_invalid_at_begin_leaves_no_spool() {
         assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::InvalidInput(_))));
         assert_eq!(site.submit(create_input(7, 0..10, 1)).await.unwrap().reason, Some(RefusalReason::UnknownBase));
         assert_eq!((north.link.take_request_count("PUT"), north.list_files("spool").len()), (0, 0));
+    });
+}
+
+#[test]
+fn paused_upload_does_not_block_the_maintenance_of_other_submissions() {
+    run_with_cluster(async |cluster| {
+        let (north, _) = create_backfilling_site(&cluster);
+        let site = north.open().await;
+        site.prepare(create_input(0, [0], 1)).await.unwrap();
+        for _ in 0..2 {
+            cluster.publish_round([0]).await;
+        }
+        // The first submission is stale, so maintenance asks for its state, and that request is never answered.
+        north.link.set_single_fault("?base_version=0", Fault::Hang);
+        let prepared = site.prepare_and_start_upload(create_input(2, 0..10, 1)).await.unwrap();
+        timeout(north.options.timeout, site.maintain_spool()).await.expect("maintenance is blocked").unwrap();
+        assert_eq!(site.list_receipts().await.unwrap()[0].reason, Some(RefusalReason::StaleBase));
+        cluster.verify_round(&site.upload_and_commit(prepared).await.unwrap()).await;
     });
 }

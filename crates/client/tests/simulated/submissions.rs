@@ -1,12 +1,14 @@
 //! A submission counts once and in full, whatever happens to the site, its link or its disk.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{ClientError, SubmissionInput};
+use moefed_client::{ClientError, StripeSource, SubmissionInput};
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, ExpertIndex, Group, RefusalReason, Settings, StripeIndex, Verdict, Version};
 use tokio::time::sleep;
 
@@ -245,5 +247,41 @@ fn acknowledged_submission_whose_reply_was_lost_keeps_its_receipt_after_the_delt
         cluster.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
         let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
         cluster.verify_round(&receipts[0]).await;
+    });
+}
+
+/// Weights that training has left as the site read them, so every delta is zero.
+struct UnchangedWeights(BTreeMap<StripeIndex, Vec<f32>>);
+
+impl StripeSource for UnchangedWeights {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        self.read_deltas(stripe, None, output)
+    }
+
+    fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>, output: &mut [f32]) -> Result<(), String> {
+        let weights = &self.0[&stripe];
+        let deltas = weights.iter().zip(base.unwrap_or(weights)).map(|(weight, base)| weight - base);
+        output.iter_mut().zip(deltas).for_each(|(value, delta)| *value = delta);
+        Ok(())
+    }
+}
+
+#[test]
+fn site_that_switches_to_bf16_does_not_subtract_the_f32_base_in_its_cache() {
+    run_with_cluster(async |cluster| {
+        let mut north = cluster.create_site("north");
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        north.options.weights_format = WeightsFormat::Bf16;
+        let site = north.reopen(site).await;
+        site.sync(None).await.unwrap();
+        let (input, mut weights) = (create_input(0, [0], 1), BTreeMap::new());
+        for stripe in cluster.layout.list_submission_stripes(input.tokens.iterate_experts()) {
+            weights.insert(stripe, site.read_stripe(Version(0), stripe).await.unwrap());
+        }
+        let input = SubmissionInput { deltas: Arc::new(UnchangedWeights(weights)), ..input };
+        cluster.verify_round(&site.submit(input).await.unwrap()).await;
+        let get_hashes = async |version| cluster.admin.get_stripe_hashes(Version(version)).await.unwrap();
+        assert!(get_hashes(1).await == get_hashes(0).await, "the deltas were not zero");
     });
 }
