@@ -60,6 +60,7 @@ impl<M: StateMachine> Node<M> {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if !raft.is_leader() {
+                self.slow_node_ids.lock().clear();
                 continue;
             }
             let metrics = raft.metrics().borrow_watched().clone();

@@ -66,6 +66,22 @@ fn neither_a_returning_follower_nor_slow_disks_cause_an_election() {
 }
 
 #[test]
+fn a_formerly_slow_leader_keeps_the_leadership_when_it_gets_it_back() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let first_id = cluster.get_leader();
+        for successor_id in [(first_id + 1) % 3, first_id] {
+            let slow_ids = (0..3).filter(|node_id| *node_id != successor_id as u32).collect();
+            cluster.get_node(cluster.get_leader()).unwrap().consensus.set_slow_nodes(slow_ids);
+            wait_until("the successor leads", || cluster.get_status(successor_id).is_leader).await;
+            let term = cluster.get_status(successor_id).term;
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!((cluster.get_leader(), cluster.get_status(successor_id).term), (successor_id, term));
+        }
+    });
+}
+
+#[test]
 fn an_election_completes_on_disks_slower_than_the_election_timeout() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 5).create(5).await;
