@@ -117,7 +117,7 @@ impl Shard {
             }
             if let Some(checksum) = checksum {
                 let (store, stored) = (self.store.clone(), encoded.clone());
-                // If the disk is full, the next cache miss encodes the stripe again.
+                // If the disk is full or behind, the next cache miss encodes the stripe again.
                 spawn(async move { store.put(key, checksum, stored).await });
             }
             Ok(encoded)

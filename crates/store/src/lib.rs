@@ -124,7 +124,8 @@ impl Store {
 
     /// Stores `data`, whose BLAKE3 hash the caller has verified to be `hash`. Chunks and weights are durable on return.
     ///
-    /// Does nothing if `key` is present. If the caller is cancelled, the blob is stored entirely or not at all.
+    /// Does nothing if `key` is present, or is a download whose write queue is full. If the caller is cancelled, the
+    /// blob is stored entirely or not at all.
     pub async fn put(&self, key: BlobKey, hash: Hash, data: Bytes) -> Result<(), StoreError> {
         self.0.write_blob(Blob { key, hash, data, replaced_location: None }).await
     }

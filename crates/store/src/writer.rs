@@ -27,7 +27,7 @@ const BATCH_BYTES: usize = 4 << 20;
 /// disk each would otherwise get its own fsync, which costs more CPU than decoding it (journal/round-speed.md).
 const CHUNK_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BATCH_BYTES: usize = 1 << 20;
-/// Bytes of one class that may be queued or being written. Further puts wait.
+/// Bytes of one class that may be queued or being written. Further puts wait, and further downloads are discarded.
 const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Blob {
@@ -102,7 +102,13 @@ pub(crate) fn require_sync_success(result: io::Result<()>, path: &Path) {
 impl SharedState {
     pub async fn write_blob(self: &Arc<Self>, blob: Blob) -> Result<(), StoreError> {
         let permit_count = blob.get_record_bytes().min(QUEUE_BYTES) as u32;
-        let permit = self.get_queue(blob.key.get_class()).byte_permits.clone().acquire_many_owned(permit_count).await;
+        let class = blob.key.get_class();
+        let byte_permits = self.get_queue(class).byte_permits.clone();
+        // No request waits for the write of a download, so nothing else bounds the memory of those that wait here.
+        if !class.is_durable() && byte_permits.available_permits() < permit_count as usize {
+            return Ok(());
+        }
+        let permit = byte_permits.acquire_many_owned(permit_count).await;
         let Some(mut receiver) = self.enqueue_blob(blob, permit.expect("the semaphore is never closed")) else {
             return Ok(());
         };

@@ -162,3 +162,16 @@ async fn only_weights_may_use_the_reserve_and_downloads_do_not_survive_a_restart
     drop(store);
     assert_eq!(open_store(directory.path()).await.list_keys(), [weights]);
 }
+
+#[tokio::test]
+async fn downloads_beyond_the_write_queue_are_discarded() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    let data = Bytes::from(vec![0; 4 << 20]);
+    let hash = Hash::compute(&data);
+    let keys = (0..20).map(|index| BlobKey::Download { stripe: StripeIndex(index), hash, variant: hash });
+    // The runtime has one thread, so every put starts before the first write ends.
+    try_join_all(keys.clone().map(|key| store.put(key, hash, data.clone()))).await.unwrap();
+    // With their headers, 15 records fit in 64 MiB.
+    assert_eq!(store.list_keys(), keys.take(15).collect::<Vec<_>>());
+}
