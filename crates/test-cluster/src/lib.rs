@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 pub use config::*;
 
 /// Simulated time after which [`wait_for_status`] panics.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(120);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(60);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Starts a node in a new process, and serves it on `network`.
