@@ -71,6 +71,12 @@ impl Deref for NodeContext {
 }
 
 impl Components {
+    /// Tells the replicas which nodes the current view has as down or slow.
+    pub fn update_shard_health(&self) {
+        let view = self.view.get_current();
+        self.shard.set_node_health(view.down_nodes.clone(), view.slow_nodes.nodes.clone());
+    }
+
     /// Returns the ledger's nodes or, while this node has no ledger, those of its configuration.
     pub fn list_nodes(&self) -> Vec<NodeSpec> {
         let nodes: Vec<_> = self.ledger.read(|ledger| ledger.iterate_nodes().map(|node| node.spec.clone()).collect());

@@ -85,7 +85,7 @@ async fn execute_request(context: &NodeContext, request: NodeRequest) -> Vec<u8>
     match request {
         NodeRequest::Heartbeat(view) => {
             context.view.record_heartbeat(view);
-            context.shard.set_down_nodes(context.view.get_current().down_nodes.clone());
+            context.update_shard_health();
             encode_message(&status::build_report(context))
         }
         NodeRequest::Probe => encode_message(&status::build_probe(context).await),

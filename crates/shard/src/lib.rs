@@ -108,8 +108,8 @@ impl Shard {
         self.blobs.cache.reserve_bytes(size_bytes)
     }
 
-    /// Sets the nodes that are believed to be down. They are tried last and not waited for; no result depends on it.
-    pub fn set_down_nodes(&self, down_nodes: BTreeSet<NodeId>) {
-        self.peers.set_down_nodes(down_nodes);
+    /// Down and slow nodes are read from last, and down ones are not waited for. No result depends on either set.
+    pub fn set_node_health(&self, down_nodes: BTreeSet<NodeId>, slow_nodes: BTreeSet<NodeId>) {
+        self.peers.set_node_health(down_nodes, slow_nodes);
     }
 }

@@ -27,6 +27,7 @@ pub(crate) struct Peers {
     ledger: LedgerReader,
     transport: Arc<dyn Transport>,
     down_nodes: watch::Sender<BTreeSet<NodeId>>,
+    slow_nodes: Mutex<BTreeSet<NodeId>>,
     send_windows: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
     /// A moving average.
     read_duration: Mutex<Duration>,
@@ -39,12 +40,14 @@ impl Peers {
             ledger,
             transport,
             down_nodes: watch::Sender::default(),
+            slow_nodes: Mutex::default(),
             send_windows: Mutex::default(),
             read_duration: Mutex::default(),
         }
     }
 
-    pub fn set_down_nodes(&self, down_nodes: BTreeSet<NodeId>) {
+    pub fn set_node_health(&self, down_nodes: BTreeSet<NodeId>, slow_nodes: BTreeSet<NodeId>) {
+        *self.slow_nodes.lock() = slow_nodes;
         self.down_nodes.send_if_modified(|current| std::mem::replace(current, down_nodes) != *current);
     }
 
@@ -94,7 +97,7 @@ impl Peers {
         read: impl Fn(NodeId) -> F,
     ) -> Result<Bytes, ApiError> {
         let mut candidates: Vec<_> = placement.iterate_holders().filter(|node| *node != self.node_id).collect();
-        candidates.sort_by_key(|node| self.is_down(*node));
+        candidates.sort_by_key(|node| (self.is_down(*node), self.slow_nodes.lock().contains(node)));
         let mut candidates = candidates.into_iter();
         let mut reads = FuturesUnordered::new();
         let mut last_error = ApiError::unavailable("the stripe has no other replica");

@@ -64,6 +64,22 @@ fn site_sends_no_chunk_to_a_node_that_another_site_has_exposed_as_slow() {
 }
 
 #[test]
+fn node_forwards_no_download_to_a_slow_replica() {
+    for index in 1..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            expose_slow_node(&cluster, &format!("node-{index}")).await;
+            let mut north = cluster.create_site("north");
+            north.config.connection.addresses.truncate(1);
+            north.config.connection.connect_to_nodes = false;
+            let (site, started_at) = (north.open().await, Instant::now());
+            site.sync(None).await.unwrap();
+            // A read from the slow replica would be hedged after 300 ms.
+            assert!(started_at.elapsed() < Duration::from_millis(300), "{:?} with node {index}", started_at.elapsed());
+        });
+    }
+}
+
+#[test]
 fn slow_ledger_leader_transfers_its_leadership_and_catches_up_later() {
     run_with_cluster(async |cluster| {
         let slow_leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();

@@ -44,6 +44,8 @@ pub(crate) struct Recovery {
     /// The latest leader or candidate that contacted this node. It may be none of the seeds.
     sender_address: Mutex<Option<String>>,
     sender_arrival: Notify,
+    /// The peers whose failure to report has been logged.
+    failed_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Recovery {
@@ -55,6 +57,7 @@ impl Recovery {
             is_waived: watch::Sender::new(false),
             awaited_node_ids: Mutex::default(),
             sender_address: Mutex::default(),
+            failed_addresses: Mutex::default(),
             sender_arrival: Notify::new(),
         }
     }
@@ -180,11 +183,15 @@ impl<M: StateMachine> Node<M> {
         let mut reports = Reports::new();
         loop {
             for address in addresses.drain(..).filter(|address| asked_addresses.insert(address.clone())) {
-                requests.push(async move { self.fetch_report(&address).await });
+                requests.push(async move { self.fetch_report(&address).await.map_err(|error| (address, error)) });
             }
             match requests.next().await {
                 None => return reports,
-                Some(Err(error)) => tracing::debug!(%error, "a peer did not report"),
+                Some(Err((address, error))) => {
+                    if self.recovery.failed_addresses.lock().insert(address.clone()) {
+                        tracing::info!(address, %error, "a peer does not answer yet");
+                    }
+                }
                 Some(Ok(report)) => {
                     let is_leader = report.is_leader;
                     addresses.extend(report.log.electable_nodes.values().cloned());

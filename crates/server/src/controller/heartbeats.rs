@@ -45,7 +45,7 @@ impl Controller {
             } else {
                 self.health.lock().clear();
             }
-            context.shard.set_down_nodes(context.view.get_current().down_nodes.clone());
+            context.update_shard_health();
             sleep(TICK_INTERVAL).await;
         }
     }
