@@ -91,3 +91,22 @@ cause, but the file was not kept. It now verifies a file of an earlier process f
 
 On commit c8005de, seeds 1, 2 and 3 for 120 s and seeds 11 and 14 for 300 s had no violation in 448 versions. Runs on real
 processes do not replay exactly, so it is the new test, not this pass, that shows the fix.
+
+## Slow nodes, large submissions, early publication and cluster creation
+
+The documents gained these four promises after commit 120ccdc. The extension was again written without reading Rust sources.
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| 64 MiB of deltas would take 8,192 of the small model's stripes | A second cluster with a large model, which runs at the same time | One model for both, which would slow every sync of the other faults |
+| On tmpfs, 45 MB of spool were written before the first chunk was sent | Restrict the command to one core, and kill it on the size of its spool or on the bytes relayed. In seed 102, 10 of 23 first kills hit a partial spool with chunks sent | Timers alone |
+| A killed command does not print its id | Count the ids in the site's receipts for each base: an abandoned id is listed once it is refused | Parsing the state directory, whose formats are undocumented |
+| The reactions to a slow node have no deadline | Submit until each has been seen once, up to the progress timeout | A bound on the time or on the number of submissions |
+
+With a release binary of 121fc31 on four cores of a shared machine, `pytest tests/promises` went from 86 s to 114 s (one run each).
+
+**Finding 3: a large `lossless` submission loses its id if the site syncs before it resumes.** On 121fc31, seed 102 failed
+`check_resumed_ids` twice. The submit was killed while its spool was filled, the site synced the next version, and the same command
+then uploaded everything under a new id; the old id was listed as a `duplicate`. The deltas counted once and in full. With no sync
+in between, with a complete spool, or with `raw`, the id was kept. The second upload had the size of an encoding without the base
+(54.1 MB against 51.2 MB), so the likely cause is that the sync replaced the base that the chunks were encoded against.

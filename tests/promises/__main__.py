@@ -10,18 +10,21 @@ from pathlib import Path
 
 from .checks import find_violations
 from .history import load_events, select_events
-from .run import record_history
+from .large import list_kill_stages
+from .run import record_histories
 
 MIN_SITE_COUNT = 4
 PRINTED_EVIDENCE_COUNT = 3
 
 
-def print_summary(events):
+def print_summary(history_name, events):
     outputs = [event["output"] or {} for event in select_events(events, "submit")]
     verdicts = Counter(output["reason"] or output["status"] for output in outputs if "status" in output)
     rounds = {event["output"]["round"] for event in select_events(events, "record", status=200)}
-    print(f"{len(rounds)} versions; events: {dict(Counter(event['kind'] for event in events))}")
+    print(f"{history_name}: {len(rounds)} versions; events: {dict(Counter(event['kind'] for event in events))}")
     print(f"verdicts: {dict(verdicts)}")
+    if stages := Counter(list_kill_stages(events)):
+        print(f"first kills of large submissions: {dict(stages)}")
 
 
 def main():
@@ -34,7 +37,7 @@ def main():
     arguments = parser.parse_args()
     directory = None
     if arguments.history:
-        events = load_events(arguments.history)
+        histories = {arguments.history: load_events(arguments.history)}
     else:
         if not (binary := shutil.which(arguments.binary)):
             parser.error(f"--binary {arguments.binary} is not an executable")
@@ -44,9 +47,11 @@ def main():
         print(f"seed {arguments.seed}: running in {directory}, which is kept after a violation", flush=True)
         # Nodes restart from a copy, so that a rebuild cannot replace the binary during the run.
         binary = shutil.copy(binary, directory / "moefed")
-        events = record_history(binary, directory, arguments.seed, arguments.sites, arguments.duration)
-    print_summary(events)
-    violations = find_violations(events)
+        histories = record_histories(binary, directory, arguments.seed, arguments.sites, arguments.duration)
+    violations = {}
+    for history_name, events in histories.items():
+        print_summary(history_name, events)
+        violations |= {f"{name} in {history_name}": evidence for name, evidence in find_violations(events).items()}
     for name, evidence in violations.items():
         print(f"VIOLATION {name} ({len(evidence)} cases)", *evidence[:PRINTED_EVIDENCE_COUNT], sep="\n  ")
     if not violations:

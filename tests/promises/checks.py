@@ -4,6 +4,7 @@ The checks use the order of operations on the recording process's clock, and no 
 """
 
 import bisect
+import functools
 import itertools
 import math
 import signal
@@ -12,12 +13,14 @@ from collections import Counter, defaultdict
 from . import model
 from .cluster import MAX_STALENESS, RETRYABLE_STATUSES
 from .history import select_events
+from .large import list_missing_reactions, list_resumptions
 
 DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
 MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "nonce", "site", "tokens"}
 # An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
 STRIPE_HEADER_BYTES = 10
-MAX_STRIPES_PER_EXPERT = 8
+# A small expert is split further than `stripe_bytes` requires.
+SMALL_EXPERT_MAX_STRIPE_COUNT = 8
 
 
 def get_input_key(fields):
@@ -34,6 +37,7 @@ class Analysis:
 
     def __init__(self, events):
         self.events = events
+        self.layout = model.Layout(**self.select_events("layout")[0]["layout"])
         self.inputs = {event["input_id"]: event for event in self.select_events("input")}
         self.inputs_by_key = {get_input_key(event): event for event in self.inputs.values()}
         self.submits = self.select_events("submit")
@@ -52,7 +56,10 @@ class Analysis:
         self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
         self.observations = sorted(self.syncs + self.reads, key=lambda event: event["end"])
         self.highest_versions = list(itertools.accumulate((e["output"]["version"] for e in self.observations), max))
-        self.digests = {version: model.compute_digests(weights) for version, weights in self.compute_versions().items()}
+
+    @functools.cached_property
+    def digests(self):
+        return {version: model.compute_digests(weights) for version, weights in self.compute_versions().items()}
 
     def select_events(self, kind, **fields):
         return select_events(self.events, kind, **fields)
@@ -68,14 +75,14 @@ class Analysis:
 
     def compute_versions(self):
         """Merge from version 0 on, from the deltas that the sites wrote, up to the first unusable record."""
-        versions = {0: model.create_initial_weights()}
+        versions = {0: self.layout.create_initial_weights()}
         while record := self.records.get(len(versions)):
             inputs = [self.inputs_by_key.get(get_input_key(contribution)) for contribution in record["contributions"]]
             if not all(item and item["base_version"] in versions for item in inputs):
                 break
             contributions = []
             for item in inputs:
-                deltas = model.create_deltas(item, versions[item["base_version"]])
+                deltas = self.layout.create_deltas(item, versions[item["base_version"]])
                 if item["encoding"] == "bf16":
                     deltas = {name: model.round_to_bf16(tensor) for name, tensor in deltas.items()}
                 contributions.append((item["tokens"], deltas))
@@ -152,6 +159,27 @@ def check_receipt_stability(analysis):
             yield f"a repeated begin did not return the receipt: {event}"
 
 
+def check_resumed_ids(analysis):
+    """P2: an input keeps its id through a site's crashes. A second id is listed once it is decided or has expired."""
+    for listing in analysis.select_events("receipts"):
+        attempts = {(e["input_id"], e["state_generation"]) for e in analysis.submits if e["site"] == listing["site"]}
+        attempt_counts = Counter(analysis.inputs[input_id]["base_version"] for input_id, _ in attempts)
+        id_counts = Counter(receipt["base_version"] for receipt in listing["receipts"])
+        for base in id_counts - attempt_counts:
+            yield f"{listing['site']} has {id_counts[base]} ids for {attempt_counts[base]} inputs with base {base}"
+
+
+def check_resumed_uploads(analysis):
+    """A submit that was killed after three quarters of its upload does not send everything again.
+
+    The limit is 90%, because the chunks in flight at the kill are lost, and a client can send a chunk to two replicas.
+    """
+    for killed, resumed in list_resumptions(analysis.events):
+        is_late_kill = killed["has_complete_spool"] and killed["sent_bytes"] > 0.75 * killed["spooled_bytes"]
+        if is_late_kill and resumed["sent_bytes"] > 0.9 * killed["spooled_bytes"]:
+            yield f"{resumed} repeated the upload of {killed}"
+
+
 def check_permanent_records(analysis):
     """P2, P5: a round's record never changes, and the cluster lists every verdict that a site received.
 
@@ -177,7 +205,7 @@ def check_weights(analysis):
     for event in analysis.syncs + analysis.select_events("export", exit_status=0):
         version = event["output"]["version"]
         if version in analysis.digests:
-            names = model.get_shapes(event.get("experts", range(model.EXPERT_COUNT)))
+            names = analysis.layout.get_shapes(event.get("experts", range(model.EXPERT_COUNT)))
             expected = {name: analysis.digests[version][name] for name in names}
             if differing_names := sorted({name for name, _ in expected.items() ^ event["digests"].items()}):
                 yield f"{event['arguments']} has wrong tensors {differing_names} in version {version}"
@@ -255,20 +283,24 @@ def check_verdicts(analysis):
 
 def check_incremental_downloads(analysis):
     """P6: a sync downloads no expert that its cache holds, and no more bytes than the changed tensors have."""
+    expert_bytes = sum(4 * math.prod(shape) for shape in analysis.layout.get_expert_shapes(0).values())
+    max_stripes_per_expert = max(SMALL_EXPERT_MAX_STRIPE_COUNT, math.ceil(expert_bytes / analysis.layout.stripe_bytes))
     caches = defaultdict(dict)
     for event in analysis.select_events("sync"):
         cache = caches[event["site"], event["state_generation"]]
         if event["exit_status"] != 0:
             cache.clear()  # An interrupted sync can have replaced any stripe.
             continue
-        groups = {expert: model.get_expert_shapes(expert) for expert in event["experts"]} | {"gate": model.GATE_SHAPES}
+        groups = {expert: analysis.layout.get_expert_shapes(expert) for expert in event["experts"]} | {
+            "gate": model.GATE_SHAPES
+        }
         changed = {
             group: shapes
             for group, shapes in groups.items()
             if any(cache.get(name) != event["digests"].get(name) for name in shapes)
         }
         max_bytes = sum(4 * math.prod(shape) for shapes in changed.values() for shape in shapes.values())
-        max_bytes += len(changed) * MAX_STRIPES_PER_EXPERT * STRIPE_HEADER_BYTES
+        max_bytes += len(changed) * max_stripes_per_expert * STRIPE_HEADER_BYTES
         output = event["output"]
         if not set(output["downloaded_experts"]) <= changed.keys() or output["downloaded_bytes"] > max_bytes:
             yield f"{event['site']} downloaded {output}, but only {list(changed)} changed ({max_bytes} bytes)"
@@ -328,6 +360,20 @@ def check_progress(analysis):
             yield f"stripe {stripe} has fewer than 3 replicas among {node_names}"
 
 
+def check_slow_nodes(analysis):
+    """A slow node is named, loses the ledger's leadership and is avoided, each at some time while it is slow."""
+    if samples := analysis.select_events("slow_node"):
+        for reaction in list_missing_reactions(samples):
+            yield f"expected that {reaction} in one of {len(samples)} samples, of which the last is {samples[-1]}"
+
+
+def check_cluster_creation(analysis):
+    """`cluster init` waits until its timeout while a voter has not started."""
+    for event in analysis.select_events("init_without_voter"):
+        if event["exit_status"] != 4:
+            yield f"expected exit status 4 from {event}"
+
+
 def check_restore(analysis):
     """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input."""
     for event in analysis.select_events("restore"):
@@ -346,6 +392,8 @@ CHECKS = [
     check_single_counting,
     check_contribution_origins,
     check_receipt_stability,
+    check_resumed_ids,
+    check_resumed_uploads,
     check_permanent_records,
     check_weights,
     check_round_origins,
@@ -357,6 +405,8 @@ CHECKS = [
     check_data_minimization,
     check_error_kinds,
     check_progress,
+    check_slow_nodes,
+    check_cluster_creation,
     check_restore,
 ]
 

@@ -3,27 +3,31 @@
 Each run has its own loopback address, so no concurrent run can take the port of a killed node.
 """
 
+import contextlib
+import dataclasses
 import http.client
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import ssl
 import subprocess
 import time
 import tomllib
+from collections import Counter
 
 from safetensors.numpy import save_file
 
-from .model import STRIPE_BYTES, create_initial_weights
-from .network import PeerNetwork
+from .network import RelayNetwork
 
 INITIAL_NODE_COUNT = 5
 MAX_STALENESS = 1
 # Only a defect exceeds this timeout: recovery takes seconds, also on a loaded machine.
 PROGRESS_TIMEOUT_SECONDS = 240
 RETRYABLE_STATUSES = {None, 429, 503}
+KILL_POLL_SECONDS = 0.005
 
 
 class ProgressError(Exception):
@@ -40,14 +44,16 @@ def wait_until(get_result, description):
 
 
 class Cluster:
-    def __init__(self, binary, directory, history, site_count):
+    def __init__(self, binary, directory, history, site_count, layout, has_api_relays=False):
+        """With `has_api_relays`, the CLI reaches the nodes through relays, which count its bytes."""
+        self.layout, self.has_api_relays = layout, has_api_relays
         self.binary, self.directory, self.history = binary, directory, history
         self.site_names = [f"site-{index:02}" for index in range(site_count)]
         self.host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
         self.free_ports = (port for port in range(5000, 10000) if self.is_port_free(port))
         self.ports = {}
         self.processes = {}
-        self.network = PeerNetwork()
+        self.network = RelayNetwork()
         self.settings = ""
         self.tokens = {}
 
@@ -58,27 +64,42 @@ class Cluster:
             return False
         return True
 
-    def create_cluster(self, retained_rounds):
+    def create_cluster(self, seed, retained_rounds, replace_node_after):
+        """Create the cluster with paused rounds. One voter starts late, and one loses its disk right afterwards."""
+        self.history.record_event("layout", layout=dataclasses.asdict(self.layout))
         self.settings = (
-            f'round_duration = "2s"\nreplace_node_after = "6s"\n'
+            f'round_duration = "2s"\nreplace_node_after = "{replace_node_after}"\n'
             f"max_staleness = {MAX_STALENESS}\nretained_rounds = {retained_rounds}\n"
         )
         (self.directory / "sites.csv").write_text("\n".join(["site", *self.site_names]))
-        for name in self.provision_nodes(INITIAL_NODE_COUNT):
+        names = self.provision_nodes(INITIAL_NODE_COUNT)
+        late_node, lost_node, *other_nodes = random.Random(f"{seed}/creation").sample(names, len(names))
+        for name in [lost_node, *other_nodes]:
             self.start_node(name)
         admin = tomllib.loads((self.directory / "admin.toml").read_text())
         self.tokens = {"operator": admin["operator_token"], "auditor": admin["auditor_token"], "anonymous": None}
         for name in self.site_names:
             self.tokens[name] = tomllib.loads((self.directory / f"sites/{name}.toml").read_text())["token"]
         self.tls_context = ssl.create_default_context(cafile=self.directory / "ca.pem")
-        save_file(create_initial_weights(), self.directory / "model.safetensors")
-        self.require_command("cluster", "init", "--model", "model.safetensors", "--stripe-bytes", STRIPE_BYTES)
+        save_file(self.layout.create_initial_weights(), self.directory / "model.safetensors")
+        init = ["cluster", "init", "--model", "model.safetensors", "--stripe-bytes", self.layout.stripe_bytes]
+        self.history.record_event("init_without_voter", node=late_node, **self.run_command(*init, timeout_seconds=1))
+        self.start_node(late_node)
+        self.require_command(*init)
+        self.kill_nodes([lost_node])
+        self.require_command("round", "pause")
+        self.wipe_data_directory(lost_node)
+        self.start_node(lost_node)
+        self.wait_until_ready()
 
     def provision_nodes(self, node_count):
         names = [f"node-{len(self.ports) + offset}" for offset in range(node_count)]
         for name in names:
             ports = self.ports[name] = {role: next(self.free_ports) for role in ("api", "relay", "peer")}
             self.network.send_update(relay=[name, self.host, ports["relay"], ports["peer"]])
+            ports["public"] = next(self.free_ports) if self.has_api_relays else ports["api"]
+            if self.has_api_relays:
+                self.network.send_update(relay=[f"{name}/api", self.host, ports["public"], ports["api"]])
         self.write_description()
         return names
 
@@ -91,7 +112,7 @@ class Cluster:
         for name, ports in self.ports.items():
             description += (
                 f'[[nodes]]\nname = "{name}"\n'
-                f'api_address = "{self.host}:{ports["api"]}"\napi_listen_address = "{self.host}:{ports["api"]}"\n'
+                f'api_address = "{self.host}:{ports["public"]}"\napi_listen_address = "{self.host}:{ports["api"]}"\n'
                 f'peer_address = "{self.host}:{ports["relay"]}"\npeer_listen_address = "{self.host}:{ports["peer"]}"\n'
             )
         (self.directory / "cluster.toml").write_text(description)
@@ -99,6 +120,10 @@ class Cluster:
 
     def get_data_directory(self, name):
         return self.directory / "nodes" / name / "data"
+
+    def wipe_data_directory(self, name):
+        shutil.rmtree(self.get_data_directory(name))
+        self.get_data_directory(name).mkdir()
 
     def get_running_nodes(self):
         return sorted(self.processes.copy())
@@ -129,29 +154,51 @@ class Cluster:
         process_ids = {name: process.pid for name, process in self.processes.items()}
         self.network.send_update(blocked_links=links, process_ids=process_ids)
 
+    @contextlib.contextmanager
+    def limit_peer_rate(self, name, bytes_per_second):
+        """Limit the total rate of a node's peer connections. That node may not stop, and no link may be blocked."""
+        self.network.send_update(rate_limit=[name, bytes_per_second], process_ids={name: self.processes[name].pid})
+        yield
+        self.network.send_update(rate_limit=None, process_ids={})
+
+    def get_api_bytes(self):
+        """Return the bytes that the CLI has sent to each node so far. It requires `has_api_relays`."""
+        received_bytes = self.network.send_update()
+        return Counter({name: received_bytes[f"{name}/api"] for name in self.ports})
+
     def stop_cluster(self):
         self.kill_nodes(self.get_running_nodes())
         self.network.stop_relays()
 
-    def run_command(self, *arguments, timeout_seconds=20, kill_after_seconds=None):
-        """Run the CLI. `exit_status` is "killed" after `kill_after_seconds`, and "hung" if it ignores its timeout."""
+    def run_command(self, *arguments, timeout_seconds=20, should_kill=None):
+        """Run the CLI, and kill it once `should_kill(elapsed_seconds)` is true.
+
+        `exit_status` is then "killed". It is "hung" if the command ignores its timeout.
+        """
         arguments = [*map(str, arguments), "--json", "--timeout", f"{timeout_seconds}s"]
         result = {"arguments": arguments, "start": time.monotonic(), "output": None}
-        try:
-            process = subprocess.run(
-                [self.binary, *arguments],
-                cwd=self.directory,
-                env={name: value for name, value in os.environ.items() if not name.startswith("MOEFED_")}
-                | {"NO_PROXY": self.host},
-                capture_output=True,
-                text=True,
-                timeout=kill_after_seconds or timeout_seconds + PROGRESS_TIMEOUT_SECONDS,
-            )
-            result |= {"exit_status": process.returncode, "output": json.loads(process.stdout or "null")}
-            if process.returncode:
-                result["stderr"] = process.stderr[-1000:]
-        except subprocess.TimeoutExpired:
-            result["exit_status"] = "killed" if kill_after_seconds else "hung"
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("MOEFED_")}
+        with subprocess.Popen(
+            [self.binary, *arguments],
+            cwd=self.directory,
+            env=environment | {"NO_PROXY": self.host},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            while "exit_status" not in result:
+                try:
+                    stdout, stderr = process.communicate(timeout=KILL_POLL_SECONDS if should_kill else 1)
+                    result |= {"exit_status": process.returncode, "output": json.loads(stdout or "null")}
+                    if process.returncode:
+                        result["stderr"] = stderr[-1000:]
+                except subprocess.TimeoutExpired:
+                    elapsed_seconds = time.monotonic() - result["start"]
+                    if elapsed_seconds > timeout_seconds + PROGRESS_TIMEOUT_SECONDS:
+                        result["exit_status"] = "hung"
+                    elif should_kill and should_kill(elapsed_seconds):
+                        result["exit_status"] = "killed"
+            process.kill()
         return result | {"end": time.monotonic()}
 
     def require_command(self, *arguments):
@@ -175,6 +222,7 @@ class Cluster:
             content = response.read()
             is_json = "json" in response.getheader("Content-Type", "")
             result |= {"status": response.status, "output": json.loads(content) if is_json else None}
+            result["slow_nodes"] = response.getheader("moefed-slow-nodes")
         except (OSError, http.client.HTTPException):
             result |= {"status": None, "output": None}
         finally:
@@ -192,6 +240,16 @@ class Cluster:
         """Return the output of `moefed status`, or None if it fails or shows no leader."""
         result = self.run_command("status", timeout_seconds=5)
         return result["output"] if result["exit_status"] == 0 and result["output"]["ledger_leader"] else None
+
+    def wait_for_next_version(self):
+        """Return as soon as a node reports the publication of another version."""
+        node = self.get_running_nodes()[0]
+        version = self.require_response(node, "operator", "GET", "/v1/round")["output"]["version"]
+        path = f"/v1/round?min_version={version + 1}&wait_ms=10000"
+        wait_until(
+            lambda: self.require_response(node, "operator", "GET", path)["output"]["version"] > version,
+            f"version {version + 1}",
+        )
 
     def wait_until_ready(self):
         """Wait until exactly the running nodes are members and all are ready, and return that status."""

@@ -13,6 +13,7 @@ import time
 from .cluster import INITIAL_NODE_COUNT, wait_until
 
 POLICIES = [("per_row", None), ("total", None), ("per_row", 3000), ("total", 3000)]
+SLOW_BYTES_PER_SECOND = [100_000, 300_000]
 
 
 class FaultInjector:
@@ -30,9 +31,12 @@ class FaultInjector:
             self.isolate_node,
             self.split_cluster,
             self.block_random_links,
+            self.limit_node_rate,
+            self.limit_rate_and_kill_node,
             self.outlast_replacement,
             self.resume_on_majority,
             self.wipe_disk,
+            self.wipe_disk_at_publication,
             self.roll_back_disk,
             self.corrupt_stopped_node,
             self.corrupt_running_node,
@@ -164,6 +168,23 @@ class FaultInjector:
         first_version = wait_until(get_version, f"a ledger leader {description}")
         wait_until(lambda: get_version() > first_version + 2, f"publications {description}")
 
+    def limit_node_rate(self):
+        """Require publications while one node is slow but alive."""
+        name, rate = self.choose_node(), self.random.choice(SLOW_BYTES_PER_SECOND)
+        with self.cluster.limit_peer_rate(name, rate):
+            self.wait_for_publications(f"while {name} is limited to {rate} bytes a second")
+        return name, rate
+
+    def limit_rate_and_kill_node(self):
+        """Require publications while one replica of the gate is slow and another is killed, so the slow one counts."""
+        slow_node, killed_node = self.random.sample(self.wait_until_healthy()["gate"][0]["replicas"], 2)
+        rate = self.random.choice(SLOW_BYTES_PER_SECOND)
+        with self.cluster.limit_peer_rate(slow_node, rate):
+            self.hold_fault()
+            with self.keep_killed([killed_node]):
+                self.wait_for_publications(f"while {slow_node} is slow and {killed_node} is killed")
+        return slow_node, rate, killed_node
+
     def outlast_replacement(self):
         """Keep one node killed, paused or isolated until rounds have gone on and others have taken its stripes."""
         self.wait_until_healthy()
@@ -213,10 +234,19 @@ class FaultInjector:
     def wipe_disk(self):
         self.wait_until_healthy()
         name = self.choose_node()
-        with self.damage_disk(name) as data_directory:
-            shutil.rmtree(data_directory)
-            data_directory.mkdir()
+        with self.damage_disk(name):
+            self.cluster.wipe_data_directory(name)
         return name
+
+    def wipe_disk_at_publication(self):
+        """Wipe one of the two replicas that published the gate, and kill the slow third before it can catch up."""
+        *leading_replicas, third_replica = self.wait_until_healthy()["gate"][0]["replicas"]
+        name = self.random.choice(leading_replicas)
+        with self.cluster.limit_peer_rate(third_replica, min(SLOW_BYTES_PER_SECOND)):
+            self.cluster.wait_for_next_version()
+        with self.keep_killed([name, third_replica]):
+            self.cluster.wipe_data_directory(name)
+        return name, third_replica
 
     def roll_back_disk(self):
         self.wait_until_healthy()

@@ -1,45 +1,54 @@
-"""The synthetic model, its deltas and the merge rule of docs/merge.md, on Python integers.
+"""The synthetic model, its deltas and the merge rule of docs/merge.md, on exact integers.
 
 Deltas are a function of a submission's input record and its base weights, so a history does not store them.
 """
 
 import hashlib
+from dataclasses import dataclass
 
 import numpy as np
 
 EXPERT_COUNT = 10
-STRIPE_BYTES = 8192
-EXPERT_SHAPES = {"weight": (50, 101), "bias": (101,)}
 GATE_SHAPES = {"gate.weight": (EXPERT_COUNT, 24), "gate.bias": (EXPERT_COUNT,), "gate.norm": (77,)}
 FIXED_POINT_SCALE = 2.0**40
 
 
-def get_expert_shapes(expert):
-    return {f"experts.{expert}.{name}": shape for name, shape in EXPERT_SHAPES.items()}
+@dataclass(frozen=True)
+class Layout:
+    row_count: int
+    column_count: int
+    stripe_bytes: int
+
+    def get_expert_shapes(self, expert):
+        shapes = {"weight": (self.row_count, self.column_count), "bias": (self.column_count,)}
+        return {f"experts.{expert}.{name}": shape for name, shape in shapes.items()}
+
+    def get_shapes(self, experts):
+        """Return the tensor shapes of the gate and of `experts`."""
+        return GATE_SHAPES | dict(item for expert in experts for item in self.get_expert_shapes(expert).items())
+
+    def create_initial_weights(self):
+        generator = np.random.default_rng(0)
+        shapes = self.get_shapes(range(EXPERT_COUNT))
+        weights = {name: generator.normal(0, 0.02, shape).astype(np.float32) for name, shape in shapes.items()}
+        for tensor in weights.values():
+            tensor.flat[-1] = -0.0  # An unused parameter must keep its sign bit.
+        return weights
+
+    def create_deltas(self, submission_input, base_weights):
+        """Return the deltas of an input. With `is_relative`, they are trained minus `base_weights` in f32."""
+        generator = np.random.default_rng(submission_input["delta_seed"])
+        deltas = {}
+        for name, shape in self.get_shapes(sorted(map(int, submission_input["tokens"]))).items():
+            deltas[name] = (generator.uniform(-1, 1, shape) * submission_input["scale"]).astype(np.float32)
+            if submission_input["is_relative"]:
+                deltas[name] = (base_weights[name] + deltas[name]) - base_weights[name]
+        return deltas
 
 
-def get_shapes(experts):
-    """Return the tensor shapes of the gate and of `experts`."""
-    return GATE_SHAPES | {name: shape for expert in experts for name, shape in get_expert_shapes(expert).items()}
-
-
-def create_initial_weights():
-    generator = np.random.default_rng(0)
-    shapes = get_shapes(range(EXPERT_COUNT))
-    weights = {name: generator.normal(0, 0.02, shape).astype(np.float32) for name, shape in shapes.items()}
-    for tensor in weights.values():
-        tensor.flat[-1] = -0.0  # An unused parameter must keep its sign bit.
-    return weights
-
-
-def create_deltas(submission_input, base_weights):
-    """Return the deltas of an input. With `is_relative`, they are trained minus `base_weights` in f32."""
-    generator = np.random.default_rng(submission_input["delta_seed"])
-    deltas = {}
-    for name, shape in get_shapes(sorted(map(int, submission_input["tokens"]))).items():
-        step = (generator.uniform(-1, 1, shape) * submission_input["scale"]).astype(np.float32)
-        deltas[name] = (base_weights[name] + step) - base_weights[name] if submission_input["is_relative"] else step
-    return deltas
+SMALL_LAYOUT = Layout(row_count=50, column_count=101, stripe_bytes=8192)
+# Eight experts have 73 MiB of f32 deltas.
+LARGE_LAYOUT = Layout(row_count=1000, column_count=2401, stripe_bytes=1 << 20)
 
 
 def round_to_bf16(tensor):
@@ -50,10 +59,13 @@ def round_to_bf16(tensor):
 def merge_tensor(base, weighted_deltas):
     if not weighted_deltas:
         return base
-    exact_sum = sum(
-        np.rint(delta.astype(np.float64) * FIXED_POINT_SCALE).astype(np.int64).astype(object) * weight
+    terms = [
+        (weight, np.rint(delta.astype(np.float64) * FIXED_POINT_SCALE).astype(np.int64))
         for weight, delta in weighted_deltas
-    )
+    ]
+    # Python's integers are too slow for LARGE_LAYOUT, so they are used only where int64 could overflow.
+    max_magnitude = sum(weight * int(np.abs(values).max()) for weight, values in terms)
+    exact_sum = sum(values.astype(np.int64 if max_magnitude < 2**63 else object) * weight for weight, values in terms)
     total_weight = sum(weight for weight, _ in weighted_deltas)
     mean = exact_sum.astype(np.float64) / (float(total_weight) * FIXED_POINT_SCALE)
     return (base.astype(np.float64) + mean).astype(np.float32)

@@ -1,4 +1,4 @@
-"""TCP relays in front of the nodes' peer ports, which implement partitions without privileges.
+"""TCP relays in front of the nodes' ports, which implement partitions and rate limits without privileges.
 
 A blocked connection stays open and carries nothing, as if its packets were dropped. Its bytes arrive after the
 partition ends. The relays run in a child process, so that the sites' threads cannot delay unblocked connections.
@@ -12,6 +12,8 @@ import socket
 import struct
 import subprocess
 import sys
+import time
+from collections import Counter
 from pathlib import Path
 
 # From linux/netlink.h, linux/sock_diag.h and linux/inet_diag.h.
@@ -20,6 +22,7 @@ SOCK_DIAG_BY_FAMILY = 20
 NLM_F_REQUEST = 1
 ALL_BITS = 0xFFFFFFFF
 INODE_OFFSET = 84
+MAX_READ_BYTES = 1 << 18
 
 
 def get_socket_inode(local_address, remote_address):
@@ -35,12 +38,28 @@ def get_socket_inode(local_address, remote_address):
     return struct.unpack_from("=I", response, INODE_OFFSET)[0] if is_found else 0
 
 
+class RateLimit:
+    """One rate for all peer connections of a node. They take turns of at most 10 ms, so none is silent for long."""
+
+    def __init__(self, node, bytes_per_second):
+        self.node, self.bytes_per_second = node, bytes_per_second
+        self.turn_bytes = bytes_per_second // 100
+        self.next_turn_time = 0
+
+    async def wait_for_turn(self, byte_count):
+        now = time.monotonic()
+        self.next_turn_time = max(self.next_turn_time, now) + byte_count / self.bytes_per_second
+        await asyncio.sleep(self.next_turn_time - now)
+
+
 class Relays:
     """The child process. It applies one JSON line of its standard input at a time, and exits at the end of it."""
 
     def __init__(self):
         self.blocked_links, self.process_ids, self.socket_owners = [], {}, {}
         self.links_changed = asyncio.Event()
+        self.rate_limit = None
+        self.received_bytes = Counter()
 
     def find_source(self, writer):
         """Return the name of the node that opened the connection, or None if it has closed its socket."""
@@ -54,7 +73,13 @@ class Relays:
         return self.socket_owners.get(link)
 
     async def relay_connection(self, target, address, source_reader, source_writer):
-        source = None
+        source, source_lookup_limit = None, None
+
+        def get_rate_limit():
+            nonlocal source, source_lookup_limit
+            if self.rate_limit and not source and source_lookup_limit is not self.rate_limit:
+                source, source_lookup_limit = self.find_source(source_writer), self.rate_limit
+            return self.rate_limit if self.rate_limit and self.rate_limit.node in (source, target) else None
 
         async def wait_until_unblocked():
             nonlocal source
@@ -67,8 +92,15 @@ class Relays:
 
         async def copy_bytes(reader, writer):
             with contextlib.closing(writer), contextlib.suppress(OSError):
-                while data := await reader.read(1 << 16):
+                while data := await reader.read(MAX_READ_BYTES):
+                    if reader is source_reader:
+                        self.received_bytes[target] += len(data)
                     await wait_until_unblocked()
+                    while data and (rate_limit := get_rate_limit()):
+                        part, data = data[: rate_limit.turn_bytes], data[rate_limit.turn_bytes :]
+                        await rate_limit.wait_for_turn(len(part))
+                        writer.write(part)
+                        await writer.drain()
                     writer.write(data)
                     await writer.drain()
 
@@ -87,22 +119,27 @@ class Relays:
             update = json.loads(line)
             if "relay" in update:
                 await self.add_relay(*update["relay"])
-            else:
+            elif "rate_limit" in update:
+                self.rate_limit = update["rate_limit"] and RateLimit(*update["rate_limit"])
+                self.process_ids = update["process_ids"]
+            elif "blocked_links" in update:
                 self.blocked_links, self.process_ids = update["blocked_links"], update["process_ids"]
                 self.links_changed.set()
                 self.links_changed.clear()
-            print("applied", flush=True)
+            print(json.dumps(self.received_bytes), flush=True)
 
 
-class PeerNetwork:
+class RelayNetwork:
     def __init__(self):
         command = [sys.executable, "-I", __file__]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def send_update(self, **update):
+        """Apply `update`, which may be empty, and return the bytes that each relay has received for its target."""
         print(json.dumps(update), file=self.process.stdin, flush=True)
-        if not self.process.stdout.readline():
+        if not (line := self.process.stdout.readline()):
             raise RuntimeError(f"the relay process exited while applying {update}")
+        return Counter(json.loads(line))
 
     def stop_relays(self):
         self.process.kill()

@@ -1,17 +1,25 @@
-"""One run: a scripted phase that produces each verdict, a concurrent phase with faults, a final phase, a restore."""
+"""One run, on two clusters at once.
 
+The small model's has a scripted phase that produces each verdict, a concurrent phase with faults, a final phase and a
+restore. The large model's has the workload of `large.py` and the same final phase.
+"""
+
+import contextlib
+import multiprocessing
 import shutil
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, ProgressError, wait_until
 from .faults import FaultInjector
 from .history import History, load_events
-from .model import EXPERT_COUNT, compute_digests
+from .large import LargeSite, LargeWorkload
+from .model import EXPERT_COUNT, LARGE_LAYOUT, SMALL_LAYOUT, compute_digests
 from .observer import Observer
 from .sites import Site
 
 POLLER_COUNT = 3
+LARGE_SITE_COUNT = 3
 
 
 def recover_lost_chunks(cluster, contributors):
@@ -50,7 +58,6 @@ def run_scripted_phase(cluster, sites, observer):
         first.sync_experts(range(EXPERT_COUNT))
 
     first, second, third = sites[:3]
-    cluster.require_command("round", "pause")
     first.sync_experts(range(EXPERT_COUNT))
     submit_deltas(first, 0, [0, 1])
     first.submit_input(first.inputs[0])
@@ -134,22 +141,52 @@ def run_restore_phase(cluster, sites, observer):
         observer.repeat_begin(names[0], submission_id, cluster.require_response)
 
 
-def record_history(binary, directory, seed, site_count, duration_seconds):
-    """Run a cluster in the empty `directory` and return its events. A `duration_seconds` of None skips the faults."""
-    history = History(directory / "history.jsonl")
-    cluster = Cluster(binary, directory, history, site_count)
+@contextlib.contextmanager
+def supervise_cluster(cluster):
+    """Record a `ProgressError` as a stall, and stop the cluster in any case."""
+    try:
+        yield
+    except ProgressError as error:
+        cluster.history.record_event("stall", message=str(error))
+    finally:
+        cluster.stop_cluster()
+
+
+def record_small_history(binary, directory, seed, site_count, duration_seconds):
+    """Run a cluster in the new `directory` and return its events. A `duration_seconds` of None skips the faults."""
+    directory.mkdir()
+    cluster = Cluster(binary, directory, History(directory / "history.jsonl"), site_count, SMALL_LAYOUT)
     sites = [Site(cluster, name, seed) for name in cluster.site_names]
     observer = Observer(cluster, seed)
-    try:
-        cluster.create_cluster(retained_rounds=2 + seed % 3)
+    with supervise_cluster(cluster):
+        cluster.create_cluster(seed, retained_rounds=2 + seed % 3, replace_node_after="6s")
         run_scripted_phase(cluster, sites, observer)
         if duration_seconds is not None:
             run_fault_phase(cluster, sites, observer, seed, duration_seconds)
         run_final_phase(cluster, sites, observer)
         observer.scan_node_files()
         run_restore_phase(cluster, sites, observer)
-    except ProgressError as error:
-        history.record_event("stall", message=str(error))
-    finally:
-        cluster.stop_cluster()
+    return load_events(cluster.history.path)
+
+
+def record_large_history(binary, directory, seed, duration_seconds):
+    """Run a cluster in the new `directory` and return its events."""
+    directory.mkdir()
+    history = History(directory / "history.jsonl")
+    cluster = Cluster(binary, directory, history, LARGE_SITE_COUNT, LARGE_LAYOUT, has_api_relays=True)
+    sites = [LargeSite(cluster, name, seed) for name in cluster.site_names]
+    observer = Observer(cluster, seed)
+    with supervise_cluster(cluster):
+        cluster.create_cluster(seed, retained_rounds=2, replace_node_after="1h")
+        LargeWorkload(cluster, sites, observer, seed).run_workload(duration_seconds)
+        run_final_phase(cluster, sites, observer)
     return load_events(history.path)
+
+
+def record_histories(binary, directory, seed, site_count, duration_seconds):
+    """Run both clusters and return their events, by the name of their subdirectory."""
+    # In a thread, the small cluster's sites would delay the kills of the large one.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        large_history = executor.submit(record_large_history, binary, directory / "large", seed, duration_seconds)
+        small_events = record_small_history(binary, directory / "small", seed, site_count, duration_seconds)
+        return {"small": small_events, "large": large_history.result()}

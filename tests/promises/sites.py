@@ -7,7 +7,7 @@ import shutil
 from safetensors.numpy import load_file, save_file
 
 from .cluster import PROGRESS_TIMEOUT_SECONDS
-from .model import EXPERT_COUNT, compute_digests, create_deltas
+from .model import EXPERT_COUNT, compute_digests
 
 # Written into the metadata of every deltas file. It must never reach a node.
 PRIVATE_MARKER = "synthetic-patient-record-5f1c9a"
@@ -15,7 +15,15 @@ PRIVATE_MARKER = "synthetic-patient-record-5f1c9a"
 EXPERT_POPULARITY = [1 / (rank + 1) ** 1.5 for rank in range(EXPERT_COUNT - 1)]
 
 
+def create_kill_timer(delay_seconds):
+    return lambda elapsed_seconds: elapsed_seconds >= delay_seconds
+
+
 class Site:
+    MAX_TOKEN_COUNTS = (3, 5000, 5000, 5000, 2**32 - 1)
+    DELTA_SCALES = (1e-3, 1e-11, 900.0)
+    DELTA_SCALE_WEIGHTS = (40, 4, 1)
+
     def __init__(self, cluster, name, seed):
         self.cluster, self.name = cluster, name
         self.random = random.Random(f"{seed}/{name}")
@@ -35,10 +43,10 @@ class Site:
     def choose_experts(self):
         return sorted(set(self.random.choices(range(EXPERT_COUNT - 1), EXPERT_POPULARITY, k=self.random.randint(1, 5))))
 
-    def sync_experts(self, experts, kill_after_seconds=None):
+    def sync_experts(self, experts, should_kill=None):
         path = self.directory / f"{self.name}.model.safetensors"
         arguments = ["--output", path, "--experts", ",".join(map(str, experts))]
-        result = self.run_command("sync", *arguments, kill_after_seconds=kill_after_seconds)
+        result = self.run_command("sync", *arguments, should_kill=should_kill)
         if result["exit_status"] == 0:
             self.synced_version, self.synced_weights = result["output"]["version"], load_file(path)
             result["digests"] = compute_digests(self.synced_weights)
@@ -49,7 +57,7 @@ class Site:
         """Write new deltas. Their token counts are unique at this site, which identifies them in a round's record."""
         tokens = None
         while tokens is None or any(tokens == earlier["tokens"] for earlier in self.inputs):
-            max_count = self.random.choice([3, 5000, 5000, 5000, 2**32 - 1])
+            max_count = self.random.choice(self.MAX_TOKEN_COUNTS)
             tokens = {str(expert): self.random.randint(1, max_count) for expert in experts}
         has_base = base_version == self.synced_version and all(
             f"experts.{expert}.bias" in self.synced_weights for expert in experts
@@ -61,12 +69,12 @@ class Site:
             base_version=base_version,
             tokens=tokens,
             delta_seed=self.random.getrandbits(48),
-            scale=self.random.choices([1e-3, 1e-11, 900.0], [40, 4, 1])[0],
+            scale=self.random.choices(self.DELTA_SCALES, self.DELTA_SCALE_WEIGHTS)[0],
             is_relative=has_base and self.random.random() < 0.7,
             encoding=self.random.choice(["lossless", "lossless", "lossless", "raw", "bf16"]),
         )
         input_id = submission_input["input_id"]
-        deltas = create_deltas(submission_input, self.synced_weights)
+        deltas = self.cluster.layout.create_deltas(submission_input, self.synced_weights)
         save_file(deltas, self.directory / f"{input_id}.safetensors", metadata={"note": PRIVATE_MARKER})
         (self.directory / f"{input_id}.json").write_text(json.dumps(tokens))
         self.inputs.append(submission_input)
@@ -74,14 +82,14 @@ class Site:
         self.highest_base = max(self.highest_base, base_version)
         return submission_input
 
-    def submit_input(self, submission_input, uplink_mbps=1000, kill_after_seconds=None):
+    def submit_input(self, submission_input, uplink_mbps=1000, should_kill=None):
         input_id = submission_input["input_id"]
         arguments = [
             *("--base-version", submission_input["base_version"], "--encoding", submission_input["encoding"]),
             *("--deltas", self.directory / f"{input_id}.safetensors", "--tokens", self.directory / f"{input_id}.json"),
             *("--uplink-mbps", uplink_mbps),
         ]
-        result = self.run_command("submit", *arguments, kill_after_seconds=kill_after_seconds)
+        result = self.run_command("submit", *arguments, should_kill=should_kill)
         if result["exit_status"] in (0, 3):
             self.undecided_inputs.pop(input_id, None)
         return self.cluster.history.record_event("submit", input_id=input_id, **result)
@@ -91,13 +99,15 @@ class Site:
         self.state_generation += 1
 
     def interrupt_submit(self, submission_input):
-        self.submit_input(submission_input, self.random.choice([1, 1000]), self.random.uniform(0.01, 0.3))
+        self.submit_input(
+            submission_input, self.random.choice([1, 1000]), create_kill_timer(self.random.uniform(0.01, 0.3))
+        )
 
     def run_iteration(self, stop_event):
         """Sync, train and submit once, with at most one kind of misbehaviour."""
         experts = self.choose_experts()
         if self.random.random() < 0.05:
-            self.sync_experts(range(EXPERT_COUNT), kill_after_seconds=self.random.uniform(0.01, 0.1))
+            self.sync_experts(range(EXPERT_COUNT), create_kill_timer(self.random.uniform(0.01, 0.1)))
         if not self.sync_experts(experts):
             return
         base_version = self.synced_version

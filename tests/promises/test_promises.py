@@ -8,25 +8,37 @@ import pytest
 
 from . import checks
 from .history import select_events
-from .run import record_history
-
-
-def record_test_history(directory, duration_seconds):
-    binary = shutil.which(os.environ.get("MOEFED_BINARY", "moefed"))
-    assert binary, "MOEFED_BINARY does not name an executable, and moefed is not on the PATH"
-    return record_history(
-        shutil.copy(binary, directory), directory, seed=1, site_count=4, duration_seconds=duration_seconds
-    )
-
-
-def test_promises_hold_under_every_fault(tmp_path):
-    assert checks.find_violations(record_test_history(tmp_path, duration_seconds=0)) == {}
+from .large import list_resumptions
+from .run import record_histories, record_small_history
 
 
 @pytest.fixture(scope="module")
-def scripted_events(tmp_path_factory):
+def binary(tmp_path_factory):
+    path = shutil.which(os.environ.get("MOEFED_BINARY", "moefed"))
+    assert path, "MOEFED_BINARY does not name an executable, and moefed is not on the PATH"
+    return shutil.copy(path, tmp_path_factory.mktemp("binary"))
+
+
+@pytest.fixture(scope="module")
+def fault_histories(binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("faults")
+    histories = record_histories(binary, directory, seed=1, site_count=4, duration_seconds=0)
+    # pytest keeps the directories of its last three runs, and these files take gigabytes.
+    for subdirectory in ("nodes", "sites"):
+        shutil.rmtree(directory / "large" / subdirectory)
+    return histories
+
+
+@pytest.mark.parametrize("history_name", ["small", "large"])
+def test_promises_hold_under_every_fault(fault_histories, history_name):
+    assert checks.find_violations(fault_histories[history_name]) == {}
+
+
+@pytest.fixture(scope="module")
+def scripted_events(binary, tmp_path_factory):
     """A history without the fault phase, whose versions 1 to 4 come from `run_scripted_phase`."""
-    events = record_test_history(tmp_path_factory.mktemp("scripted"), duration_seconds=None)
+    directory = tmp_path_factory.mktemp("scripted") / "small"
+    events = record_small_history(binary, directory, seed=1, site_count=4, duration_seconds=None)
     assert checks.find_violations(events) == {}
     return events
 
@@ -203,6 +215,10 @@ def restore_other_weights(events):
     select_events(events, "restore")[0]["digests"] = get_sync(events, 1)["digests"]
 
 
+def create_cluster_without_voter(events):
+    select_events(events, "init_without_voter")[0]["exit_status"] = 0
+
+
 REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded"]
 MUTATIONS = {
     checks.check_acknowledged_submissions: [lose_contribution, merge_refused_submission],
@@ -221,14 +237,98 @@ MUTATIONS = {
     checks.check_data_minimization: [add_manifest_field, store_private_marker],
     checks.check_error_kinds: [crash_node, fail_submit],
     checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
+    checks.check_cluster_creation: [create_cluster_without_voter],
     checks.check_restore: [reuse_version_after_restore, restore_other_weights],
 }
 
 
-@pytest.mark.parametrize(
-    ("check", "mutate_history"), [(check, mutation) for check in checks.CHECKS for mutation in MUTATIONS[check]]
-)
+def get_resumed_id(events):
+    """Return the id of the first large submission that was killed and resumed."""
+    _, resumed = list_resumptions(events)[0]
+    return select_events(events, "submit", input_id=resumed["input_id"])[-1]["output"]["submission_id"]
+
+
+def list_resumed_contributions(events):
+    """Return (record, contribution) for each copy of the record that holds the submission of `get_resumed_id`."""
+    records = [event["output"] for event in select_events(events, "record", status=200)]
+    submission_id = get_resumed_id(events)
+    return [(record, c) for record in records for c in record["contributions"] if c["submission_id"] == submission_id]
+
+
+def count_resumed_submission_twice(events):
+    for record, contribution in list_resumed_contributions(events):
+        record["contributions"].append(contribution)
+
+
+def merge_resumed_submission_partially(events):
+    record, contribution = list_resumed_contributions(events)[0]
+    name = f"experts.{min(contribution['tokens'])}.weight"
+    old_export = select_events(events, "export", version=record["round"] - 1, exit_status=0)[0]
+    for export in select_events(events, "export", version=record["round"], exit_status=0):
+        export["digests"][name] = old_export["digests"][name]
+
+
+def resume_under_new_id(events):
+    submission_id = get_resumed_id(events)
+    for listing in select_events(events, "receipts"):
+        expired = {"submission_id": "0" * 64, "status": "refused", "reason": "expired", "round": None}
+        listing["receipts"] += [r | expired for r in listing["receipts"] if r["submission_id"] == submission_id]
+
+
+def repeat_whole_upload(events):
+    """The kill can miss a command that is about to exit, so the planted defect sets the exit status too."""
+    [killed] = select_events(events, "transfer", kill_point="commit")
+    killed["exit_status"] = "killed"
+    select_events(events, "transfer", input_id=killed["input_id"])[1]["sent_bytes"] = killed["spooled_bytes"]
+
+
+def omit_slow_node_from_status(events):
+    for sample in select_events(events, "slow_node"):
+        sample["problems"] = [problem.replace(sample["node"], "node-9") for problem in sample["problems"]]
+
+
+def omit_slow_node_header(events):
+    for sample in select_events(events, "slow_node"):
+        sample["header"] = None
+
+
+def keep_slow_leader(events):
+    for sample in select_events(events, "slow_node"):
+        sample["ledger_leader"] = sample["node"]
+
+
+def upload_to_slow_node(events):
+    for sample in select_events(events, "slow_node"):
+        sample["received_bytes"] += 1 << 19
+
+
+LARGE_MUTATIONS = {
+    checks.check_single_counting: [count_resumed_submission_twice],
+    checks.check_weights: [merge_resumed_submission_partially],
+    checks.check_resumed_ids: [resume_under_new_id],
+    checks.check_resumed_uploads: [repeat_whole_upload],
+    checks.check_slow_nodes: [omit_slow_node_from_status, omit_slow_node_header, keep_slow_leader, upload_to_slow_node],
+}
+
+
+def list_cases(mutations):
+    return [(check, mutation) for check in mutations for mutation in mutations[check]]
+
+
+def test_every_check_has_planted_defect():
+    assert MUTATIONS.keys() | LARGE_MUTATIONS.keys() == set(checks.CHECKS)
+
+
+@pytest.mark.parametrize(("check", "mutate_history"), list_cases(MUTATIONS))
 def test_check_detects_planted_defect(scripted_events, check, mutate_history):
     events = copy.deepcopy(scripted_events)
     mutate_history(events)
     assert check.__name__ in checks.find_violations(events)
+
+
+@pytest.mark.parametrize(("check", "mutate_history"), list_cases(LARGE_MUTATIONS))
+def test_check_detects_planted_defect_in_large_history(fault_histories, check, mutate_history):
+    events = copy.deepcopy(fault_histories["large"])
+    mutate_history(events)
+    # `find_violations` would recompute the large model's versions for every case.
+    assert list(check(checks.Analysis(events)))
