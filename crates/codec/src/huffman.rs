@@ -240,7 +240,7 @@ mod tests {
 
     #[test]
     fn every_instruction_set_looks_up_the_same_entries_with_and_without_subtables() {
-        // Counts that fall quickly leave room for subtables. Equal counts of many keys, and large keys, do not.
+        // Counts that fall quickly leave capacity for subtables. Equal counts of many keys, and large keys, do not.
         for (first_key, key_count, ratio, has_subtables) in
             [(2008, 40, 0.7f64, true), (0, 1, 1.0, true), (2009, 40, 1.0, false), (0, 200, 1.0, false)]
         {

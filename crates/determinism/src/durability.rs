@@ -40,8 +40,7 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let chunks = committed.flat_map(|(_, record)| &record.manifest.chunks);
     let chunks = chunks.map(|chunk| ("chunk", chunk.stripe, chunk.hash, chunk.length as usize));
     let weights = ledger.iterate_versions().flat_map(|(_, hashes)| layout.iterate_stripes().zip(hashes.iter()));
-    let weights =
-        weights.map(|(stripe, hash)| ("weights", stripe, *hash, 4 * layout.get_stripe(stripe).parameter_count));
+    let weights = weights.map(|(stripe, hash)| ("weights", stripe, *hash, layout.get_stripe(stripe).get_f32_bytes()));
     for (kind, stripe, hash, length) in chunks.chain(weights) {
         let placement = ledger.get_placement().get_stripe(stripe);
         if !state.checked_blobs.insert((stripe, placement.epoch, hash)) {

@@ -35,6 +35,11 @@ impl Ledger {
         self.submissions.iter()
     }
 
+    /// Returns the number of submissions in the open round.
+    pub fn get_acknowledged_count(&self) -> usize {
+        self.get_round(self.get_open_round()).map_or(0, |round| round.submissions.len())
+    }
+
     pub fn get_pending_count(&self) -> usize {
         self.submissions.len() - self.rounds.values().map(|round| round.submissions.len()).sum::<usize>()
     }

@@ -92,6 +92,13 @@ pub struct Stripe {
     pub slices: Vec<Slice>,
 }
 
+impl Stripe {
+    /// Returns the size of the stripe's weights, or of its deltas before they are encoded.
+    pub fn get_f32_bytes(&self) -> usize {
+        size_of::<f32>() * self.parameter_count
+    }
+}
+
 /// A validated [`LayoutSpec`] with its stripes. It is serialized as the spec alone.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "LayoutSpec")]

@@ -129,7 +129,7 @@ impl Site {
         let (mut offsets, mut byte_count) = (BTreeMap::new(), 0);
         for stripe in stripes.into_iter().map(StripeIndex) {
             offsets.insert(stripe, byte_count);
-            byte_count += 4 * layout.get_stripe(stripe).parameter_count;
+            byte_count += layout.get_stripe(stripe).get_f32_bytes();
         }
         let (output, stripes) = (ArrayBuffer::export(output, byte_count as u64)?, offsets.keys().copied().collect());
         let write_stripe = move |stripe: StripeIndex, weights: &[f32]| {

@@ -90,7 +90,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
     let publication_ms = ledger
         .get_round(ledger.get_latest_version())
         .and_then(|round| Some(round.published_at_ms?.saturating_sub(round.deadline_ms)));
-    let acknowledged_count = ledger.get_round(ledger.get_open_round()).map_or(0, |round| round.submissions.len());
+    let acknowledged_count = ledger.get_acknowledged_count();
     let blocked_count =
         stripes.iter().filter(|stripe| !stripe.has_majority(|node| !view.down_nodes.contains(&node))).count();
     let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();

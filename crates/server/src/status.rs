@@ -138,7 +138,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         closing_round: ledger.get_closing_round(),
         remaining_ms: ledger.get_remaining_ms(get_unix_millis()),
         is_paused: ledger.is_paused(),
-        acknowledged_count: ledger.get_round(ledger.get_open_round()).map_or(0, |round| round.submissions.len()),
+        acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),
         retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
         pinned_versions: ledger.get_pinned_versions().iter().copied().collect(),

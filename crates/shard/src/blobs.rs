@@ -97,13 +97,13 @@ impl Blobs {
 
     pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
         let data = weights.into_bytes();
-        self.cache.insert(BlobKey::Weights { stripe, hash }, data.clone());
+        self.cache.insert_entry(BlobKey::Weights { stripe, hash }, data.clone());
         self.put_blob(BlobId::for_weights(stripe, hash), data).await
     }
 
     /// Makes the weights `hash` the first to leave the cache.
     pub fn demote_weights(&self, stripe: StripeIndex, hash: Hash) {
-        self.cache.demote(&BlobKey::Weights { stripe, hash });
+        self.cache.demote_entry(&BlobKey::Weights { stripe, hash });
     }
 
     pub async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
@@ -139,10 +139,10 @@ impl Blobs {
     }
 
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
-        let parameter_count = self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
+        let size_bytes = self.ledger.read(get_layout).get_stripe(stripe).get_f32_bytes();
         let blob = BlobId::for_weights(stripe, hash);
         let load = async { Ok(Weights::from_blob(self.load_blob(blob).await?).into_bytes()) };
-        self.cache.get_or_load(blob.get_key(), 4 * parameter_count, load).await.map(Weights::from_aligned_bytes)
+        self.cache.get_or_load(blob.get_key(), size_bytes, load).await.map(Weights::from_aligned_bytes)
     }
 
     pub async fn load_version_weights(&self, stripe: StripeIndex, version: Version) -> Result<Weights, ApiError> {

@@ -2,6 +2,8 @@
 //!
 //! It is a least-recently-used cache in which concurrent misses of one key share one load. A chunk in flight reserves
 //! its bytes from the same capacity, so the cache shrinks under load and their total stays constant.
+//!
+//! Invariant: no cached value owns a [`CacheReservation`]. Values are dropped under the lock, which that would take again.
 
 use std::sync::Arc;
 
@@ -71,16 +73,16 @@ impl Cache {
         self.get_cell(key, max_bytes).get_or_try_init(load_and_count).await.cloned()
     }
 
-    pub fn insert(&self, key: BlobKey, value: Bytes) {
+    pub fn insert_entry(&self, key: BlobKey, value: Bytes) {
         // A key determines its value, so one that is already present or loading is equal.
         let _ = self.get_cell(key, value.len()).set(value);
     }
 
-    pub fn contains(&self, key: &BlobKey) -> bool {
+    pub fn contains_key(&self, key: &BlobKey) -> bool {
         self.0.lock().entries.contains(key)
     }
 
-    /// Evicts entries to make room for `size_bytes` that the caller is about to allocate.
+    /// Takes `size_bytes`, which the caller is about to allocate, from the capacity.
     pub fn reserve_bytes(&self, size_bytes: usize) -> CacheReservation {
         let mut state = self.0.lock();
         state.reserved_bytes += size_bytes;
@@ -89,7 +91,7 @@ impl Cache {
     }
 
     /// Makes `key` the next entry to be evicted.
-    pub fn demote(&self, key: &BlobKey) {
+    pub fn demote_entry(&self, key: &BlobKey) {
         self.0.lock().entries.demote(key);
     }
 
@@ -146,12 +148,12 @@ mod tests {
     /// Returns a cache that holds the keys below `entry_count`, oldest first, and has no free capacity.
     fn create_full_cache(entry_count: u8) -> Cache {
         let cache = Cache::new(usize::from(entry_count) * ENTRY_BYTES);
-        (0..entry_count).for_each(|index| cache.insert(create_key(index), create_value(index)));
+        (0..entry_count).for_each(|index| cache.insert_entry(create_key(index), create_value(index)));
         cache
     }
 
     fn list_cached_indexes(cache: &Cache) -> Vec<u8> {
-        (0..=u8::MAX).filter(|index| cache.contains(&create_key(*index))).collect()
+        (0..=u8::MAX).filter(|index| cache.contains_key(&create_key(*index))).collect()
     }
 
     #[tokio::test]
@@ -167,8 +169,8 @@ mod tests {
     #[test]
     fn evicts_a_demoted_entry_before_an_older_one() {
         let cache = create_full_cache(2);
-        cache.demote(&create_key(1));
-        cache.insert(create_key(2), create_value(2));
+        cache.demote_entry(&create_key(1));
+        cache.insert_entry(create_key(2), create_value(2));
         assert_eq!(list_cached_indexes(&cache), [0, 2]);
     }
 
@@ -187,7 +189,7 @@ mod tests {
         let large_reservation = cache.reserve_bytes(100 * ENTRY_BYTES);
         assert_eq!(list_cached_indexes(&cache), [6, 7]);
         drop((small_reservation, large_reservation));
-        (0..6).for_each(|index| cache.insert(create_key(index), create_value(index)));
+        (0..6).for_each(|index| cache.insert_entry(create_key(index), create_value(index)));
         assert_eq!(cache.get_cached_bytes(), 8 * ENTRY_BYTES);
     }
 }

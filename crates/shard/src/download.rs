@@ -77,7 +77,7 @@ impl Shard {
     fn is_merge_pending(&self, stripe: StripeIndex, hash: Hash) -> bool {
         let key = BlobKey::Weights { stripe, hash };
         self.publisher.is_computing(self.ledger.read(Ledger::get_latest_version))
-            && !self.blobs.cache.contains(&key)
+            && !self.blobs.cache.contains_key(&key)
             && !self.store.contains(&key)
     }
 
@@ -89,9 +89,9 @@ impl Shard {
 
     async fn load_download(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
         let DownloadRequest { stripe, hash, format, .. } = request;
-        let parameter_count = self.ledger.read(|ledger| {
+        let size_bytes = self.ledger.read(|ledger| {
             request.held = request.held.filter(|held| find_retained_weights(ledger, stripe, *held).is_some());
-            get_layout(ledger).get_stripe(stripe).parameter_count
+            get_layout(ledger).get_stripe(stripe).get_f32_bytes()
         });
         let variant = Hash::compute(&encode_message(&request));
         let key = BlobKey::Download { stripe, hash, variant };
@@ -100,14 +100,14 @@ impl Shard {
                 return Ok(encoded);
             }
             // A cache that has lost the weights will lose their encoding too.
-            let should_store = !self.blobs.cache.contains(&BlobKey::Weights { stripe, hash });
+            let should_store = !self.blobs.cache.contains_key(&BlobKey::Weights { stripe, hash });
             let weights = self.blobs.load_weights(stripe, hash).await?;
             let held = match request.held {
                 // The held stripe only saves bytes, so the download goes on without it.
                 Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
                 None => None,
             };
-            let (checksum, encoded) = run_sized_compute(4 * parameter_count, move || {
+            let (checksum, encoded) = run_sized_compute(size_bytes, move || {
                 let encoded = encode_download(&weights, held.as_deref(), format);
                 (should_store.then(|| Hash::compute(&encoded)), Bytes::from(encoded.into_boxed_slice()))
             })
@@ -122,6 +122,6 @@ impl Shard {
             }
             Ok(encoded)
         };
-        self.blobs.cache.get_or_load(key, 4 * parameter_count, load).await
+        self.blobs.cache.get_or_load(key, size_bytes, load).await
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A chunk passes through `upload` (validation, fan-out, fsync), `durability` (the check before its commit), `sums`
 //! (the running sum), `publisher` (the new weights), `agreement` (a majority of equal hashes) and `download`.
-//! `repair` and `release` remove any difference between the store and the ledger.
+//! `repair` and `release` remove any difference between the store and the ledger, and `sum_reconciliation` any between
+//! the sums and the ledger.
 //!
 //! The ledger is the only source of truth. Everything in memory here can be rebuilt from it and from stored blobs.
 
@@ -24,6 +25,7 @@ mod repair;
 mod repair_rate;
 mod report;
 mod scrub;
+mod sum_reconciliation;
 mod sums;
 mod upload;
 mod weights;

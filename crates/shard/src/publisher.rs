@@ -1,7 +1,7 @@
-//! Keeps the sums in step with the ledger and, when a round closes, turns them into durable weights.
+//! Turns the sums of a closed round into durable weights, and reports their hashes.
 //!
-//! One task does both, so the sums never serve two rounds at once. A hash is reported only while its weights are
-//! durable on this node.
+//! The same task runs [`crate::sum_reconciliation`] while no round is closing, so the sums never serve two rounds at once.
+//! A hash is reported only while its weights are durable on this node.
 //!
 //! A publication needs only a majority of each stripe's replicas. A node therefore first merges the stripes in whose
 //! leading majority it is, reports them, and merges the remaining third afterwards.
@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use moefed_ledger::Ledger;
 use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
 use moefed_protocol::{ApiError, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, Version};
@@ -20,12 +19,10 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::Shard;
 use crate::blobs::BlobId;
-use crate::chunk::Chunk;
-use crate::ledger_view::{HeldStripes, get_layout};
-use crate::sums::{ChunkSet, Operation, RunningSum, SharedSum, SumRound};
+use crate::sum_reconciliation::RoundPlan;
+use crate::sums::{ChunkSet, RunningSum, SharedSum, SumRound};
 use crate::weights::Weights;
 
-const CATCH_UP_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// After this time a replica reports the hashes that it has, so that the controller can name what is missing.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +30,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const UNSYNCED_WEIGHTS_BYTES: usize = 64 << 20;
 /// Bounds the temporary sums of stripes beyond the memory budget.
 const MAX_CONCURRENT_MERGES: usize = 16;
-const CONCURRENT_CHUNKS_PER_STRIPE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReportRequest {
@@ -81,34 +77,7 @@ fn is_in_leading_majority(placement: &StripePlacement, node: NodeId) -> bool {
     !placement.has_majority(|holder| iterate_predecessors().any(|predecessor| predecessor == holder))
 }
 
-/// The chunks that each stripe of this node should contain in one round.
-pub(crate) struct RoundPlan {
-    layout: Arc<ModelLayout>,
-    round: SumRound,
-    pub targets: BTreeMap<StripeIndex, ChunkSet>,
-}
-
 impl Shard {
-    /// Returns `None` if `round` has been released or is a revert. The open round includes the pending submissions.
-    pub(crate) fn plan_round(&self, round: Version) -> Option<RoundPlan> {
-        let (layout, policy, held_stripes, manifests) = self.ledger.read(|ledger| {
-            let policy = ledger.get_round(round)?.policy;
-            let manifests: Vec<_> = ledger
-                .iterate_submissions()
-                .filter(|(_, record)| record.round.unwrap_or(ledger.get_open_round()) == round)
-                .map(|(submission, record)| (*submission, record.manifest.clone()))
-                .collect();
-            Some((get_layout(ledger), policy, HeldStripes::new(ledger, self.node_id), manifests))
-        })?;
-        let mut targets = BTreeMap::<_, ChunkSet>::new();
-        for (submission, manifest) in &manifests {
-            for chunk in Chunk::iterate_held(*submission, manifest, &held_stripes) {
-                targets.entry(chunk.get_info().stripe).or_default().insert(*submission, chunk);
-            }
-        }
-        Some(RoundPlan { layout, round: SumRound { round, policy }, targets })
-    }
-
     pub(crate) async fn run_publisher(self) {
         loop {
             let (open_round, closing_round) =
@@ -122,81 +91,6 @@ impl Shard {
                 },
             }
         }
-    }
-
-    /// Adds the stored chunks that were not added on arrival, and subtracts released ones. Never returns.
-    async fn follow_open_round(&self, round: Version) {
-        loop {
-            if let Some(policy) = self.ledger.read(|ledger| ledger.get_round(round).map(|round| round.policy)) {
-                self.sums.begin_round(SumRound { round, policy });
-            }
-            if self.sums.take_catch_up_request()
-                && let Some(mut plan) = self.plan_round(round)
-            {
-                for stripe in self.sums.list_stripes() {
-                    plan.targets.entry(stripe).or_default();
-                }
-                let layout = &plan.layout;
-                stream::iter(plan.targets)
-                    .for_each_concurrent(get_core_count().div_ceil(4), |(stripe, target)| {
-                        self.catch_up_stripe(layout, stripe, round, target)
-                    })
-                    .await;
-            }
-            tokio::time::sleep(CATCH_UP_INTERVAL).await;
-        }
-    }
-
-    async fn catch_up_stripe(
-        &self,
-        layout: &Arc<ModelLayout>,
-        stripe: StripeIndex,
-        round: Version,
-        mut target: ChunkSet,
-    ) {
-        target.retain(|_, chunk| self.store.contains(&chunk.get_blob().get_key()));
-        let sum =
-            if target.is_empty() { self.sums.find_sum(stripe) } else { self.sums.get_or_create(layout, stripe, round) };
-        let Some(sum) = sum else { return };
-        // Keep what has arrived since the plan was made.
-        let mut added_chunks = sum.lock().list_chunks();
-        self.ledger.read(|ledger| {
-            let is_held = ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id);
-            added_chunks.retain(|submission, _| is_held && ledger.get_submission(submission).is_some());
-        });
-        target.append(&mut added_chunks);
-        if let Err(error) = self.reconcile_sum(layout, &sum, round, &target).await {
-            tracing::debug!(%error, %stripe, "cannot update a running sum yet");
-            self.sums.request_catch_up();
-        }
-    }
-
-    async fn reconcile_sum(
-        &self,
-        layout: &ModelLayout,
-        sum: &SharedSum,
-        round: Version,
-        target: &ChunkSet,
-    ) -> Result<(), ApiError> {
-        let operations = sum.lock().plan_operations(target);
-        let apply_operation = |(operation, chunk): (Operation, Chunk)| async move {
-            let result = async {
-                let encoded = match self.blobs.arriving_chunks.find_chunk(chunk.get_blob()) {
-                    Some(encoded) => encoded,
-                    None => self.blobs.load_blob(chunk.get_blob()).await?,
-                };
-                let (sum, applied_chunk) = (sum.clone(), chunk.clone());
-                let apply = move |deltas: &[f32]| sum.lock().apply_operation(round, operation, applied_chunk, deltas);
-                chunk.decode_deltas(encoded, layout, &self.blobs, apply).await
-            }
-            .await;
-            if result.is_err() && operation == Operation::Subtract {
-                // The round does not need this chunk, so its loss must not block the round.
-                sum.lock().clear();
-            }
-            result
-        };
-        stream::iter(operations).map(Ok).try_for_each_concurrent(CONCURRENT_CHUNKS_PER_STRIPE, apply_operation).await
     }
 
     /// Computes this node's stripes of `round`, and retries the failed ones until the round is published.
@@ -249,7 +143,7 @@ impl Shard {
         let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
         let mut tasks = Vec::new();
         for (stripe, target) in targets {
-            let size_bytes = 4 * layout.get_stripe(stripe).parameter_count as u32;
+            let size_bytes = layout.get_stripe(stripe).get_f32_bytes() as u32;
             let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
             let merge_slot = merge_slots.clone().acquire_owned().await;
             let (shard, layout) = (self.clone(), layout.clone());

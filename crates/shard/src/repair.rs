@@ -171,7 +171,7 @@ impl Shard {
         }
         let are_weights_complete = state.complete_versions.iter().eq(versions.keys());
         for stripe in held_stripes.iterate_stripes() {
-            let length = 4 * layout.get_stripe(stripe).parameter_count as u64;
+            let length = layout.get_stripe(stripe).get_f32_bytes() as u64;
             inventory.reserved_bytes += length;
             let mut previous_hash = None;
             for (version, hashes) in versions.iter().filter(|_| !are_weights_complete) {

@@ -83,7 +83,7 @@ impl Shard {
         let blob = BlobId::for_weights(stripe, hash);
         let placement = self.ledger.read(|ledger| find_retained_weights(ledger, stripe, hash).cloned());
         let placement = placement.ok_or_else(|| ApiError::invalid_input(format!("no version contains {blob}")))?;
-        let expected_length = 4 * self.ledger.read(get_layout).get_stripe(stripe).parameter_count;
+        let expected_length = self.ledger.read(get_layout).get_stripe(stripe).get_f32_bytes();
         if data.len() != expected_length {
             return Err(ApiError::invalid_input(format!(
                 "{blob} have {} bytes, expected {expected_length}",

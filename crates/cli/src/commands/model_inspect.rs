@@ -53,7 +53,7 @@ impl InspectCommand {
 }
 
 fn count_group_bytes(layout: &ModelLayout, group: Group) -> u64 {
-    layout.iterate_group_stripes(group).map(|stripe| 4 * layout.get_stripe(stripe).parameter_count as u64).sum()
+    layout.iterate_group_stripes(group).map(|stripe| layout.get_stripe(stripe).get_f32_bytes() as u64).sum()
 }
 
 fn build_report(Inspection { layout, layers, reasons }: &Inspection) -> ModelReport<'_> {

@@ -65,7 +65,7 @@ fn format_weights_name(version: Version) -> String {
 fn list_stripe_extents(layout: &ModelLayout, hashes: &[Hash]) -> Vec<Extent> {
     let mut end = 0;
     let extents = layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| {
-        let (offset, length) = (end, 4 * layout.get_stripe(stripe).parameter_count);
+        let (offset, length) = (end, layout.get_stripe(stripe).get_f32_bytes());
         end += length as u64;
         Extent { offset, length, hash: *hash }
     });

@@ -65,7 +65,7 @@ impl Admin {
     ) -> Result<()> {
         let connection = self.get_operator()?;
         connection.fetch_cluster_info().await?;
-        let get_bytes = |stripe| 4 * layout.get_stripe(stripe).parameter_count as u64;
+        let get_bytes = |stripe| layout.get_stripe(stripe).get_f32_bytes() as u64;
         let total_bytes = layout.iterate_stripes().map(get_bytes).sum();
         connection.emit_event(Event::UploadStarted { total_bytes, missing_bytes: total_bytes });
         let transfer = |stripe: StripeIndex| {

@@ -1,7 +1,7 @@
 //! Tells a slow node from an overloaded cluster, by repeating a request on another node while the link is idle.
 //!
 //! If the repetition is much faster, the first node is slow and is avoided. Otherwise the bytes were wasted, and further
-//! repetitions are rationed. journal/slow-nodes.md has the measurements.
+//! repetitions are rate-limited. journal/slow-nodes.md has the measurements.
 
 use std::time::Duration;
 

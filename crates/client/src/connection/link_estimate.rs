@@ -11,7 +11,10 @@ use super::Direction;
 
 /// The peak rate is the highest sample of the current and the previous period.
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
-/// The rate that is assumed until one is measured: 0.2 Mbps.
+/// The peak rates that size the window until one is measured or restored.
+const INITIAL_UPLINK_BYTES_PER_SECOND: f64 = 1e6;
+const INITIAL_DOWNLINK_BYTES_PER_SECOND: f64 = 6e6;
+/// The rate that durations are estimated with until one is measured: 0.2 Mbps.
 const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
 /// A sample can exceed the link's rate, so the link counts as busy for this many times as long as the samples explain.
 const BUSY_TIME_FACTOR: f64 = 1.5;
@@ -40,7 +43,10 @@ pub(super) struct TransferStart {
 impl LinkEstimate {
     pub fn new(direction: Direction) -> Self {
         Self {
-            previous_peak: if direction == Direction::Upload { 1e6 } else { 6e6 },
+            previous_peak: match direction {
+                Direction::Upload => INITIAL_UPLINK_BYTES_PER_SECOND,
+                Direction::Download => INITIAL_DOWNLINK_BYTES_PER_SECOND,
+            },
             current_peak: 0.0,
             period_started_at: Instant::now(),
             mean_rate: None,

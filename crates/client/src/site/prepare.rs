@@ -113,7 +113,7 @@ impl Site {
         input.tokens.validate(&layout, u32::MAX).map_err(|error| ClientError::InvalidInput(error.message))?;
         let stripes = layout.list_submission_stripes(input.tokens.iterate_experts());
         self.connection.start_connecting(&stripes);
-        let delta_bytes: u64 = stripes.iter().map(|stripe| 4 * layout.get_stripe(*stripe).parameter_count as u64).sum();
+        let delta_bytes: u64 = stripes.iter().map(|stripe| layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
         let (cache, weights_format) = (self.cache.clone(), self.connection.options.weights_format);
         let encoder = Arc::new(StripeEncoder { layout, cache, weights_format, input: input.clone() });
         let _prepare_guard = self.state.prepare_lock.lock().await;

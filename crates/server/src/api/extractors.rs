@@ -104,7 +104,7 @@ pub(super) async fn read_json<T: DeserializeOwned + Send + 'static>(
 pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Result<usize, ApiError> {
     let size_bytes = context.ledger.read(|ledger| {
         let layout = ledger.get_layout().filter(|layout| stripe.to_usize() < layout.get_stripe_count())?;
-        Some(4 * layout.get_stripe(stripe).parameter_count)
+        Some(layout.get_stripe(stripe).get_f32_bytes())
     });
     size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
 }

@@ -131,7 +131,7 @@ impl<'a> SimulatedSite<'a> {
         let training_started_at = Instant::now();
         let base_version = sync.version;
         let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
-        let delta_bytes = stripes.iter().map(|stripe| 4 * self.layout.get_stripe(*stripe).parameter_count as u64).sum();
+        let delta_bytes = stripes.iter().map(|stripe| self.layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
         let (generator, encoding) = (SyntheticGenerator { seed: self.plan.seed }, self.plan.encoding);
         let state_directory = &self.state_directory;
         let input =
