@@ -3,6 +3,7 @@
 //! A stripe is a file of raw f32 values, named by its hash and verified on every read, so nothing here needs an fsync.
 //! The synced version is a list of hashes from a single manifest: replacing the list switches versions atomically.
 //! Each stripe keeps the file that the synced version names and its latest download, which later ones are diffed against.
+//! It also keeps the file of a pinned base, against which an unfinished spool can be encoded again.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ use crate::weights::{StripeHashes, StripeKey, compute_weights_hash};
 /// The name includes the version of the file format.
 const CACHE_DIRECTORY: &str = "cache-1";
 const SYNCED_VERSION_FILE: &str = "synced-version";
+const PINNED_BASE_FILE: &str = "pinned-base";
 
 #[derive(Clone, Serialize, Deserialize)]
 struct SyncedVersion {
@@ -60,6 +62,7 @@ struct Index {
     /// The most recent entry of a stripe is its last.
     entries: BTreeMap<StripeIndex, Vec<Entry>>,
     synced: Option<SyncedVersion>,
+    pinned_base: Option<SyncedVersion>,
 }
 
 impl Index {
@@ -71,10 +74,11 @@ impl Index {
         self.synced.as_ref()?.hashes.get(&stripe).copied()
     }
 
-    /// Removes and returns the entries of `stripe` that the synced version does not name.
+    /// Removes and returns the entries of `stripe` that neither the synced version nor the pinned base names.
     fn take_unsynced_entries(&mut self, stripe: StripeIndex) -> Vec<Entry> {
-        let synced_hash = self.get_synced_hash(stripe);
-        self.entries.entry(stripe).or_default().extract_if(.., |entry| Some(entry.key.hash) != synced_hash).collect()
+        let kept_hashes = [&self.synced, &self.pinned_base].map(|kept| kept.as_ref()?.hashes.get(&stripe).copied());
+        let is_obsolete = |entry: &mut Entry| !kept_hashes.contains(&Some(entry.key.hash));
+        self.entries.entry(stripe).or_default().extract_if(.., is_obsolete).collect()
     }
 }
 
@@ -87,7 +91,9 @@ pub(super) struct Cache {
 impl Cache {
     pub fn open(directory: StateDirectory) -> Result<Self> {
         directory.create_directory(CACHE_DIRECTORY)?;
-        let mut index = Index { synced: directory.read_record(SYNCED_VERSION_FILE)?, ..Default::default() };
+        let (synced, pinned_base) =
+            (directory.read_record(SYNCED_VERSION_FILE)?, directory.read_record(PINNED_BASE_FILE)?);
+        let mut index = Index { synced, pinned_base, entries: BTreeMap::new() };
         let names = directory.list_directory(CACHE_DIRECTORY)?;
         let mut entries: Vec<_> = names.iter().filter_map(|name| Entry::parse_file_name(name)).collect();
         entries.sort_by_key(|entry| index.get_synced_hash(entry.key.stripe) == Some(entry.key.hash));
@@ -105,6 +111,30 @@ impl Cache {
     pub fn get_synced_hash(&self, version: Version, stripe: StripeIndex) -> Option<Hash> {
         let index = self.index.lock();
         index.get_synced_hash(stripe).filter(|_| index.synced.as_ref().is_some_and(|synced| synced.version == version))
+    }
+
+    /// Returns the hash of `stripe`, if `version` is the synced version or the pinned base and includes the stripe.
+    pub fn get_base_hash(&self, version: Version, stripe: StripeIndex) -> Option<Hash> {
+        let index = self.index.lock();
+        let mut bases = [&index.synced, &index.pinned_base].into_iter().flatten();
+        bases.find(|base| base.version == version)?.hashes.get(&stripe).copied()
+    }
+
+    /// If `version` is the synced version, keeps its stripes through later syncs and a crash, until [`Self::unpin_base`].
+    pub fn pin_base(&self, version: Version) -> Result<()> {
+        let mut index = self.index.lock();
+        if let Some(base) = index.synced.clone().filter(|synced| synced.version == version) {
+            self.directory.write_record(PINNED_BASE_FILE, &base, Durability::Recomputable)?;
+            index.pinned_base = Some(base);
+        }
+        Ok(())
+    }
+
+    /// The files that only the pinned base names are removed by the next download of their stripe.
+    pub fn unpin_base(&self) {
+        if self.index.lock().pinned_base.take().is_some() {
+            self.directory.remove_file(PINNED_BASE_FILE);
+        }
     }
 
     /// Returns `None` if the cache lacks `key`, and otherwise whether this process has verified its file.

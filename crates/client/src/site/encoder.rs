@@ -59,7 +59,7 @@ impl StripeEncoder {
         if self.input.encoding != Encoding::Lossless || self.weights_format != WeightsFormat::F32 {
             return None;
         }
-        let hash = self.cache.get_synced_hash(self.input.base_version, stripe)?;
+        let hash = self.cache.get_base_hash(self.input.base_version, stripe)?;
         self.cache.read_stripe(&self.layout, StripeKey { stripe, hash, format: self.weights_format })
     }
 

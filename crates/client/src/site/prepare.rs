@@ -137,11 +137,14 @@ impl Site {
         let writer = Arc::new(run_blocking(move || spool.create_writer(fresh_nonce)).await?);
         let draft = Draft { encoder, stripes, writer, fresh_nonce, previous };
         let is_large = delta_bytes > self.connection.options.max_single_pass_bytes;
-        if mode == SpoolMode::BackfillIfLarge && is_large && input.deltas.is_reproducible() {
-            self.spool_with_backfill(draft).await.map(PreparedSubmission)
+        let prepared = if mode == SpoolMode::BackfillIfLarge && is_large && input.deltas.is_reproducible() {
+            self.spool_with_backfill(draft).await?
         } else {
-            self.spool_in_single_pass(draft).await.map(PreparedSubmission)
-        }
+            self.spool_in_single_pass(draft).await?
+        };
+        let cache = self.cache.clone();
+        run_blocking(move || cache.unpin_base()).await;
+        Ok(PreparedSubmission(prepared))
     }
 
     pub(super) fn announce_submission(&self, submission: &SpooledSubmission) {
@@ -190,6 +193,8 @@ impl Site {
             run_compute(move || Ok(encoder.validate_and_encode_stripe(stripe)?.1))
         };
         let (directory, base_version) = (self.directory.clone(), draft.encoder.input.base_version);
+        let cache = self.cache.clone();
+        run_blocking(move || cache.pin_base(base_version)).await?;
         // Creating the directory takes an fsync, which must not delay the upload.
         let ((), summaries) = tokio::try_join!(biased;
             run_blocking(move || directory.create_base_directory(base_version)),

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use moefed_client::{ClientError, Event, Observer, StripeSource, SubmissionInput};
+use moefed_client::{ClientError, Event, Observer, Site, StripeSource, SubmissionInput};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{RefusalReason, Settings, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, run_with_cluster};
+use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, create_source, run_with_cluster};
 use crate::link::Fault;
 
 const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
@@ -105,26 +106,66 @@ fn backfilled_spool_survives_a_power_loss_and_resumes_without_the_deltas() {
     });
 }
 
+/// Makes `deltas` differences from version 0, as training does, so that their encoding depends on the base.
+fn round_to_base(stripe: StripeIndex, deltas: &mut [f32]) {
+    let mut base = vec![0.0; deltas.len()];
+    create_source(0, 0.05).read_stripe(stripe, &mut base).unwrap();
+    deltas.iter_mut().zip(base).for_each(|(delta, base)| *delta = (base + *delta) - base);
+}
+
+fn create_trained_input() -> SubmissionInput {
+    create_observed_input(|_, stripe, deltas| round_to_base(stripe, deltas))
+}
+
+/// Submits [`create_trained_input`], and cancels the call shortly before its spool is complete.
+async fn interrupt_backfill(site: &Site) {
+    let interruption = Arc::new(Notify::new());
+    let notifier = interruption.clone();
+    let input = create_observed_input(move |read_count, stripe, deltas| {
+        round_to_base(stripe, deltas);
+        if read_count == 2 * CHUNK_COUNT - 5 {
+            notifier.notify_one();
+        }
+    });
+    tokio::select! {
+        biased;
+        () = interruption.notified() => {}
+        result = site.submit(input) => panic!("the submission ended with {result:?}"),
+    }
+}
+
+#[test]
+fn interrupted_backfill_keeps_its_id_after_a_sync_has_replaced_its_base() {
+    run_with_cluster(async |cluster| {
+        let (north, ids) = create_backfilling_site(&cluster);
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        let stripe_count = north.list_files("cache-1").len();
+        interrupt_backfill(&site).await;
+        cluster.publish_round(0..10).await;
+        let site = north.reopen(site).await;
+        site.sync(None).await.unwrap();
+        let site = north.reopen(site).await;
+        let receipt = site.submit(create_trained_input()).await.unwrap();
+        assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
+        cluster.verify_round(&receipt).await;
+
+        site.sync(None).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(north.list_files("cache-1").len(), stripe_count);
+    });
+}
+
 #[test]
 fn interrupted_backfill_is_not_resumed_and_its_input_keeps_the_id() {
     run_with_cluster(async |cluster| {
         let (north, ids) = create_backfilling_site(&cluster);
-        let (site, interruption) = (north.open().await, Arc::new(Notify::new()));
-        let notifier = interruption.clone();
-        let input = create_observed_input(move |read_count, _, _| {
-            if read_count == 2 * CHUNK_COUNT - 5 {
-                notifier.notify_one();
-            }
-        });
-        tokio::select! {
-            biased;
-            () = interruption.notified() => {}
-            result = site.submit(input) => panic!("the submission ended with {result:?}"),
-        }
+        let site = north.open().await;
+        interrupt_backfill(&site).await;
         assert_eq!(site.resume_submissions().await.unwrap(), []);
         let site = north.reopen(site).await;
         assert_eq!((site.resume_submissions().await.unwrap(), north.list_files("spool").len()), (vec![], 0));
-        let receipt = site.submit(create_input(0, 0..10, 1)).await.unwrap();
+        let receipt = site.submit(create_trained_input()).await.unwrap();
         assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
         cluster.verify_round(&receipt).await;
     });
