@@ -49,10 +49,40 @@ with later ones.
   been rotated, until `node.toml` is replaced. The operator guide says to replace it.
 - The merge rule is written several times on purpose: a checker must not share code with what it checks. The AVX2 and AVX-512
   kernels have the same shape with other intrinsics.
-- The simulated node configuration is built in three test harnesses, and `checkpoint` has its own one-line parent-directory
-  function. Sharing either needs a new dependency.
-- `shard/src/publisher.rs` both follows the open round and publishes the closed one. One task must do both, so that the sums
-  never serve two rounds.
+- `checkpoint` has its own one-line parent-directory function. Sharing it needs a new dependency.
+- One task both follows the open round and publishes the closed one, so that the sums never serve two rounds.
 - Public and conventional single-word names remain: `Site::submit`, `Site::sync`, `Store::get`, `Ledger::apply`,
   `Checkpoint::open`, constructors such as `ApiError::unavailable`, and pytest fixtures. Their type supplies the noun.
 - The archive's index and a site's `submissions/` directory grow with the number of rounds, as the docs state.
+
+## Second review: the changes from `d67378d` to `da913cf`
+
+Another reviewer, who had written none of them, read the changes to `client`, `shard`, `store`, `consensus`, `platform` and
+the Python package, and most of those to `server`, `ledger`, `cli` and `simulator`. No way to lose or double a submission was found.
+
+| | Defect | Fix |
+|---|---|---|
+| 1 | **Wrong deltas.** The encoder passed the cached f32 base to a source that subtracts the base. A site that had switched from f32 to bf16 still held that file, but had trained from the rounded weights. Its deltas then included the rounding error, and were merged. | Only an f32 site reads the base. |
+| 2 | **Deadlock.** The upload of a two-pass submission is paused between `prepare_and_start_upload` and `upload_and_commit`, and could hold the maintenance lock meanwhile. `maintain_spool` then never returned, and no lost chunk was sent again. Python continues the upload at once, so only a Rust caller could meet this. | Maintenance is not part of the paused future. |
+| 3 | With `privacy`, Python's `submit` bypassed `Site::submit`, and so no longer encoded a damaged spool again. The caller's retry would have disclosed a second sample of noise. | `StripeSource::is_reproducible` selects the single pass, and Python calls `Site::submit` again. |
+| 4 | A node kept its set of slow nodes after it had lost the leadership. When it led again, it could transfer the leadership before its first heartbeat tick replaced the set. | A node that does not lead clears the set. |
+| 5 | Encoded downloads waited for the store's write queue in tasks of their own, outside every memory budget. | A download is not written while that queue is full. |
+
+The tests of 1, 2, 4 and 5 failed without their fix. That of 3 covers the choice of the single pass only, and fails without it;
+no Python test damages the spool of a private submission.
+
+| Structure | Change |
+|---|---|
+| `publisher.rs` also planned and reconciled the sums | `shard/src/sum_reconciliation.rs` |
+| A stripe's f32 size was computed in 14 places, and the open round's count in 3 | `Stripe::get_f32_bytes`, `Ledger::get_acknowledged_count` |
+| The cache would deadlock if a cached value owned a reservation. None does. | Stated as its invariant |
+
+**Fault tests since `120ccdc`.** One limit had been loosened: sharing the set-up raised the time for the client tests' nodes to
+become ready from 60 to 120 simulated seconds. It is 60 s again, now for the server's tests too. Removing the destruction guard
+only adds faults, and `tests/promises` gained faults and checks under the same seed and limits. After the fixes, seeds 700,000 to
+702,999 of the deterministic simulation and `tests/promises` pass.
+
+**Left as it is.** With a single address, an early hedge can go to that address again, for the first transfer of a queue. The
+queue begins microseconds after the attempt on a real clock, and at the same instant in the simulation, where this therefore never
+happens. It affects time only. A private submission's chunks are sent while its spool is being fsynced, so a power loss in that
+interval can still lead to a second sample.
