@@ -55,7 +55,7 @@ with later ones.
   `Checkpoint::open`, constructors such as `ApiError::unavailable`, and pytest fixtures. Their type supplies the noun.
 - The archive's index and a site's `submissions/` directory grow with the number of rounds, as the docs state.
 
-## Second review: the changes from `d67378d` to `da913cf`
+## Second review: the changes from `d67378d` to `d0d9f78`
 
 Another reviewer, who had written none of them, read the changes to `client`, `shard`, `store`, `consensus`, `platform` and
 the Python package, and most of those to `server`, `ledger`, `cli` and `simulator`. No way to lose or double a submission was found.
@@ -79,7 +79,7 @@ no Python test damages the spool of a private submission.
 
 **Fault tests since `120ccdc`.** One limit had been loosened: sharing the set-up raised the time for the client tests' nodes to
 become ready from 60 to 120 simulated seconds. It is 60 s again, now for the server's tests too. Removing the destruction guard
-only adds faults, and `tests/promises` gained faults and checks under the same seed and limits. After the fixes, seeds 700,000 to
+only adds faults, and `tests/promises` gained faults and checks under the same seed and limits. At `7a73566`, seeds 700,000 to
 702,999 of the deterministic simulation and `tests/promises` pass.
 
 **Left as it is.** With a single address, an early hedge can go to that address again, for the first transfer of a queue. The

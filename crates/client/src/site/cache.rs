@@ -75,7 +75,7 @@ impl Index {
     }
 
     /// Removes and returns the entries of `stripe` that neither the synced version nor the pinned base names.
-    fn take_unsynced_entries(&mut self, stripe: StripeIndex) -> Vec<Entry> {
+    fn take_obsolete_entries(&mut self, stripe: StripeIndex) -> Vec<Entry> {
         let kept_hashes = [&self.synced, &self.pinned_base].map(|kept| kept.as_ref()?.hashes.get(&stripe).copied());
         let is_obsolete = |entry: &mut Entry| !kept_hashes.contains(&Some(entry.key.hash));
         self.entries.entry(stripe).or_default().extract_if(.., is_obsolete).collect()
@@ -172,7 +172,7 @@ impl Cache {
             file_system.open(path, OpenMode::Create)?.write_all_at(bytemuck::cast_slice(weights), 0)
         })?;
         let mut index = self.index.lock();
-        let replaced = index.take_unsynced_entries(key.stripe);
+        let replaced = index.take_obsolete_entries(key.stripe);
         let entries = index.entries.entry(key.stripe).or_default();
         entries.retain(|other| other.key != key);
         entries.push(entry);
@@ -199,7 +199,7 @@ impl Cache {
         index.synced = Some(synced);
         // When stripes are added to a version, the other entry may be a prefetch of a later one.
         let switched_stripes = stripes.into_iter().filter(|_| !is_same_version);
-        let obsolete = switched_stripes.flat_map(|stripe| index.take_unsynced_entries(stripe));
+        let obsolete = switched_stripes.flat_map(|stripe| index.take_obsolete_entries(stripe));
         Ok(obsolete.map(|entry| entry.get_file_name()).collect())
     }
 }
