@@ -110,3 +110,13 @@ With a release binary of 121fc31 on four cores of a shared machine, `pytest test
 then uploaded everything under a new id; the old id was listed as a `duplicate`. The deltas counted once and in full. With no sync
 in between, with a complete spool, or with `raw`, the id was kept. The second upload had the size of an encoding without the base
 (54.1 MB against 51.2 MB), so the likely cause is that the sync replaced the base that the chunks were encoded against.
+
+Commit d0d9f78 fixed it: the scripted reproduction keeps the id, and seed 102 passes the unchanged `check_resumed_ids`. The case now
+runs in every run, as `resume_partial_spool_after_sync`. It failed in 2 of 2 runs on a binary from before the fix. With the debug
+binary of d0d9f78 on four cores of a shared machine and `$TMPDIR` on tmpfs, `pytest tests/promises` takes 121 s (one run).
+
+**Finding 4: a command can die of SIGABRT after it has printed its result.** On d0d9f78, seed 102 failed `check_verdicts`: one of
+2,457 submits printed the right receipt and then aborted, with nothing on stderr. No data was affected. On a healthy cluster,
+0 of 10,499 repeated submits aborted, and 2 of 2,992 did once `strace` delayed `exit_group` by 100 ms. A core file of those shows the
+main thread in `_exit`, past the exit handlers, and two runtime workers that abort in AWS-LC's `RAND_bytes` as they begin a TLS
+handshake. So `main` returns while workers still run. The first abort left no core file; its symptoms are the same.

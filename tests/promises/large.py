@@ -77,10 +77,10 @@ class LargeSite(Site):
     DELTA_SCALES = (1e-3,)
     DELTA_SCALE_WEIGHTS = (1,)
 
-    def create_large_input(self):
+    def create_large_input(self, is_base_dependent=False):
         self.sync_experts(range(EXPERT_COUNT))
         experts = sorted(self.random.sample(range(EXPERT_COUNT - 1), LARGE_EXPERT_COUNT))
-        return self.create_input(self.synced_version, experts)
+        return self.create_input(self.synced_version, experts, is_base_dependent)
 
     def get_spool_directory(self):
         return self.directory / f"{self.name}.state" / "spool"
@@ -94,7 +94,7 @@ class LargeSite(Site):
         return sizes
 
     def submit_large_input(self, submission_input, kill_point=None):
-        """Submit, with a SIGKILL at one of `KILL_POINTS`, and record the bytes that the command sent and spooled."""
+        """Submit, with a SIGKILL at `kill_point`, and record the bytes that the command sent and spooled."""
         initial_bytes, old_files = self.cluster.get_api_bytes(), self.get_spool_sizes()
         fraction = self.random.random()
 
@@ -108,6 +108,7 @@ class LargeSite(Site):
             None: None,
             "timer": create_kill_timer(fraction**2),
             "spool": lambda _: get_spooled_bytes() > fraction * 30e6,
+            "first_bytes": lambda _: get_sent_bytes() > MIN_UPLOAD_BYTES,
             "first_chunk": lambda _: get_sent_bytes() > MIN_UPLOAD_BYTES + fraction * 5e6,
             "upload": lambda _: get_sent_bytes() > max(MIN_UPLOAD_BYTES, fraction * get_spooled_bytes()),
             "commit": lambda _: get_sent_bytes() > max(30e6, (0.9 + 0.1 * fraction) * get_spooled_bytes()),
@@ -143,6 +144,7 @@ class LargeWorkload:
             site.submit_large_input(submission_input, kill_point)
             self.recover_submission(site, submission_input, "resume")
         self.publish_round(killed_node_count=1)
+        self.resume_partial_spool_after_sync()
         while time.monotonic() < deadline:
             self.run_random_round()
 
@@ -189,6 +191,16 @@ class LargeWorkload:
                     self.observer.export_version(self.cluster.require_command("round", "close")["version"])
         self.publish_round(killed_node_count=0)
         self.cluster.wait_until_ready()
+
+    def resume_partial_spool_after_sync(self):
+        """Kill a submit while it fills its spool, and sync a newer version of its experts before it is repeated."""
+        site, other_site, *_ = self.sites
+        submission_input = site.create_large_input(is_base_dependent=True)
+        site.submit_large_input(submission_input, "first_bytes")
+        other_site.submit_large_input(other_site.create_large_input())
+        self.publish_round(killed_node_count=0)
+        self.recover_submission(site, submission_input, "resume_next_round")
+        self.publish_round(killed_node_count=0)
 
     def recover_submission(self, site, submission_input, recovery, kill_point=None):
         """Apply one of `RECOVERIES` to a killed submit, and submit again until there is a verdict."""

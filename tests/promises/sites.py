@@ -13,6 +13,7 @@ from .model import EXPERT_COUNT, compute_digests
 PRIVATE_MARKER = "synthetic-patient-record-5f1c9a"
 # The last expert is never trained, and the others have a Zipf distribution.
 EXPERT_POPULARITY = [1 / (rank + 1) ** 1.5 for rank in range(EXPERT_COUNT - 1)]
+ENCODINGS = ["lossless", "lossless", "lossless", "raw", "bf16"]
 
 
 def create_kill_timer(delay_seconds):
@@ -53,8 +54,11 @@ class Site:
         self.cluster.history.record_event("sync", experts=list(experts), **result)
         return result["exit_status"] == 0
 
-    def create_input(self, base_version, experts):
-        """Write new deltas. Their token counts are unique at this site, which identifies them in a round's record."""
+    def create_input(self, base_version, experts, is_base_dependent=False):
+        """Write new deltas. Their token counts are unique at this site, which identifies them in a round's record.
+
+        `is_base_dependent` selects relative deltas and `lossless`, whose encoded chunks depend on the cached base.
+        """
         tokens = None
         while tokens is None or any(tokens == earlier["tokens"] for earlier in self.inputs):
             max_count = self.random.choice(self.MAX_TOKEN_COUNTS)
@@ -70,8 +74,8 @@ class Site:
             tokens=tokens,
             delta_seed=self.random.getrandbits(48),
             scale=self.random.choices(self.DELTA_SCALES, self.DELTA_SCALE_WEIGHTS)[0],
-            is_relative=has_base and self.random.random() < 0.7,
-            encoding=self.random.choice(["lossless", "lossless", "lossless", "raw", "bf16"]),
+            is_relative=has_base and (is_base_dependent or self.random.random() < 0.7),
+            encoding="lossless" if is_base_dependent else self.random.choice(ENCODINGS),
         )
         input_id = submission_input["input_id"]
         deltas = self.cluster.layout.create_deltas(submission_input, self.synced_weights)
