@@ -1,6 +1,8 @@
 """The NumPy API. The Rust client does the caching, spooling, retrying and verification."""
 
+import atexit
 import json
+import weakref
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
 from functools import cached_property
@@ -29,6 +31,15 @@ from moefed.upload import Upload
 
 BYTES_PER_MEGABIT = 125_000
 
+_NATIVE_SITES: weakref.WeakSet[_native.Site] = weakref.WeakSet()
+
+
+@atexit.register
+def _close_native_sites() -> None:
+    """Stop the sites' threads. One that began a TLS handshake during the C exit handlers would abort the process."""
+    for native_site in list(_NATIVE_SITES):
+        native_site.close()
+
 
 class Site:
     """One site's client. It locks the site's state directory until it is closed.
@@ -55,6 +66,7 @@ class Site:
         self._native_site = _native.Site(
             config_path, timedelta(seconds=timeout_seconds), weights_format, max_uplink_mbps
         )
+        _NATIVE_SITES.add(self._native_site)
         self._uploads: list[Upload] = []
 
     def __enter__(self) -> Self:

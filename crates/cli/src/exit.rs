@@ -1,7 +1,6 @@
 //! Exit statuses, and the mapping from errors to them.
 
 use std::fmt::Display;
-use std::process::ExitCode;
 
 use moefed_checkpoint::CheckpointError;
 use moefed_client::ClientError;
@@ -22,12 +21,6 @@ pub enum ExitStatus {
     BadInput = 2,
     Refused = 3,
     Unavailable = 4,
-}
-
-impl From<ExitStatus> for ExitCode {
-    fn from(status: ExitStatus) -> Self {
-        Self::from(status as u8)
-    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -12,8 +12,6 @@ mod logging;
 mod model_file;
 mod shutdown;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 use crate::commands::Command;
@@ -38,18 +36,22 @@ Examples:
 
 Exit status: 0 success, 1 failure or a failed check, 2 bad usage or input, 3 refused, 4 unavailable until --timeout.";
 
-fn main() -> ExitCode {
+fn main() {
     allocator::configure_shared_heap();
+    moefed_platform::process::exit_process(parse_and_run_command() as u8)
+}
+
+fn parse_and_run_command() -> ExitStatus {
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
-            return exit::report_error(&exit::create_error(ExitStatus::BadInput, error), true).into();
+            return exit::report_error(&exit::create_error(ExitStatus::BadInput, error), true);
         }
         Err(error) => error.exit(),
     };
     let context = arguments.context;
     logging::install_subscriber(context.log_format, arguments.command.get_default_log_filter());
-    run_command(arguments.command, &context).unwrap_or_else(|error| exit::report_error(&error, context.json)).into()
+    run_command(arguments.command, &context).unwrap_or_else(|error| exit::report_error(&error, context.json))
 }
 
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {

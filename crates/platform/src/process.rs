@@ -3,6 +3,7 @@
 //! Inside a simulation, each function acts on the simulated process whose task calls it.
 
 use std::future::Future;
+use std::io::Write;
 use std::panic::AssertUnwindSafe;
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -105,5 +106,13 @@ pub fn abort_process(reason: &str) -> ! {
         process.abort(reason);
     }
     tracing::error!(reason, "stopping the process");
-    std::process::exit(1)
+    exit_process(1)
+}
+
+/// Flushes standard output and exits without running the C library's exit handlers. That of AWS-LC destroys its random
+/// generators, and a thread that then begins a TLS handshake aborts the process, which replaces `status`.
+pub fn exit_process(status: u8) -> ! {
+    let _ = std::io::stdout().flush();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status.into()) }
 }

@@ -22,7 +22,7 @@ use crate::task::{Call, RetryLog, Task};
 /// The async workers only move bytes; encoding and file access run on the blocking pool.
 const WORKER_THREAD_COUNT: usize = 4;
 
-#[pyclass(frozen, module = "moefed._native")]
+#[pyclass(frozen, weakref, module = "moefed._native")]
 pub struct Site {
     /// `None` once closed. The lock is never held while waiting.
     state: Mutex<Option<(Runtime, moefed_client::Site)>>,

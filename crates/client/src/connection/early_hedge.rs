@@ -42,7 +42,10 @@ impl Connection {
             return None;
         }
         let alternative = endpoints.select_endpoint(stripe, &[suspect]);
-        if endpoints.is_slow(alternative) || !endpoints.has_drained_since(alternative, attempted_at) {
+        if alternative == suspect
+            || endpoints.is_slow(alternative)
+            || !endpoints.has_drained_since(alternative, attempted_at)
+        {
             return None;
         }
         let permit = self.early_hedge_permits.clone().try_acquire_owned().ok()?;

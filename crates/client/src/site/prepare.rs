@@ -90,7 +90,8 @@ fn build_input_key(input: &SubmissionInput, raw_hashes: &[Hash]) -> InputKey {
 impl Site {
     /// Validates and encodes `input` into the spool, and sends none of it. An input that was prepared before keeps its
     /// submission id. Once this call has returned, the deltas may change and the spool survives a crash of the process.
-    /// It survives a power loss after the fsync that runs beside its upload, which is before the commit.
+    /// It survives a power loss after the fsync that runs beside its upload, which is before the commit; that
+    /// of an irreproducible input is synced before this call returns.
     pub async fn prepare(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
         self.prepare_input(&input, SpoolMode::SinglePass).await
     }
@@ -180,7 +181,12 @@ impl Site {
         let (spool, entry) = (self.spool.clone(), self.build_entry(&draft, &summaries, offsets));
         let add_submission = move || {
             let submission = draft.writer.create_submission(entry)?;
-            spool.add_submission(&draft.writer, &submission).map(|()| submission)
+            spool.add_submission(&draft.writer, &submission)?;
+            // After a power loss such deltas would be drawn again, which discloses a second sample of their noise.
+            if !draft.encoder.input.deltas.is_reproducible() {
+                spool.persist_submission(&submission)?;
+            }
+            Ok::<_, ClientError>(submission)
         };
         let submission = run_blocking(add_submission).await?;
         self.announce_submission(&submission);

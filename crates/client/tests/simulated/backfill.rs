@@ -81,14 +81,15 @@ impl StripeSource for IrreproducibleSource {
 }
 
 #[test]
-fn irreproducible_input_sends_nothing_before_its_spool_is_complete() {
+fn irreproducible_input_sends_nothing_before_its_spool_is_durable() {
     run_with_cluster(async |cluster| {
         let ((north, _), input) = (create_backfilling_site(&cluster), create_input(0, 0..10, 1));
         let input = SubmissionInput { deltas: Arc::new(IrreproducibleSource(input.deltas)), ..input };
         let site = north.open().await;
-        let prepared = site.prepare_and_start_upload(input).await.unwrap();
+        drop(site.prepare_and_start_upload(input).await.unwrap());
         assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
-        cluster.verify_round(&site.upload_and_commit(prepared).await.unwrap()).await;
+        north.disk.lose_power();
+        cluster.verify_round(&north.reopen(site).await.resume_submissions().await.unwrap()[0]).await;
     });
 }
 

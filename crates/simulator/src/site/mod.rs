@@ -40,7 +40,7 @@ struct SitePlan {
 /// Sends a line to the supervisor, or exits if that has gone.
 fn emit_line(line: &str) {
     if writeln!(std::io::stdout(), "{line}").is_err() {
-        std::process::exit(1);
+        moefed_platform::process::exit_process(1);
     }
 }
 

@@ -36,7 +36,7 @@ pub fn run_site_process() -> anyhow::Result<()> {
         if io::stdin().read_exact(&mut [0]).is_ok() && start_sender.send(()).is_ok() {
             // Returns when the supervisor closes the pipe.
             _ = io::stdin().read(&mut [0]);
-            std::process::exit(1);
+            moefed_platform::process::exit_process(1);
         }
     });
     runtime.block_on(async {
