@@ -77,8 +77,10 @@ impl LinkEstimate {
         self.idle_duration + self.busy_until.elapsed()
     }
 
+    /// Begins a set of transfers. The link counts as busy until its first delivery, because the last samples of the previous
+    /// set overestimate the rate, and the first transfers may still be waiting for their data.
     pub fn begin_period(&mut self) {
-        self.period_started_at = Instant::now();
+        (self.previous_peak, self.current_peak, self.period_started_at) = (self.get_peak_rate(), 0.0, Instant::now());
     }
 
     pub fn begin_transfer(&mut self, byte_count: u64) -> TransferStart {
@@ -115,5 +117,35 @@ impl LinkEstimate {
         if now - self.period_started_at >= SAMPLE_PERIOD {
             (self.previous_peak, self.current_peak, self.period_started_at) = (self.current_peak, sample, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const TRANSFER_BYTES: u64 = 1_000_000;
+
+    /// Delivers one transfer in a second, and returns the idle time within a second one that takes ten.
+    async fn measure_idle_duration(begins_period: bool) -> Duration {
+        let mut link = LinkEstimate::new(Direction::Upload);
+        let start = link.begin_transfer(TRANSFER_BYTES);
+        sleep(Duration::from_secs(1)).await;
+        link.record_delivery(TRANSFER_BYTES, start);
+        link.end_transfer(TRANSFER_BYTES);
+        if begins_period {
+            link.begin_period();
+        }
+        link.begin_transfer(TRANSFER_BYTES);
+        sleep(Duration::from_secs(10)).await;
+        link.get_idle_duration()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn link_is_idle_only_by_a_rate_measured_in_the_same_set_of_transfers() {
+        assert_eq!(measure_idle_duration(false).await, Duration::from_millis(8500));
+        assert_eq!(measure_idle_duration(true).await, Duration::ZERO);
     }
 }
