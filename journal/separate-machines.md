@@ -88,7 +88,81 @@ I ran the workloads in fixed time slots, and stopped two overloaded runs before 
 rightly reported acknowledged submissions that no published round counted. Both were run again to their end, and those are
 the runs in docs/sizing.md.
 
+## The second series
+
+It follows slow-nodes.md, site-encoding.md and node-efficiency.md. The slowdown at 48 nodes was none of the three suspects
+above: sites kept sending slow nodes their share. These machines' links carried 96 to 407 MB/s, with a median of 193. Runs on 12
+and 48 nodes and the ingest were at commit 32304c2, full size and the 2-core headroom at 121fc31, and the 4-core headroom and
+the alternating runs at d0d9f78. The runs that docs/sizing.md marks as older are from the first series.
+
+| p99 overhead, pooled over rounds; different machines | First series | Second | Target |
+|---|---|---|---|
+| `meridale`, 48 nodes | 6.2 s | 1.8 s | |
+| `deadline-burst`, 48 nodes | 7.9 s | 3.0 s | |
+| `hot-experts`, 12 nodes | 1.6 s | 1.0 s | 0.5 s |
+| `meridale`, 12 nodes | 3.9 s | 6.8 s | 0.5 s |
+| `deadline-burst`, 12 nodes | 8.0 s | 7.7 s | 0.5 s |
+| Leaders killed, 12 nodes | 6.5, 8.0 s | 4.2, 5.8 s | 2.5 s |
+| Ingest on 48 nodes | 490 MB/s | 1,176 MB/s | |
+
+The fourth row looked like a regression, so I alternated the two builds on one set of machines, twice, which is what the
+budget allowed: **11.1 and 8.3 s before, 6.3 and 3.8 s after.** The machines differ more than the builds do.
+
+### Why 12 of these machines cannot meet 0.5 s
+
+- **The floor without load** was 0.45 to 0.49 s on them, with 40 sites.
+- **After a publication** the sites fetch 6.6 GB. Twelve links of 193 MB/s need 2.85 s for that. The largest site's own link
+  needs 2.1 s, so it waits at least 0.7 s, even with perfect balance. Measured: 1.2 to 3.4 s.
+- **At the peak of `deadline-burst`** each replica set must take 250 MB/s. Their second-slowest members carried 195 to 279 in a
+  test that left the processors idle. In 10 s, the slowest set falls 550 MB behind, which is 2.8 s. Measured: 4.5 to 5.8 s.
+  An upload that is more than 1 to 2 s late misses the round, hence 4% on time.
+- The tunnel and the node share four cores, and a node used 14 to 25 CPU-seconds of a 22.5 s round.
+
+A killed leader adds about 0.8 s to a publication, so those rounds miss 2.5 s because the rounds without a fault do. With the
+same links limited on one machine, their counters stayed at the limit throughout the peaks (slow-nodes.md). What remains
+to gain is the slow nodes' idle outbound links, and placement by speed.
+
+### Ingest
+
+Three nodes had a second-slowest link of 245 MB/s, and each larger cluster had a replica set at 152 to 158. Every submission uses
+every set, so 62 to 64% of linear is the limit of these links. On 48 nodes all 25 site machines finished within 0.5 s of each
+other, whatever their own link, which confirms that one set paces the run. That set moved about 82 MB/s, half of its link. I did
+not profile it. Capacity-weighted placement could raise the limit, and was not built.
+
+### Full size
+
+| Median and p99, seconds | Sync | Encode | Begin | Upload | Commit | Close to publish | p99 overhead |
+|---|---|---|---|---|---|---|---|
+| Round 1 | 1.6, 3.1 | 2.0, 4.1 | 0.1, 0.2 | 0.7, 1.1 | 0.1, 0.5 | 1.3 | 8.9 |
+| Round 2, a node destroyed | 0.5, 1.2 | 1.0, 2.4 | 0.1, 0.2 | 1.6, 3.8 | 0.2, 0.3 | 1.2 | 7.5 |
+
+Round 2 meets its 10 s, and round 1 misses its 5 s. All 380 eligible sites were on time in round 1. One missed round 2, in which
+the leader of the most used expert's first stripe was destroyed after 261 acknowledgements, 3 to 4 s before the close.
+
+- **Encoding** took 2.0 s per GB in round 1, against 0.5 in a rehearsal on the same kind of machine with short rounds. The sites
+  wait up to 12 minutes between training and upload, and on the machine that I sampled the page cache then held 3 GB of
+  their 12 GB of deltas and bases. Reading 3.2 GB for the largest site at the disk's 1.1 to 1.8 GB/s takes 1.8 to 2.9 s, so this is
+  near the disk's limit. A real site has its deltas in memory. Hashing decoded values, as sketched above, would spare the
+  base's half of that.
+- **Round 1's sync** opens every connection, and six sites write 75 MB/s into fresh pages on one machine.
+- **Round 2's upload** was my bug. Most sites began it by resending up to three chunks, because the early hedge judged the link
+  idle by the previous round's last samples. On one machine, 8 sites with 32 MB experts resent 5 chunks in three rounds
+  before the fix (0857c86) and none after. The full-size run was not repeated.
+
+Framing, the disk and the publication make a floor of about 0.6 + 1.8 + 1.2 s for the largest site on these machines, before
+any round trip or sync. Round 2's phases with round 1's upload would give about 5 s; that is an estimate, not a run.
+
+### 4,000 sites
+
+Rounds 2 and 3 meet 2 s on 4-core nodes. Round 1, in which all sites connect within 100 ms, went from 8.0 to 5.3 s. The change
+that bears on it is P-256 certificates: rcgen's default is P-384. A local run could not resolve that gain from its noise. In a
+profile on one machine, a first sync cost a site 35 ms of CPU, and 80 sites shared each machine here.
+
+Wrong guess: I blamed the tunnel's first packets between each pair of machines. A second run on the same machines was as slow
+in round 1, and each of three sampled machines had retransmitted only 12 SYNs. On 2-core nodes every round missed, by 3 to 8 s,
+and a first run of one round took 19.9 s.
+
 ## Not measured
 
-The time to re-replicate or restart a full-size node, the ledger's bytes per round, and a real 1,500-byte MTU. The test
-network's MTU was 60,000 bytes, which makes 1% packet loss far milder than on the internet.
+A real 1,500-byte MTU: the test network's was 60,000 bytes, which makes 1% packet loss far milder than on the internet. Restart
+and replacement were timed with at most 4.5 GB on the node, where a node of 12 holds 275 GB.
