@@ -125,9 +125,10 @@ to gain is the slow nodes' idle outbound links, and placement by speed.
 ### Ingest
 
 Three nodes had a second-slowest link of 245 MB/s, and each larger cluster had a replica set at 152 to 158. Every submission uses
-every set, so 62 to 64% of linear is the limit of these links. On 48 nodes all 25 site machines finished within 0.5 s of each
-other, whatever their own link, which confirms that one set paces the run. That set moved about 82 MB/s, half of its link. I did
-not profile it. Capacity-weighted placement could raise the limit, and was not built.
+every set, so the links' own limit scales at 62 to 64% of linear. The runs reached 62, 76, 80, 64 and 48% of that limit on 3 to 48
+nodes. On 48 nodes all 25 site machines finished within 0.5 s of each other, whatever their own link, so a shared part paces the
+run. A set moved about 82 MB/s. I did not profile the slowest, whose tunnel competes with the node for its cores.
+Capacity-weighted placement could raise the limit, and was not built.
 
 ### Full size
 
@@ -141,7 +142,7 @@ the leader of the most used expert's first stripe was destroyed after 261 acknow
 
 - **Encoding** took 2.0 s per GB in round 1, against 0.5 in a rehearsal on the same kind of machine with short rounds. The sites
   wait up to 12 minutes between training and upload, and on the machine that I sampled the page cache then held 3 GB of
-  their 12 GB of deltas and bases. Reading 3.2 GB for the largest site at the disk's 1.1 to 1.8 GB/s takes 1.8 to 2.9 s, so this is
+  their 11 GB of deltas and bases, so the rest presumably came from the disk. Reading 3.2 GB for the largest site at the disk's 1.1 to 1.8 GB/s takes 1.8 to 2.9 s, so this is
   near the disk's limit. A real site has its deltas in memory. Hashing decoded values, as sketched above, would spare the
   base's half of that.
 - **Round 1's sync** opens every connection, and six sites write 75 MB/s into fresh pages on one machine.
