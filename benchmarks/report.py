@@ -1,11 +1,13 @@
 """Prints each speed target beside its measurement as Markdown, and plots the comparison with the peers.
 
-A figure is the median of its samples, followed by their range. A row whose runs are absent is left out.
+A figure is the median of its samples, followed by their range. A target is met only if the worst run meets it, where a
+run's round time is the median of its rounds. A row whose runs are absent is left out.
 """
 
 import argparse
 import json
 from collections.abc import Iterator
+from itertools import chain
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -55,6 +57,10 @@ def format_samples(samples: list[float], digits: int = 1) -> str:
     return middle if low == high else f"{middle} ({low} to {high})"
 
 
+def compute_floor_excess_percentages(run: dict[str, Any]) -> list[float]:
+    return [100 * (wall / floor - 1) for wall, floor in zip(run["round_seconds"], run["floor_seconds"], strict=True)]
+
+
 def iterate_comparison_rows(results: Results, scenario: str, title: str) -> Iterator[Row]:
     is_throttled = SCENARIOS[scenario].is_throttled
     peer_seconds = results.find_best_peer(scenario, "round_seconds")
@@ -62,15 +68,16 @@ def iterate_comparison_rows(results: Results, scenario: str, title: str) -> Iter
         if peer_seconds and (seconds := results.list_samples(scenario, "round_seconds", system)):
             speedup = peer_seconds / median(seconds)
             measured = f"{speedup:.2f}x: {format_samples(seconds)} s against {peer_seconds:.1f} s"
-            yield f"Round, {title}, {encoding}", f"{factor}x faster", measured, speedup >= factor
-    if is_throttled and (floors := results.list_samples(scenario, "floor_seconds")):
-        seconds = results.list_samples(scenario, "round_seconds")
-        excess = [100 * (wall / floor - 1) for wall, floor in zip(seconds, floors, strict=True)]
-        yield f"Round over the link floor, {title}", "8%", f"{format_samples(excess)} %", median(excess) <= 8
+            worst_seconds = max(median(run["round_seconds"]) for run in results.list_runs(scenario, system))
+            yield f"Round, {title}, {encoding}", f"{factor}x faster", measured, peer_seconds / worst_seconds >= factor
+    if is_throttled and (runs := results.list_runs(scenario)):
+        excess_by_run = [compute_floor_excess_percentages(run) for run in runs]
+        measured = f"{format_samples(list(chain.from_iterable(excess_by_run)))} %"
+        yield f"Round over the link floor, {title}", "8%", measured, max(map(median, excess_by_run)) <= 8
     peer_cpu = results.find_best_peer(scenario, "cpu_seconds_per_gb")
     if peer_cpu and (cpu := results.list_samples(scenario, "cpu_seconds_per_gb")):
         target = f"{peer_cpu / 2:.1f} s, half the peer's"
-        yield f"Server CPU per GB, {title}", target, f"{format_samples(cpu)} s", median(cpu) <= peer_cpu / 2
+        yield f"Server CPU per GB, {title}", target, f"{format_samples(cpu)} s", max(cpu) <= peer_cpu / 2
 
 
 def iterate_overhead_rows(results: Results) -> Iterator[Row]:
@@ -83,7 +90,7 @@ def iterate_overhead_rows(results: Results) -> Iterator[Row]:
         on_time = min(run["on_time_fraction"] for run in runs)
         for round_index, (leader, action) in enumerate(FAILOVER_FAULTS, start=1):
             seconds = [run["round_p99_seconds"][round_index] for run in runs]
-            measured = f"{format_samples(seconds, 2)} s, {on_time:.1%} on time"
+            measured = f"{format_samples(seconds, 2)} s, {on_time:.1%} on time over all rounds"
             yield f"p99 overhead, {action} the {leader} leader", "2.5 s", measured, max(seconds) <= 2.5
 
 

@@ -68,3 +68,29 @@ from disk at the close, and new weights come from one locked heap. Neither was i
 - A received byte is copied about five times between the socket and the disk. Removing those copies needs rustls's
   unbuffered interface and a replication protocol without HTTP/2. The gain is at most 2.6 of 21 s/GB, plus some of the 6.1 s of request handling.
 - A site does not shrink its window when a node refuses a chunk.
+
+## 2027-01-06: three alternating runs at d61c6ab
+
+One idle 32-core AMD EPYC virtual machine (family 25, model 1, no AVX-512, 125 GB, ext4, Linux 6.18) on a shared host. Flower's
+two scenarios and moefed's five alternated three times, and the single runs followed. No run failed, and none was discarded.
+The virtual cores together waited 3 to 29 s for the host in each group of 160 to 330 s, which is under 0.4% of their time.
+
+| Seconds in each round | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 40 throttled sites, Flower | 44.46, 35.69, 26.01 | 29.35, 26.24, 25.35 | 28.51, 25.73, 25.65 |
+| The same, moefed | 13.43, 12.86, 12.84 | 13.46, 12.88, 12.89 | 13.46, 12.90, 12.88 |
+| The same, bf16 | 8.53, 7.80, 7.81 | 8.52, 7.84, 7.80 | 8.55, 7.82, 7.81 |
+| The same, `baseline` | 13.82, 13.29, 13.26 | | |
+| 100 unthrottled sites, Flower | 56.66, 39.93, 23.06 | 26.95, 21.44, 23.47 | 26.48, 22.06, 21.75 |
+| The same, moefed | 3.63, 3.44, 11.72 | 3.52, 3.43, 11.39 | 3.70, 3.52, 11.52 |
+| 100 throttled sites, Flower | 45.27, 42.21, 42.73 | | |
+| The same, moefed | 13.85, 13.27, 13.32 | | |
+| The same, bf16 | 8.86, 8.17, 8.22 | | |
+| p99 overhead, `meridale` | 0.51, 0.55, 0.50 | 0.50, 0.46, 0.49 | 0.60, 0.51, 0.54 |
+| p99 overhead, `deadline-burst` | 0.62, 0.60, 0.60 | 0.64, 0.58, 0.59 | 0.62, 1.54, **3.01** (98.2% on time) |
+| The same, `baseline` | 1.08, 1.25, 1.28 | | |
+| p99 overhead, `failover` | 0.97, 2.20, **5.20**, 1.86, 1.12 (80% on time) | | |
+
+Flower's first runs were the first on a fresh machine, and took 19 to 22 CPU s/GB against 12 later. Memory that the host had
+not yet backed would fit. They are in the medians; without them, the speedup at 40 sites is 2.02x instead of 2.04x.
+In the previous single `failover` run, on an earlier commit and another machine, the paused shard leader took 1.55 s.
