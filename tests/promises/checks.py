@@ -19,6 +19,7 @@ DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
 MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "nonce", "site", "tokens"}
 # An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
 STRIPE_HEADER_BYTES = 10
+MAX_LISTED_REFUSAL_COUNT = 16
 # A small expert is split further than `stripe_bytes` requires.
 SMALL_EXPERT_MAX_STRIPE_COUNT = 8
 
@@ -180,10 +181,18 @@ def check_resumed_uploads(analysis):
             yield f"{resumed} repeated the upload of {killed}"
 
 
+def exceeds_refusal_limit(receipt, listed_receipts):
+    """Returns whether the list already has as many refusals for the receipt's base as docs/guarantees.md promises."""
+    refusals = [
+        it for it in listed_receipts if (it["status"], it["base_version"]) == ("refused", receipt["base_version"])
+    ]
+    return receipt["reason"] in ("duplicate", "stale_base") and len(refusals) >= MAX_LISTED_REFUSAL_COUNT
+
+
 def check_permanent_records(analysis):
     """P2, P5: a round's record never changes, and the cluster lists every verdict that a site received.
 
-    docs/api.md exempts a duplicate with a stale base from the list.
+    docs/guarantees.md exempts a duplicate with a stale base from the list, and refusals beyond a limit.
     """
     for event in analysis.select_events("record", status=200):
         if event["output"] != analysis.records[event["output"]["round"]]:
@@ -195,6 +204,7 @@ def check_permanent_records(analysis):
             for event in analysis.decided_submits
             if event["site"] == listing["site"]
             and not (event["output"]["reason"] == "duplicate" and can_base_be_stale(analysis, event))
+            and not exceeds_refusal_limit(event["output"], listing["receipts"])
         }
         if missing_ids := expected_ids - {receipt["submission_id"] for receipt in listing["receipts"]}:
             yield f"the receipts of {listing['site']} lack {missing_ids}"

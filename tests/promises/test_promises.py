@@ -332,3 +332,22 @@ def test_check_detects_planted_defect_in_large_history(fault_histories, check, m
     mutate_history(events)
     # `find_violations` would recompute the large model's versions for every case.
     assert list(check(checks.Analysis(events)))
+
+
+@pytest.mark.parametrize(
+    ("reason", "listed_status", "listed_base", "listed_count", "is_exempt"),
+    [
+        ("duplicate", "refused", 3, 16, True),
+        ("stale_base", "refused", 3, 16, True),
+        ("duplicate", "refused", 3, 15, False),
+        ("duplicate", "refused", 2, 16, False),
+        ("duplicate", "accepted", 3, 16, False),
+        ("superseded", "refused", 3, 16, False),
+        (None, "refused", 3, 16, False),
+    ],
+)
+def test_only_a_derivable_refusal_beyond_the_limit_may_be_unlisted(
+    reason, listed_status, listed_base, listed_count, is_exempt
+):
+    listed_receipts = [{"status": listed_status, "base_version": listed_base}] * listed_count
+    assert checks.exceeds_refusal_limit({"reason": reason, "base_version": 3}, listed_receipts) == is_exempt
