@@ -120,3 +120,29 @@ binary of d0d9f78 on four cores of a shared machine and `$TMPDIR` on tmpfs, `pyt
 0 of 10,499 repeated submits aborted, and 2 of 2,992 did once `strace` delayed `exit_group` by 100 ms. A core file of those shows the
 main thread in `_exit`, past the exit handlers, and two runtime workers that abort in AWS-LC's `RAND_bytes` as they begin a TLS
 handshake. So `main` returns while workers still run. The first abort left no core file; its symptoms are the same.
+
+Commit 40e239e fixed it: the process exits without the C exit handlers. With the same delay, for 60 s each on the same 12 cores,
+9 of 8,808 submits aborted on d0d9f78 and 0 of 9,836 on 0857c86.
+
+## The runs on 0857c86
+
+Six seeds ran once each for 120 s with a release binary, two at a time, on 12 cores of a shared machine with `$TMPDIR` on tmpfs.
+Each cell gives the small cluster's count, then the large one's.
+
+| Seed | Versions | Submit commands | Faults | Result |
+|---|---|---|---|---|
+| 102 | 61 + 23 | 2,252 + 102 | 34 + 8 | No violation |
+| 201 | 63 + 24 | 2,328 + 107 | 32 + 8 | **Failed `check_permanent_records`**: finding 5 |
+| 202 | 56 + 26 | 2,061 + 107 | 27 + 7 | No violation |
+| 203 | 61 + 22 | 2,319 + 98 | 31 + 7 | No violation |
+| 204 | 62 + 25 | 2,396 + 107 | 34 + 7 | No violation |
+| 205 | 56 + 23 | 2,249 + 109 | 31 + 7 | No violation |
+
+**Finding 5: the check fails on the documented limit of 16 listed refusals.** In seed 201, `moefed receipts` omitted one `duplicate`
+refusal whose base was not stale. Under `limit_rate_and_kill_node`, round 25 was published 6.2 s after it closed, and one site
+received 17 distinct `duplicate` refusals for base 24. The list holds the first 16. Every other check passed in that run.
+
+The omission needs no fault: of 20 duplicates for one base on a healthy cluster, the last 4 were not listed, and all 20 got the same
+receipt on a retry. `docs/guarantees.md` has stated this limit since f111f6f, before the run, and the review above notes that the
+check does not exempt it. Neither the product nor the check was changed, and the seed was not run again. So any run in which a site
+receives more than 16 refusals for one base can fail this way, also under pytest.
