@@ -94,3 +94,16 @@ The virtual cores together waited 3 to 29 s for the host in each group of 160 to
 Flower's first runs were the first on a fresh machine, and took 19 to 22 CPU s/GB against 12 later. Memory that the host had
 not yet backed would fit. They are in the medians; without them, the speedup at 40 sites is 2.02x instead of 2.04x.
 In the previous single `failover` run, on an earlier commit and another machine, the paused shard leader took 1.55 s.
+
+To test the disk as the cause of the two outliers, I ran `failover` three more times on a fresh machine, with the same commit,
+and sampled `/sys/block/vda/stat` every second. All runs were verified and 100% on time, and the cores waited 5 to 21 s for the host.
+
+| p99 overhead, s | No fault | Kill shard leader | Pause shard leader | Kill ledger leader | Pause ledger leader |
+|---|---|---|---|---|---|
+| Run 1 | 0.68 | 1.04 | 1.46 | 2.22 | 1.06 |
+| Run 2 | 0.63 | 1.12 | 1.05 | 2.28 | 1.17 |
+| Run 3 | 0.58 | 1.04 | 1.23 | 1.55 | 1.29 |
+
+Each run wrote 30 GB. Every burst peaked at 0.75 to 0.79 GB/s, with a mean write latency of 0.2 to 0.5 ms, so this disk never
+slowed, and no outlier occurred. That peak exceeds the 0.5 GB/s of a slow period, which is consistent with the hypothesis but
+does not prove it. These runs were made because of a bad result, so they are not in results.jsonl and do not change the table.
