@@ -69,7 +69,7 @@ A model that wrote neither the check nor the product reviewed three corrections 
 receipt again, not that the operator's list holds every refusal. The refusal is derived from the permanent original, and
 `check_verdicts` and `check_receipt_stability` still cover it. The omission is real, though, and the documentation changed after
 the failure. The exemption is slightly wider than the limit, because `can_base_be_stale` uses an upper bound of the open round.
-No planted defect omits only a duplicate with a current base. The list has a second omission, which the check does not exempt:
+No planted defect omits only a duplicate with a current base. The list has a second omission, which the check exempts since finding 5:
 `duplicate` and `stale_base` are not recorded once the site's history for a base holds 16 refusals. docs/guarantees.md now states both.
 
 **The relay (968f06b): the test was wrong, and the replacement is as strict on the intended partitions.** The old relay blocked
@@ -138,11 +138,17 @@ Each cell gives the small cluster's count, then the large one's.
 | 204 | 62 + 25 | 2,396 + 107 | 34 + 7 | No violation |
 | 205 | 56 + 23 | 2,249 + 109 | 31 + 7 | No violation |
 
-**Finding 5: the check fails on the documented limit of 16 listed refusals.** In seed 201, `moefed receipts` omitted one `duplicate`
+**Finding 5: the check failed on the documented limit of 16 listed refusals.** In seed 201, `moefed receipts` omitted one `duplicate`
 refusal whose base was not stale. Under `limit_rate_and_kill_node`, round 25 was published 6.2 s after it closed, and one site
 received 17 distinct `duplicate` refusals for base 24. The list holds the first 16. Every other check passed in that run.
 
 The omission needs no fault: of 20 duplicates for one base on a healthy cluster, the last 4 were not listed, and all 20 got the same
-receipt on a retry. `docs/guarantees.md` has stated this limit since f111f6f, before the run, and the review above notes that the
-check does not exempt it. Neither the product nor the check was changed, and the seed was not run again. So any run in which a site
-receives more than 16 refusals for one base can fail this way, also under pytest.
+receipt on a retry. `docs/guarantees.md` has stated this limit since f111f6f, before the run. The product was not changed,
+and the seed was not run again.
+
+Commit d39a903 exempts an unlisted `duplicate` or `stale_base` refusal once 16 refusals are listed for its site and base; a model that
+did not write it found that it cannot hide an accepted, deferred, superseded or expired receipt, but that it also counted later
+submissions toward the 16, which the check no longer does. Seed 201's recorded history fails before d39a903, passes with it and with
+the stricter check, and fails under both once one of the 16 listed refusals is deleted; only the stricter check fails if the 17th
+refusal replaces the first. The check can still fail on an omission that `docs/guarantees.md` does not describe: by the code,
+`record_stale_refusal` counts a `stale_base` refusal toward the 16 of the latest version, not of its own base.

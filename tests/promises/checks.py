@@ -55,6 +55,10 @@ class Analysis:
         self.receipts += [event["output"]["receipt"] for event in self.begins if "receipt" in (event["output"] or {})]
         self.receipts += [receipt["original"] for receipt in self.receipts if receipt.get("original")]
         self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
+        self.start_times_by_id = {
+            event["output"]["submission_id"]: self.first_submits[event["input_id"]]["start"]
+            for event in self.decided_submits
+        }
         self.observations = sorted(self.syncs + self.reads, key=lambda event: event["end"])
         self.highest_versions = list(itertools.accumulate((e["output"]["version"] for e in self.observations), max))
 
@@ -181,6 +185,11 @@ def check_resumed_uploads(analysis):
             yield f"{resumed} repeated the upload of {killed}"
 
 
+def select_earlier_receipts(analysis, receipts, time):
+    """Return `receipts` without those whose input was first submitted after `time`."""
+    return [it for it in receipts if analysis.start_times_by_id.get(it["submission_id"], -math.inf) <= time]
+
+
 def exceeds_refusal_limit(receipt, listed_receipts):
     """Returns whether the list already has as many refusals for the receipt's base as docs/guarantees.md promises."""
     refusals = [
@@ -204,7 +213,9 @@ def check_permanent_records(analysis):
             for event in analysis.decided_submits
             if event["site"] == listing["site"]
             and not (event["output"]["reason"] == "duplicate" and can_base_be_stale(analysis, event))
-            and not exceeds_refusal_limit(event["output"], listing["receipts"])
+            and not exceeds_refusal_limit(
+                event["output"], select_earlier_receipts(analysis, listing["receipts"], event["end"])
+            )
         }
         if missing_ids := expected_ids - {receipt["submission_id"] for receipt in listing["receipts"]}:
             yield f"the receipts of {listing['site']} lack {missing_ids}"

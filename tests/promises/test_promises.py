@@ -3,6 +3,7 @@
 import copy
 import os
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -351,3 +352,9 @@ def test_only_a_derivable_refusal_beyond_the_limit_may_be_unlisted(
 ):
     listed_receipts = [{"status": listed_status, "base_version": listed_base}] * listed_count
     assert checks.exceeds_refusal_limit({"reason": reason, "base_version": 3}, listed_receipts) == is_exempt
+
+
+def test_later_submissions_do_not_count_toward_the_refusal_limit():
+    analysis = SimpleNamespace(start_times_by_id={"earlier": 1.0, "later": 3.0})
+    earlier, later, abandoned = ({"submission_id": name} for name in ("earlier", "later", "abandoned"))
+    assert checks.select_earlier_receipts(analysis, [earlier, later, abandoned], time=2.0) == [earlier, abandoned]
