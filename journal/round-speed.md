@@ -107,3 +107,12 @@ and sampled `/sys/block/vda/stat` every second. All runs were verified and 100% 
 Each run wrote 30 GB. Every burst peaked at 0.75 to 0.79 GB/s, with a mean write latency of 0.2 to 0.5 ms, so this disk never
 slowed, and no outlier occurred. That peak exceeds the 0.5 GB/s of a slow period, which is consistent with the hypothesis but
 does not prove it. These runs were made because of a bad result, so they are not in results.jsonl and do not change the table.
+
+A positive control followed, on the final code (0857c86) and an otherwise idle machine: `deadline-burst` with the writes of the
+whole run limited to 500 MB/s by a cgroup. p99 overhead was 4.8 s with 15% on time (120ccdc: 6.8 s), from uploads 1.8 s late and a
+publication of 1.6 to 1.8 s. So a slow period of the disk is enough to cause outliers of that size, and routing around slow
+nodes does not make a uniformly slow disk worse. Without the limit, three runs gave 0.69, 0.68 and 0.76 s, all on time; `failover`
+gave 0.68, 1.28, 1.52, 0.85 and 1.30 s; and rounds at 40 sites took 13.47, 12.91 and 12.90 s, at 27.7 CPU s/GB.
+
+Node load was 1.01 to 1.17 in those bursts. A node counts its chunks in a repair pass every 250 ms, and a burst commits
+everything in the last 2 s, so a stale count is the likely cause. I did not confirm it.
