@@ -55,6 +55,8 @@ class Analysis:
         self.receipts += [event["output"]["receipt"] for event in self.begins if "receipt" in (event["output"] or {})]
         self.receipts += [receipt["original"] for receipt in self.receipts if receipt.get("original")]
         self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
+        decided_last_first = sorted(self.decided_submits, key=lambda event: -event["end"])
+        self.first_decisions = {event["output"]["submission_id"]: event for event in decided_last_first}
         self.start_times_by_id = {
             event["output"]["submission_id"]: self.first_submits[event["input_id"]]["start"]
             for event in self.decided_submits
@@ -190,12 +192,22 @@ def select_earlier_receipts(analysis, receipts, time):
     return [it for it in receipts if analysis.start_times_by_id.get(it["submission_id"], -math.inf) <= time]
 
 
-def exceeds_refusal_limit(receipt, listed_receipts):
-    """Returns whether the list already has as many refusals for the receipt's base as docs/guarantees.md promises."""
-    refusals = [
-        it for it in listed_receipts if (it["status"], it["base_version"]) == ("refused", receipt["base_version"])
-    ]
-    return receipt["reason"] in ("duplicate", "stale_base") and len(refusals) >= MAX_LISTED_REFUSAL_COUNT
+def bound_counted_version(analysis, refusal):
+    """Return the bounds on the version toward whose limit `refusal` counts: its base or, if that is stale, the latest."""
+    submit = analysis.first_decisions.get(refusal["submission_id"])
+    if refusal["reason"] != "stale_base" or submit is None:
+        return refusal["base_version"], refusal["base_version"]
+    start_time = analysis.start_times_by_id[refusal["submission_id"]]
+    return analysis.get_lower_bound("version", start_time), analysis.get_upper_bound("version", submit["end"])
+
+
+def exceeds_refusal_limit(receipt, listed_receipts, bound_version):
+    """Return whether the list already has as many refusals for the receipt's version as docs/guarantees.md promises."""
+    if receipt["reason"] not in ("duplicate", "stale_base"):
+        return False
+    low, high = bound_version(receipt)
+    bounds = [bound_version(it) for it in listed_receipts if it["status"] == "refused"]
+    return sum(other_low <= high and low <= other_high for other_low, other_high in bounds) >= MAX_LISTED_REFUSAL_COUNT
 
 
 def check_permanent_records(analysis):
@@ -214,7 +226,9 @@ def check_permanent_records(analysis):
             if event["site"] == listing["site"]
             and not (event["output"]["reason"] == "duplicate" and can_base_be_stale(analysis, event))
             and not exceeds_refusal_limit(
-                event["output"], select_earlier_receipts(analysis, listing["receipts"], event["end"])
+                event["output"],
+                select_earlier_receipts(analysis, listing["receipts"], event["end"]),
+                functools.partial(bound_counted_version, analysis),
             )
         }
         if missing_ids := expected_ids - {receipt["submission_id"] for receipt in listing["receipts"]}:

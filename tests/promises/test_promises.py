@@ -351,7 +351,20 @@ def test_only_a_derivable_refusal_beyond_the_limit_may_be_unlisted(
     reason, listed_status, listed_base, listed_count, is_exempt
 ):
     listed_receipts = [{"status": listed_status, "base_version": listed_base}] * listed_count
-    assert checks.exceeds_refusal_limit({"reason": reason, "base_version": 3}, listed_receipts) == is_exempt
+    receipt = {"reason": reason, "base_version": 3}
+    assert checks.exceeds_refusal_limit(receipt, listed_receipts, lambda it: [it["base_version"]] * 2) == is_exempt
+
+
+def test_stale_refusal_counts_toward_the_version_that_was_the_latest():
+    analysis = SimpleNamespace(
+        first_decisions={"id": {"end": 9}},
+        start_times_by_id={"id": 7},
+        get_lower_bound=lambda _, time: time,
+        get_upper_bound=lambda _, time: time,
+    )
+    refusal = {"submission_id": "id", "base_version": 3}
+    assert checks.bound_counted_version(analysis, refusal | {"reason": "stale_base"}) == (7, 9)
+    assert checks.bound_counted_version(analysis, refusal | {"reason": "duplicate"}) == (3, 3)
 
 
 def test_later_submissions_do_not_count_toward_the_refusal_limit():
