@@ -193,12 +193,12 @@ def select_earlier_receipts(analysis, receipts, time):
 
 
 def bound_counted_version(analysis, refusal):
-    """Return the bounds on the version toward whose limit `refusal` counts: its base or, if that is stale, the latest."""
+    """Return the bounds on the version toward whose limit `refusal` counts: its base or, if stale, the latest."""
     submit = analysis.first_decisions.get(refusal["submission_id"])
     if refusal["reason"] != "stale_base" or submit is None:
         return refusal["base_version"], refusal["base_version"]
     start_time = analysis.start_times_by_id[refusal["submission_id"]]
-    return analysis.get_lower_bound("version", start_time), analysis.get_upper_bound("version", submit["end"])
+    return analysis.get_version_before(start_time), analysis.get_upper_bound("version", submit["end"])
 
 
 def exceeds_refusal_limit(receipt, listed_receipts, bound_version):

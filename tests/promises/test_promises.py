@@ -359,7 +359,7 @@ def test_stale_refusal_counts_toward_the_version_that_was_the_latest():
     analysis = SimpleNamespace(
         first_decisions={"id": {"end": 9}},
         start_times_by_id={"id": 7},
-        get_lower_bound=lambda _, time: time,
+        get_version_before=lambda time: time,
         get_upper_bound=lambda _, time: time,
     )
     refusal = {"submission_id": "id", "base_version": 3}
