@@ -150,9 +150,8 @@ Commit d39a903 exempts an unlisted `duplicate` or `stale_base` refusal once 16 r
 did not write it found that it cannot hide an accepted, deferred, superseded or expired receipt, but that it also counted later
 submissions toward the 16, which the check no longer does. Seed 201's recorded history fails before d39a903, passes with it and with
 the stricter check, and fails under both once one of the 16 listed refusals is deleted; only the stricter check fails if the 17th
-refusal replaces the first. The check can still fail on an omission that `docs/guarantees.md` does not describe: by the code,
-`record_stale_refusal` counts a `stale_base` refusal toward the 16 of the latest version, not of its own base.
+refusal replaces the first.
 
-The check now also counts a `stale_base` refusal toward the version that was the latest, as docs/guarantees.md states. A second
-reader found that the first draft called a method that did not exist, which its unit test's mock hid. With that fixed, seed 201's
+The ledger counts a `stale_base` refusal toward the latest version, not its own base. docs/guarantees.md now says so, and the
+check follows it. A second reader found that the first draft called a method that did not exist, which its unit test's mock hid. With that fixed, seed 201's
 history passes, and fails again when one listed `duplicate` or `stale_base` refusal is deleted.
