@@ -122,7 +122,8 @@ main thread in `_exit`, past the exit handlers, and two runtime workers that abo
 handshake. So `main` returns while workers still run. The first abort left no core file; its symptoms are the same.
 
 Commit 40e239e fixed it: the process exits without the C exit handlers. With the same delay, for 60 s each on the same 12 cores,
-9 of 8,808 submits aborted on d0d9f78 and 0 of 9,836 on 0857c86.
+9 of 8,808 submits aborted on d0d9f78 and 0 of 9,836 on 0857c86. Two untimed tests keep the fix in place: one reads
+the dynamic loader's log to see that a command runs no exit handler, and one that Python closes an open site at exit.
 
 ## The runs on 0857c86
 

@@ -188,3 +188,24 @@ def test_close_from_another_thread_ends_a_wait(site):
 def test_torch_is_imported_only_on_use():
     program = "import sys, moefed, moefed.testing; assert 'torch' not in sys.modules; moefed.torch.Site"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_SECONDS)
+
+
+def test_open_site_is_closed_before_the_exit_handlers_of_the_c_library(cluster):
+    # Python's exit handlers run in reverse order, so `report_state` runs after that of moefed.
+    program = """
+import atexit, sys
+
+@atexit.register
+def report_state():
+    try:
+        site.get_round()
+    except moefed.MoefedError as error:
+        print(error)
+
+import moefed
+site = moefed.Site(sys.argv[1])
+site.get_round()
+"""
+    command = [sys.executable, "-c", program, cluster.get_site_config(0)]
+    result = subprocess.run(command, check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.stdout == "the site is closed\n"

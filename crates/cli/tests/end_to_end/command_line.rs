@@ -66,6 +66,21 @@ fn bad_usage_and_bad_files_exit_with_status_2_and_one_json_object() {
     assert!(!data_directory.exists());
 }
 
+/// A thread that begins a TLS handshake after AWS-LC's exit handler has run aborts the process.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn command_exits_without_running_the_exit_handlers_of_the_c_library() {
+    let runs_exit_handlers = |arguments, expected_status| {
+        let mut command = Moefed::new(arguments);
+        // The dynamic loader then reports each library's destructors, which run as an exit handler.
+        command.0.env("LD_DEBUG", "libs");
+        command.expect_text(expected_status).contains("calling fini")
+    };
+    assert!(runs_exit_handlers("--version", 0), "the argument parser's ordinary exit was not detected");
+    assert!(!runs_exit_handlers("completions bash", 0));
+    assert!(!runs_exit_handlers("status --config absent.toml", 2));
+}
+
 #[test]
 fn help_of_every_command_has_an_example() {
     let mut commands = vec![String::new()];
