@@ -10,6 +10,7 @@
 //! | `GET /v1/weights/{stripe}/{hash}?held=HASH&format=bf16` | the encoded stripe |
 //! | `POST /v1/submissions` with a [`crate::Manifest`] | [`SubmissionState`] |
 //! | `PUT /v1/submissions/{id}/chunks/{stripe}` with the chunk | 204, once it is durable on a majority |
+//! | `PUT /v1/early-chunks/{nonce}/{stripe}` with a chunk, before the begin | 202, which confirms nothing |
 //! | `POST /v1/submissions/{id}/commit?base_version=V` | [`SubmissionState`] |
 //! | `GET /v1/submissions/{id}?base_version=V` | [`SubmissionState`] |
 //! | `POST /v1/link-test?response_bytes=N` with any bytes | `N` random bytes; both bodies have at most 1 MiB |

@@ -75,6 +75,10 @@ impl ByteBudget {
         self.usage.lock().total_bytes
     }
 
+    pub fn is_half_free(&self) -> bool {
+        self.get_reserved_bytes() <= self.capacity_bytes / 2
+    }
+
     /// An account's first reservation may exceed its share, so that every site progresses while any memory is free.
     pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);

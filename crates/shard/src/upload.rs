@@ -78,6 +78,15 @@ impl Shard {
         self.replicate_blob(blob, data, placement).await
     }
 
+    /// Waits until `site` has a pending submission whose manifest has `nonce`, and returns its id.
+    pub async fn wait_for_begin(&self, site: &str, nonce: u64) -> SubmissionId {
+        let find_submission = |ledger: &Ledger| {
+            let mut ids = ledger.iterate_histories(site).flat_map(|(_, history)| &history.pending);
+            ids.find(|id| ledger.get_submission(id).is_some_and(|record| record.manifest.nonce == nonce)).copied()
+        };
+        self.ledger.wait_for(find_submission).await
+    }
+
     /// Takes the raw f32 weights of a stripe whose hash the ledger lists.
     pub async fn import_weights(&self, stripe: StripeIndex, hash: Hash, data: Bytes) -> Result<(), ApiError> {
         let blob = BlobId::for_weights(stripe, hash);

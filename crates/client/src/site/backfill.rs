@@ -1,10 +1,11 @@
 //! Fills the spool of a large submission while its upload runs.
 //!
-//! The submission id hashes every chunk, so the link is idle until all are encoded. That first pass therefore writes
+//! The submission id hashes every chunk, so the begin waits until all are encoded. That first pass therefore writes
 //! nothing, and the backfill encodes the same bytes again, in upload order. journal/site-encoding.md has the numbers.
 //!
 //! Invariants:
-//! - A chunk is uploaded only from the spool, and the commit is sent only after the backfill has ended.
+//! - Except for early chunks, a chunk is uploaded only from the spool.
+//! - The commit is sent only after the backfill has ended.
 //! - Until then [`super::spool::Spool`] does not list the submission, so nothing resumes or maintains it.
 //! - The upload holds no lock, because the caller may leave it paused for any time.
 
@@ -15,6 +16,7 @@ use futures::{FutureExt, TryStreamExt};
 use moefed_platform::process::{run_blocking, run_compute};
 
 use super::Site;
+use super::early_upload::EarlyUpload;
 use super::encoder::StripeEncoder;
 use super::prepare::Prepared;
 use super::spool::{ChunkWriter, SpooledSubmission};
@@ -29,9 +31,10 @@ impl Site {
         encoder: &Arc<StripeEncoder>,
         writer: Arc<ChunkWriter>,
         submission: Arc<SpooledSubmission>,
+        early_upload: Option<EarlyUpload>,
     ) -> Result<Prepared> {
         let (site, uploaded) = (self.clone(), submission.clone());
-        let upload = async move { site.decide_or_discard_submission(uploaded).await }.boxed();
+        let upload = async move { site.decide_or_discard_submission(uploaded, early_upload).await }.boxed();
         let upload = match future::select(self.backfill_spool(encoder, writer, &submission).boxed(), upload).await {
             Either::Left((backfill_result, upload)) => backfill_result.map(|()| upload)?,
             Either::Right((upload_result, backfill)) => {

@@ -1,12 +1,13 @@
 //! The client of one training site.
 //!
 //! A download goes through [`sync`] into the [`cache`]. Deltas go through [`prepare`] into the [`spool`], and from
-//! there through [`upload`] to the cluster; [`backfill`] overlaps the last two for a large input. [`submissions`]
-//! remembers each input's id and receipt for good.
+//! there through [`upload`] to the cluster; [`early_upload`] and [`backfill`] overlap the last two for a large input.
+//! [`submissions`] remembers each input's id and receipt for good.
 
 mod backfill;
 mod cache;
 mod check;
+mod early_upload;
 mod encoder;
 mod largest_delta;
 mod maintenance;

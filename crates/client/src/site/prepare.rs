@@ -6,12 +6,14 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
 use moefed_protocol::{Encoding, Hash, Manifest, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
 use moefed_record::encode_message;
 
 use super::Site;
+use super::early_upload::{EarlyUpload, split_early_stripes};
 use super::encoder::{StripeEncoder, StripeSummary};
 use super::largest_delta::LargestDelta;
 use super::spool::{ChunkWriter, SpoolEntry, SpooledSubmission, assign_offsets};
@@ -97,8 +99,8 @@ impl Site {
     }
 
     /// Like [`Self::prepare`], but the upload of a reproducible input above
-    /// [`crate::ClientOptions::max_single_pass_bytes`] begins before its spool is complete. The upload pauses from this
-    /// call's return until [`Self::upload_and_commit`].
+    /// [`crate::ClientOptions::max_single_pass_bytes`] begins with its first encoded chunks, before the others are
+    /// validated. The upload pauses from this call's return until [`Self::upload_and_commit`].
     pub async fn prepare_and_start_upload(&self, input: SubmissionInput) -> Result<PreparedSubmission> {
         match self.prepare_input(&input, SpoolMode::BackfillIfLarge).await {
             Err(error @ ClientError::SpoolDamaged(_)) => {
@@ -193,18 +195,36 @@ impl Site {
         Ok(Prepared::Spooled(submission))
     }
 
-    async fn spool_with_backfill(&self, draft: Draft) -> Result<Prepared> {
-        let summarize_stripe = |stripe| {
+    /// Returns the summaries in stripe order. An input that was submitted before has no early upload, because only the
+    /// answer to its begin says which chunks the cluster lacks.
+    async fn summarize_with_early_upload(&self, draft: &Draft) -> Result<(Vec<StripeSummary>, Option<EarlyUpload>)> {
+        let encode_stripe = |stripe| {
             let encoder = draft.encoder.clone();
-            run_compute(move || Ok(encoder.validate_and_encode_stripe(stripe)?.1))
+            run_compute(move || encoder.validate_and_encode_stripe(stripe))
         };
+        let summarize_stripe = |stripe| encode_stripe(stripe).map_ok(|(_, summary)| summary);
+        let (layout, stripes) = (&draft.encoder.layout, draft.stripes.clone());
+        if draft.previous.is_some() {
+            return Ok((map_stripes(layout, stripes, summarize_stripe).await?, None));
+        }
+        let (early_stripes, other_stripes) = split_early_stripes(layout, stripes, draft.fresh_nonce);
+        let early_results = map_stripes(layout, early_stripes, encode_stripe).await?.into_iter();
+        let (chunks, mut summaries): (_, Vec<_>) =
+            early_results.map(|(encoded, summary)| ((summary.chunk.stripe, encoded.into()), summary)).unzip();
+        let early_upload = EarlyUpload::start_sending(self.connection.clone(), draft.fresh_nonce, chunks);
+        summaries.extend(map_stripes(layout, other_stripes, summarize_stripe).await?);
+        summaries.sort_by_key(|summary| summary.chunk.stripe);
+        Ok((summaries, Some(early_upload)))
+    }
+
+    async fn spool_with_backfill(&self, draft: Draft) -> Result<Prepared> {
         let (directory, base_version) = (self.directory.clone(), draft.encoder.input.base_version);
         let cache = self.cache.clone();
         run_blocking(move || cache.pin_base(base_version)).await?;
         // Creating the directory takes an fsync, which must not delay the upload.
-        let ((), summaries) = tokio::try_join!(biased;
+        let ((), (summaries, early_upload)) = tokio::try_join!(biased;
             run_blocking(move || directory.create_base_directory(base_version)),
-            map_stripes(&draft.encoder.layout, draft.stripes.clone(), summarize_stripe),
+            self.summarize_with_early_upload(&draft),
         )?;
         let offsets = assign_offsets(&summaries.iter().map(|summary| summary.chunk).collect::<Vec<_>>());
         let entry = self.build_entry(&draft, &summaries, offsets);
@@ -217,7 +237,7 @@ impl Site {
         };
         let submission = run_blocking(record_submission).await?;
         self.announce_submission(&submission);
-        self.upload_during_backfill(&draft.encoder, draft.writer, submission).await
+        self.upload_during_backfill(&draft.encoder, draft.writer, submission, early_upload).await
     }
 
     fn build_entry(&self, draft: &Draft, summaries: &[StripeSummary], offsets: Vec<u64>) -> SpoolEntry {

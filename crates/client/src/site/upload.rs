@@ -11,6 +11,7 @@ use moefed_protocol::api::SubmissionState;
 use moefed_protocol::{ApiError, ErrorCode, Receipt, StripeIndex, Verdict};
 use tokio::time::{Instant, sleep};
 
+use super::early_upload::EarlyUpload;
 use super::prepare::{Prepared, SpoolMode};
 use super::spool::{SpooledSubmission, get_upload_rank};
 use super::state_directory::Durability;
@@ -46,11 +47,15 @@ impl Site {
     }
 
     async fn upload_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
-        self.maintain_spool_during(&submission, self.decide_or_discard_submission(submission.clone())).await
+        self.maintain_spool_during(&submission, self.decide_or_discard_submission(submission.clone(), None)).await
     }
 
-    pub(super) async fn decide_or_discard_submission(&self, submission: Arc<SpooledSubmission>) -> Result<Receipt> {
-        let result = self.decide_submission(&submission).await;
+    pub(super) async fn decide_or_discard_submission(
+        &self,
+        submission: Arc<SpooledSubmission>,
+        early_upload: Option<EarlyUpload>,
+    ) -> Result<Receipt> {
+        let result = self.decide_submission(&submission, early_upload).await;
         if matches!(
             result,
             Err(ClientError::InvalidInput(_) | ClientError::Api(ApiError { code: ErrorCode::InvalidInput, .. }))
@@ -80,7 +85,11 @@ impl Site {
         Ok(receipts)
     }
 
-    async fn decide_submission(&self, submission: &Arc<SpooledSubmission>) -> Result<Receipt> {
+    async fn decide_submission(
+        &self,
+        submission: &Arc<SpooledSubmission>,
+        early_upload: Option<EarlyUpload>,
+    ) -> Result<Receipt> {
         let known_receipt = submission.receipt.lock().clone();
         if let Some(receipt) = known_receipt.filter(|receipt| self.is_settled(receipt)) {
             return Ok(self.record_receipt(submission, receipt).await);
@@ -97,7 +106,7 @@ impl Site {
             if matches!(state, SubmissionState::Pending { .. }) {
                 limit_result?;
             }
-            self.upload_missing(submission, state).await
+            self.upload_unsent(submission, state, early_upload).await
         };
         let (mut decision, ()) = tokio::try_join!(biased; first_upload, persist)?;
         let (mut fewest_missing, mut progressed_at) = (usize::MAX, Instant::now());
@@ -148,6 +157,21 @@ impl Site {
         let round = self.connection.poll_round(None).await?;
         self.observe_round(&round);
         check_limit(round.settings.max_abs_delta)
+    }
+
+    /// Like [`Self::upload_missing`], without the chunks that `early_upload` has sent.
+    async fn upload_unsent(
+        &self,
+        submission: &Arc<SpooledSubmission>,
+        mut state: SubmissionState,
+        early_upload: Option<EarlyUpload>,
+    ) -> Result<Option<Receipt>> {
+        let (SubmissionState::Pending { missing_stripes }, Some(early_upload)) = (&mut state, early_upload) else {
+            return self.upload_missing(submission, state).await;
+        };
+        let sent_stripes = early_upload.stop_sending();
+        missing_stripes.retain(|stripe| !sent_stripes.contains(stripe));
+        Ok(tokio::try_join!(biased; self.upload_missing(submission, state), early_upload.wait_for_transfers())?.0)
     }
 
     /// Uploads the chunks that `state` asks for, and returns its receipt if it has one.

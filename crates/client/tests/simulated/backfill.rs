@@ -15,10 +15,10 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, create_source, run_with_cluster};
 use crate::link::Fault;
 
-const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
+pub const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
 
 #[derive(Default)]
-struct PreparedIds(Mutex<Vec<SubmissionId>>);
+pub struct PreparedIds(Mutex<Vec<SubmissionId>>);
 
 impl Observer for PreparedIds {
     fn observe(&self, event: &Event<'_>) {
@@ -29,7 +29,7 @@ impl Observer for PreparedIds {
 }
 
 /// Returns a site for which every input is large, and the ids that it announces.
-fn create_backfilling_site(cluster: &TestCluster) -> (TestSite, Arc<PreparedIds>) {
+pub fn create_backfilling_site(cluster: &TestCluster) -> (TestSite, Arc<PreparedIds>) {
     let (mut north, ids) = (cluster.create_site("north"), Arc::new(PreparedIds::default()));
     north.options.max_single_pass_bytes = 0;
     north.options.observer = Some(ids.clone());
@@ -37,7 +37,9 @@ fn create_backfilling_site(cluster: &TestCluster) -> (TestSite, Arc<PreparedIds>
 }
 
 /// Returns `create_input(0, 0..10, 1)`, whose source passes the number of reads so far and each stripe to `on_read`.
-fn create_observed_input(on_read: impl Fn(usize, StripeIndex, &mut [f32]) + Send + Sync + 'static) -> SubmissionInput {
+pub fn create_observed_input(
+    on_read: impl Fn(usize, StripeIndex, &mut [f32]) + Send + Sync + 'static,
+) -> SubmissionInput {
     let (input, read_count) = (create_input(0, 0..10, 1), AtomicUsize::new(0));
     let source = input.deltas.clone();
     let deltas: Arc<dyn StripeSource> = Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
@@ -58,12 +60,12 @@ fn chunks_leave_before_the_spool_is_complete_and_the_deltas_are_released_on_retu
         let deltas = Arc::downgrade(&input.deltas);
         north.link.take_requests();
         let prepared = site.prepare_and_start_upload(input).await.unwrap();
-        let early_requests = north.link.take_requests();
-        let early_count = early_requests.iter().filter(|request| request.contains("PUT")).count();
-        assert!(early_count > 0 && !early_requests.iter().any(|request| request.contains("/commit")));
+        let requests = north.link.take_requests();
+        let count_matches = |pattern| requests.iter().filter(|request| request.contains(pattern)).count();
+        assert!(count_matches("/chunks/") > 0 && count_matches("/commit") == 0);
         assert_eq!(deltas.strong_count(), 0);
         let receipt = site.upload_and_commit(prepared).await.unwrap();
-        assert_eq!(early_count + north.link.take_request_count("PUT"), CHUNK_COUNT);
+        assert_eq!(count_matches("PUT") + north.link.take_request_count("PUT"), CHUNK_COUNT);
         cluster.verify_round(&receipt).await;
     });
 }
@@ -97,12 +99,13 @@ fn irreproducible_input_sends_nothing_before_its_spool_is_durable() {
 fn backfilled_spool_survives_a_power_loss_and_resumes_without_the_deltas() {
     run_with_cluster(async |cluster| {
         let (north, _) = create_backfilling_site(&cluster);
-        north.link.disconnect_after("PUT", 2);
+        north.link.disconnect_after("/chunks/", 2);
         let site = north.open().await;
         assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::Unavailable { .. })));
+        let sent_count = north.link.take_request_count("PUT");
         north.disk.lose_power();
         let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
-        assert_eq!((receipts.len(), north.link.take_request_count("PUT")), (1, CHUNK_COUNT - 2));
+        assert_eq!((receipts.len(), north.link.take_request_count("PUT")), (1, CHUNK_COUNT - sent_count));
         cluster.verify_round(&receipts[0]).await;
     });
 }
@@ -235,7 +238,7 @@ fn submission_that_is_refused_or_invalid_at_begin_leaves_no_spool() {
         let site = north.open().await;
         assert!(matches!(site.submit(create_input(0, 0..10, 1)).await, Err(ClientError::InvalidInput(_))));
         assert_eq!(site.submit(create_input(7, 0..10, 1)).await.unwrap().reason, Some(RefusalReason::UnknownBase));
-        assert_eq!((north.link.take_request_count("PUT"), north.list_files("spool").len()), (0, 0));
+        assert_eq!((north.link.take_request_count("/chunks/"), north.list_files("spool").len()), (0, 0));
     });
 }
 

@@ -6,6 +6,7 @@ mod backfill;
 mod cluster;
 mod compatibility;
 mod downloads;
+mod early_upload;
 mod failover;
 mod link;
 mod slow_nodes;

@@ -5,6 +5,7 @@
 mod administration;
 mod authentication;
 mod backup;
+mod early_chunks;
 mod error;
 mod extractors;
 mod link_test;
@@ -50,6 +51,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(submissions::begin_submission))
         .routes(routes!(submissions::get_submission))
         .routes(routes!(submissions::upload_chunk, records::download_chunk))
+        .routes(routes!(early_chunks::upload_early_chunk))
         .routes(routes!(submissions::commit_submission))
         .routes(routes!(administration::open_cluster))
         .routes(routes!(administration::execute_action, records::list_actions))

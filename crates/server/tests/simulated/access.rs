@@ -69,6 +69,7 @@ fn sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others() {
         Vec::from_iter(endpoints.map(|(pattern, _)| pattern)),
         [
             "GET /v1/cluster",
+            "PUT /v1/early-chunks/{nonce}/{stripe}",
             "POST /v1/link-test",
             "GET /v1/liveness",
             "GET /v1/model",

@@ -6,6 +6,7 @@ mod access;
 mod backup;
 mod bad_input;
 mod cluster;
+mod early_chunks;
 mod faults;
 mod fuzz;
 mod membership;

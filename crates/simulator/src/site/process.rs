@@ -200,7 +200,7 @@ impl<'a> SimulatedSite<'a> {
         let deltas = input.deltas.clone();
         {
             let mut exchange = self.transport.exchange.lock();
-            (exchange.begun_at, exchange.commit_sent_at) = (None, None);
+            (exchange.upload_started_at, exchange.commit_sent_at) = (None, None);
         }
         *self.observer.prepared_at.lock() = None;
         let started_at = Instant::now();
@@ -226,13 +226,15 @@ impl<'a> SimulatedSite<'a> {
     fn create_decision(&self, receipt: Receipt, started_at: Instant, prepared_at: Instant) -> Decision {
         let decided_at = Instant::now();
         let exchange = self.transport.exchange.lock();
-        let begun_at = exchange.begun_at.unwrap_or(decided_at);
-        let commit_sent_at = exchange.commit_sent_at.unwrap_or(decided_at).max(begun_at);
+        let upload_started_at = exchange.upload_started_at.unwrap_or(decided_at);
+        // After the first early chunk, the encoding and the begin are part of the upload, and so is any idle time in them.
+        let prepared_at = prepared_at.min(upload_started_at);
+        let commit_sent_at = exchange.commit_sent_at.unwrap_or(decided_at).max(upload_started_at);
         Decision {
             receipt,
             encode_seconds: (prepared_at - started_at).as_secs_f64(),
-            begin_seconds: (begun_at - prepared_at).as_secs_f64(),
-            upload_seconds: (commit_sent_at - begun_at).as_secs_f64(),
+            begin_seconds: (upload_started_at - prepared_at).as_secs_f64(),
+            upload_seconds: (commit_sent_at - upload_started_at).as_secs_f64(),
             commit_seconds: (decided_at - commit_sent_at).as_secs_f64(),
         }
     }

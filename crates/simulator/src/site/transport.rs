@@ -30,7 +30,7 @@ fn classify_request(request: &Request<Bytes>) -> RequestKind {
     match (request.method(), segments.as_slice()) {
         (&Method::GET, ["weights", stripe, _]) => stripe.parse().map_or(RequestKind::Other, RequestKind::Weights),
         (&Method::POST, ["submissions"]) => RequestKind::Begin,
-        (&Method::PUT, ["submissions", _, "chunks", _]) => RequestKind::Chunk,
+        (&Method::PUT, ["submissions", _, "chunks", _] | ["early-chunks", _, _]) => RequestKind::Chunk,
         (&Method::POST, ["submissions", _, "commit"]) => RequestKind::Commit,
         _ => RequestKind::Other,
     }
@@ -50,7 +50,8 @@ pub(super) struct Exchange {
     pub crash: Option<PendingCrash>,
     pub drops_acknowledgement: bool,
     pub downloaded_bytes: BTreeMap<StripeIndex, u64>,
-    pub begun_at: Option<Instant>,
+    /// When the first chunk was sent or the begin was answered, whichever came first.
+    pub upload_started_at: Option<Instant>,
     pub commit_sent_at: Option<Instant>,
 }
 
@@ -93,7 +94,7 @@ impl RecordingTransport {
             RequestKind::Weights(stripe) => drop(exchange.downloaded_bytes.insert(stripe, body.len() as u64)),
             RequestKind::Chunk => self.advance_crash(&mut exchange, request_bytes),
             RequestKind::Begin | RequestKind::Commit => {
-                exchange.begun_at.get_or_insert_with(Instant::now);
+                exchange.upload_started_at.get_or_insert_with(Instant::now);
                 if let Ok(SubmissionState::Decided { receipt, .. }) = serde_json::from_slice(body) {
                     emit_event(exchange.key, SiteEvent::Replied(receipt));
                     if std::mem::take(&mut exchange.drops_acknowledgement) {
@@ -112,7 +113,11 @@ impl Transport for RecordingTransport {
     async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
         let kind = classify_request(&request);
         match kind {
-            RequestKind::Chunk => self.advance_crash(&mut self.exchange.lock(), 0),
+            RequestKind::Chunk => {
+                let mut exchange = self.exchange.lock();
+                exchange.upload_started_at.get_or_insert_with(Instant::now);
+                self.advance_crash(&mut exchange, 0);
+            }
             RequestKind::Commit => _ = self.exchange.lock().commit_sent_at.get_or_insert_with(Instant::now),
             _ => {}
         }
