@@ -32,8 +32,10 @@ pub struct ShardReport {
     pub available_bytes: u64,
     pub stored_bytes: u64,
     pub sum_bytes: u64,
-    /// The chunk bytes that the node holds for each open, closing or retained round.
+    /// The chunk bytes that the node held for each open, closing or retained round at the last scan of its store.
     pub round_chunk_bytes: Vec<(Version, u64)>,
+    /// The latest version at that scan. The bytes of a later round may lack its last commits.
+    pub scanned_version: Version,
     pub received_chunk_bytes: u64,
     pub served_weights_bytes: u64,
     pub repaired_blob_count: u64,

@@ -161,7 +161,8 @@ impl Shard {
             )
         });
         let (latest_version, latest_hashes) = versions.last_key_value().expect("the latest version is retained");
-        let mut inventory = Inventory { reserved_bytes: reserved_disk_bytes, ..Inventory::default() };
+        let mut inventory =
+            Inventory { scanned_version: *latest_version, reserved_bytes: reserved_disk_bytes, ..Inventory::default() };
         let mut missing_blobs = Vec::new();
 
         let mut known_complete = std::mem::take(&mut state.complete_submissions);

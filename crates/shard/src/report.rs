@@ -17,6 +17,7 @@ pub(crate) struct Inventory {
     pub lost_chunks: Vec<LostChunk>,
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub round_chunk_bytes: BTreeMap<Version, u64>,
+    pub scanned_version: Version,
     /// Disk space for the ledger and for one more version of every stripe on this node.
     pub reserved_bytes: u64,
     /// Chunks of pending submissions that have yet to arrive.
@@ -56,6 +57,7 @@ impl Shard {
             stored_bytes: usage.file_bytes,
             sum_bytes: self.sums.get_memory_bytes(),
             round_chunk_bytes: inventory.round_chunk_bytes.into_iter().collect(),
+            scanned_version: inventory.scanned_version,
             received_chunk_bytes: self.reporter.received_chunk_bytes.load(Ordering::Relaxed),
             served_weights_bytes: self.reporter.served_weights_bytes.load(Ordering::Relaxed),
             repaired_blob_count: self.blobs.repaired_count.load(Ordering::Relaxed),

@@ -8,6 +8,7 @@ pub mod demo;
 pub mod distributed;
 pub mod history;
 pub mod local;
+mod node_load;
 mod nodes;
 mod observer;
 mod progress;

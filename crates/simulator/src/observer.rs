@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use moefed_client::Admin;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::RoundInfo;
@@ -17,11 +18,14 @@ use moefed_protocol::{ErrorCode, Hash, Settings, StripeIndex, Version};
 use parking_lot::Mutex;
 
 use crate::history::{Event, HistoryWriter, Publication, RunStart, get_unix_seconds};
+use crate::node_load::measure_node_loads;
 use crate::progress::ProgressTracker;
 use crate::synthetic::build_layout;
 use crate::workload::Workload;
 
 pub(crate) const IDLE_ROUND_DURATION: Duration = Duration::from_secs(365 * 86_400);
+/// The wait for one round's node loads must not delay the reading of later versions until they are released.
+const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
 
 pub(crate) fn has_run_started(round: &RoundInfo) -> bool {
     round.remaining_ms.is_some() && round.settings.round_duration != IDLE_ROUND_DURATION
@@ -90,29 +94,35 @@ impl Observer<'_> {
     }
 
     async fn record_publications(&self, observation_times: &Mutex<BTreeMap<u64, f64>>) -> anyhow::Result<Version> {
-        let mut version = Version(0);
-        while self.progress.wait_for_later_version(version).await.is_some() {
-            version = version.get_next();
+        let versions = stream::unfold(Version(0), async |version| {
+            self.progress.wait_for_later_version(version).await.map(|_| (version.get_next(), version.get_next()))
+        });
+        let publications = versions.map(async |version| {
             let observed_at = observation_times.lock().remove(&version.0).context("the version was not observed")?;
-            let (record, stripe_hashes, status) = tokio::join!(
-                self.admin.get_round_record(version),
-                self.admin.get_stripe_hashes(version),
-                self.admin.get_status()
-            );
-            let stripe_hashes = match stripe_hashes {
-                Err(error) if error.get_api_code() == Some(ErrorCode::Released) => None,
-                result => Some(result?),
-            };
-            let node_chunk_bytes = status?.nodes.into_iter().filter_map(|node| node.shard).map(|shard| {
-                shard.round_chunk_bytes.iter().find(|(round, _)| *round == version).map_or(0, |(_, bytes)| *bytes)
-            });
-            let record = record?;
-            eprintln!("version {version} published with {} submissions", record.contributions.len());
-            let publication =
-                Publication { record, stripe_hashes, observed_at, node_chunk_bytes: node_chunk_bytes.collect() };
-            self.history.append(&Event::Published(publication))?;
-        }
-        Ok(version)
+            self.read_publication(version, observed_at).await
+        });
+        let record_publication = async |_, publication: Publication| {
+            let version = publication.record.round;
+            eprintln!("version {version} published with {} submissions", publication.record.contributions.len());
+            self.history.append(&Event::Published(publication)).map(|()| version)
+        };
+        publications.buffered(MAX_CONCURRENT_PUBLICATIONS).try_fold(Version(0), record_publication).await
+    }
+
+    async fn read_publication(&self, version: Version, observed_at: f64) -> anyhow::Result<Publication> {
+        let read_reports = async || {
+            anyhow::Ok(self.admin.get_status().await?.nodes.into_iter().filter_map(|node| node.shard).collect())
+        };
+        let (record, stripe_hashes, node_chunk_bytes) = tokio::join!(
+            self.admin.get_round_record(version),
+            self.admin.get_stripe_hashes(version),
+            measure_node_loads(version, read_reports)
+        );
+        let stripe_hashes = match stripe_hashes {
+            Err(error) if error.get_api_code() == Some(ErrorCode::Released) => None,
+            result => Some(result?),
+        };
+        Ok(Publication { record: record?, stripe_hashes, observed_at, node_chunk_bytes: node_chunk_bytes? })
     }
 
     /// A round after the workload's last holds deferred submissions only, and always closes early.

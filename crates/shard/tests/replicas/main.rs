@@ -198,12 +198,10 @@ async fn replica_that_still_merges_a_published_version_is_reconciled_and_serves_
     let round = cluster.close_round();
     cluster.publish_round(round, &on_time.iter().collect::<Vec<_>>()).await;
 
-    // A scan that counts a submission of the next round has seen the publication.
-    let fresh = upload_to_all_replicas(&cluster, "a", 0.5).await;
-    cluster.commit_submission(&fresh).await;
     let (shard, hash) = (&cluster.shards[2], cluster.get_expert_hash());
-    let has_scanned = || shard.get_report().round_chunk_bytes.iter().any(|(scanned, _)| *scanned == round.get_next());
-    wait_until("node 2 has scanned its store", has_scanned).await;
+    wait_until("node 2 has scanned its store", || shard.get_report().scanned_version == round).await;
+    let round_bytes = on_time.iter().flat_map(|submission| submission.chunks.values()).map(|chunk| chunk.len() as u64);
+    assert_eq!(shard.get_report().round_chunk_bytes, [(round, round_bytes.sum())]);
     assert!(shard.get_report().is_reconciled);
     let read_from =
         async |node: usize| cluster.shards[node].read_weights(EXPERT_STRIPE, hash, None, WeightsFormat::F32).await;
