@@ -50,6 +50,8 @@ impl fmt::Debug for Token {
 pub struct NodeResources {
     /// Memory for running sums, at 16 bytes a parameter. Stripes beyond it are summed when their round closes.
     pub sum_memory_bytes: u64,
+    /// Memory for the cache, request bodies and responses together, less 128 KiB for each site.
+    pub buffer_memory_bytes: u64,
     /// Memory for request bodies. Uploads beyond it are refused with a retry hint.
     pub upload_memory_bytes: u64,
     /// Memory for responses that clients have yet to read. Downloads beyond it wait.
@@ -67,6 +69,7 @@ impl Default for NodeResources {
     fn default() -> Self {
         Self {
             sum_memory_bytes: 12 << 30,
+            buffer_memory_bytes: 256 << 20,
             upload_memory_bytes: 192 << 20,
             download_memory_bytes: 512 << 20,
             reserved_disk_bytes: 256 << 20,

@@ -1,4 +1,7 @@
 //! Limits that keep a node's memory flat in the number of sites, and keep one site from starving the others.
+//!
+//! Uploads and downloads each have a budget, and both also stop when the shard's buffer memory is in use. Nothing waits
+//! here for longer than [`RESERVE_TIMEOUT`], so a full budget cannot cause a deadlock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,14 +11,24 @@ use moefed_platform::process::generate_random_u64;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::limits::MAX_STRIPE_BYTES;
 use moefed_protocol::{ApiError, ErrorCode};
+use moefed_shard::Shard;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 /// An account may hold this fraction of a budget's free bytes, so its share shrinks as the budget fills.
 const SHARE_DIVISOR: u64 = 8;
 /// Covers a request's own memory, which bounds the number of requests with small bodies.
 const MIN_RESERVATION_BYTES: u64 = 16 << 10;
+/// A budget may use this much even if the buffer memory is full, so that uploads and downloads cannot starve each other.
+const GUARANTEED_BYTES: u64 = 16 << 20;
+/// Further requests are refused at once, because each one that waits takes about 10 KB.
+const MAX_WAITER_COUNT: usize = 1024;
 const MIN_BUDGET_BYTES: u64 = 2 * MAX_STRIPE_BYTES as u64;
+/// 2,048 requests.
+const LEDGER_WAIT_BYTES: u64 = 32 << 20;
+const UPLOAD_SETTING: &str = "upload_memory_bytes";
+const DOWNLOAD_SETTING: &str = "download_memory_bytes";
 const MIN_RETRY_AFTER_MS: u64 = 50;
 const RESERVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RESERVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,6 +36,8 @@ const RESERVE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Admission {
     pub uploads: Arc<ByteBudget>,
     pub downloads: Arc<ByteBudget>,
+    /// Requests without a body that wait until this node's ledger is as recent as their client's.
+    pub ledger_waits: Arc<ByteBudget>,
     /// Begins, commits and lookups, which reach the ledger or the replicas.
     pub submission_requests: RateLimiter,
     /// Reads of the round, versions, placement and layout.
@@ -31,22 +46,41 @@ pub(crate) struct Admission {
     pub last_disk_refusal: Mutex<Option<Instant>>,
 }
 
+pub(crate) fn validate_budgets(resources: &NodeResources) -> Result<(), String> {
+    let budgets =
+        [(UPLOAD_SETTING, resources.upload_memory_bytes), (DOWNLOAD_SETTING, resources.download_memory_bytes)];
+    match budgets.into_iter().find(|(_, size_bytes)| *size_bytes < MIN_BUDGET_BYTES) {
+        Some((name, size_bytes)) => {
+            Err(format!("resources.{name} is {size_bytes}, expected at least {MIN_BUDGET_BYTES}"))
+        }
+        None => Ok(()),
+    }
+}
+
 impl Admission {
-    pub fn new(resources: &NodeResources) -> Result<Self, String> {
-        Ok(Self {
-            uploads: ByteBudget::new("upload_memory_bytes", resources.upload_memory_bytes)?,
-            downloads: ByteBudget::new("download_memory_bytes", resources.download_memory_bytes)?,
+    pub fn new(resources: &NodeResources, shard: &Shard) -> Self {
+        let create_budget = |name, capacity_bytes| {
+            let shard = shard.clone();
+            ByteBudget::new(name, capacity_bytes, move || shard.get_admissible_bytes())
+        };
+        Self {
+            uploads: create_budget(UPLOAD_SETTING, resources.upload_memory_bytes),
+            downloads: create_budget(DOWNLOAD_SETTING, resources.download_memory_bytes),
+            ledger_waits: ByteBudget::new("memory for waiting requests", LEDGER_WAIT_BYTES, || u64::MAX),
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
             last_disk_refusal: Mutex::default(),
-        })
+        }
     }
 }
 
 pub(crate) struct ByteBudget {
-    setting_name: &'static str,
+    name: &'static str,
     capacity_bytes: u64,
+    /// Returns the free part of the buffer memory, which all budgets share.
+    get_admissible_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     usage: Mutex<BudgetUsage>,
+    waiter_permits: Semaphore,
 }
 
 #[derive(Default)]
@@ -64,11 +98,13 @@ pub(crate) struct Reservation {
 }
 
 impl ByteBudget {
-    fn new(setting_name: &'static str, capacity_bytes: u64) -> Result<Arc<Self>, String> {
-        if capacity_bytes < MIN_BUDGET_BYTES {
-            return Err(format!("resources.{setting_name} is {capacity_bytes}, expected at least {MIN_BUDGET_BYTES}"));
-        }
-        Ok(Arc::new(Self { setting_name, capacity_bytes, usage: Mutex::default() }))
+    fn new(
+        name: &'static str,
+        capacity_bytes: u64,
+        get_admissible_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (get_admissible_bytes, waiter_permits) = (Box::new(get_admissible_bytes), Semaphore::new(MAX_WAITER_COUNT));
+        Arc::new(Self { name, capacity_bytes, get_admissible_bytes, usage: Mutex::default(), waiter_permits })
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
@@ -83,13 +119,15 @@ impl ByteBudget {
     pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
         let mut usage = self.usage.lock();
-        let free_bytes = self.capacity_bytes - usage.total_bytes;
+        let shared_bytes = (self.get_admissible_bytes)().max(GUARANTEED_BYTES.saturating_sub(usage.total_bytes));
+        let (free_bytes, limit_name) =
+            (self.capacity_bytes - usage.total_bytes, self.name).min((shared_bytes, "buffer_memory_bytes"));
         let limit_bytes = match usage.account_bytes.get(account) {
             Some(held_bytes) => (free_bytes / SHARE_DIVISOR).saturating_sub(*held_bytes),
             None => free_bytes,
         };
         if size_bytes > limit_bytes {
-            let message = format!("account {account} has exhausted its share of this node's {}", self.setting_name);
+            let message = format!("account {account} has exhausted its share of this node's {limit_name}");
             let retry_after_ms = MIN_RETRY_AFTER_MS + generate_random_u64() % (2 * MIN_RETRY_AFTER_MS);
             return Err(ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms));
         }
@@ -105,9 +143,10 @@ impl ByteBudget {
         size_bytes: usize,
     ) -> Result<Reservation, ApiError> {
         let deadline = Instant::now() + RESERVE_TIMEOUT;
+        let waiter_permit = self.waiter_permits.try_acquire();
         loop {
             match self.try_reserve_bytes(account, size_bytes) {
-                Err(_) if Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
+                Err(_) if waiter_permit.is_ok() && Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
                 result => return result,
             }
         }
@@ -156,13 +195,15 @@ impl RateLimiter {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const CHUNK_BYTES: usize = 1 << 20;
 
     #[test]
     fn one_account_cannot_exhaust_a_budget_and_all_accounts_cannot_exceed_it() {
-        let budget = ByteBudget::new("upload_memory_bytes", 64 << 20).unwrap();
+        let budget = ByteBudget::new("upload_memory_bytes", 64 << 20, || u64::MAX);
         let reserve_all = |account: &str| {
             let account = account.into();
             std::iter::from_fn(|| budget.try_reserve_bytes(&account, CHUNK_BYTES).ok()).collect::<Vec<_>>()
@@ -179,6 +220,25 @@ mod tests {
         drop((flood, others));
         assert_eq!(budget.get_reserved_bytes(), 0);
         assert!(budget.usage.lock().account_bytes.is_empty());
+    }
+
+    #[test]
+    fn budget_stops_at_its_guaranteed_bytes_when_the_buffer_memory_is_full() {
+        let budget = ByteBudget::new("upload_memory_bytes", 64 << 20, || 0);
+        let reserve = |index| budget.try_reserve_bytes(&format!("site-{index}").into(), CHUNK_BYTES);
+        let results: Vec<_> = (0..100).map(reserve).collect();
+        assert_eq!(budget.get_reserved_bytes(), GUARANTEED_BYTES);
+        assert!(results[99].as_ref().is_err_and(|error| error.message.contains("buffer_memory_bytes")));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_beyond_the_maximum_waiter_count_is_refused_without_waiting() {
+        let budget = ByteBudget::new("download_memory_bytes", MIN_BUDGET_BYTES, || u64::MAX);
+        let _reservation = budget.try_reserve_bytes(&"stalled".into(), MIN_BUDGET_BYTES as usize).unwrap();
+        let account = "other".into();
+        let mut requests: Vec<_> =
+            (0..MAX_WAITER_COUNT + 3).map(|_| Box::pin(budget.reserve_bytes(&account, CHUNK_BYTES))).collect();
+        assert_eq!(requests.iter_mut().filter_map(|request| request.now_or_never()).filter(Result::is_err).count(), 3);
     }
 
     #[tokio::test(start_paused = true)]

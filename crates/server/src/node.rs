@@ -12,7 +12,7 @@ use moefed_protocol::config::NodeConfig;
 use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreError, StoreOptions};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, validate_budgets};
 use crate::api::ResponseCache;
 use crate::cluster_view::ViewTracker;
 use crate::metrics::Metrics;
@@ -103,7 +103,7 @@ impl Node {
         let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
         let own_spec = own_spec
             .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
-        let admission = Admission::new(&config.resources).map_err(NodeError::InvalidConfig)?;
+        validate_budgets(&config.resources).map_err(NodeError::InvalidConfig)?;
         let consensus_config = ConsensusConfig {
             node_id: config.node_id.0,
             cluster_id: config.cluster_id.clone(),
@@ -119,12 +119,13 @@ impl Node {
         let ledger =
             ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
         let shard_config = ShardConfig { node_id: config.node_id, resources: config.resources.clone() };
+        let shard = Shard::start(shard_config, store, ledger.clone(), transport.clone());
         let context = NodeContext(Arc::new(Components {
-            shard: Shard::start(shard_config, store, ledger.clone(), transport.clone()),
             view: ViewTracker::default(),
             responses: ResponseCache::default(),
             metrics: Metrics::default(),
-            admission,
+            admission: Admission::new(&config.resources, &shard),
+            shard,
             config,
             file_system,
             transport,

@@ -117,6 +117,11 @@ impl ReplicatedLedger {
         self.read(reader)
     }
 
+    /// Returns whether [`Self::wait_for_client_index`] would return without waiting.
+    pub fn has_applied(&self, index: u64) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed) && self.get_applied_index() >= index
+    }
+
     /// Returns once this node has applied what a client has seen. An index that does not exist, such as one from before
     /// a restore, costs a read barrier.
     pub async fn wait_for_client_index(&self, index: u64) -> Result<(), ApiError> {

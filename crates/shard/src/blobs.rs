@@ -13,15 +13,13 @@ use moefed_protocol::{ApiError, ErrorCode, Hash, NodeId, StripeIndex, Submission
 use moefed_store::{BlobKey, Store, StoreError};
 
 use crate::arrivals::ArrivingChunks;
-use crate::cache::Cache;
+use crate::cache::{Cache, attach_reservation};
+use crate::chunk::Chunk;
 use crate::ledger_view::{LedgerReader, get_layout};
+use crate::memory::WorkLimit;
 use crate::peer_api::format_read_operation;
 use crate::peers::Peers;
 use crate::weights::Weights;
-
-/// Leaves about 280 of a node's 512 MB beyond its sums for connections, the store's buffers and everything else; see
-/// journal/node-efficiency.md.
-const CACHE_BYTES: usize = 224 << 20;
 
 /// A chunk of `submission` or, without one, a stripe's weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,18 +68,22 @@ pub(crate) struct Blobs {
     peers: Arc<Peers>,
     /// Holds the bases that chunks are decoded against, the versions that downloads are encoded from, and downloads.
     pub cache: Cache,
+    pub decoding_limit: WorkLimit,
+    pub encoding_limit: WorkLimit,
     pub arriving_chunks: ArrivingChunks,
     pub repaired_count: AtomicU64,
 }
 
 impl Blobs {
-    pub fn new(node_id: NodeId, store: Store, ledger: LedgerReader, peers: Arc<Peers>) -> Self {
+    pub fn new(node_id: NodeId, store: Store, ledger: LedgerReader, peers: Arc<Peers>, cache: Cache) -> Self {
         Self {
             node_id,
             store,
             ledger,
             peers,
-            cache: Cache::new(CACHE_BYTES),
+            cache,
+            decoding_limit: WorkLimit::default(),
+            encoding_limit: WorkLimit::default(),
             arriving_chunks: ArrivingChunks::default(),
             repaired_count: AtomicU64::new(0),
         }
@@ -96,8 +98,7 @@ impl Blobs {
     }
 
     pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
-        let data = weights.into_bytes();
-        self.cache.insert_entry(BlobKey::Weights { stripe, hash }, data.clone());
+        let data = self.cache.insert_entry(BlobKey::Weights { stripe, hash }, weights.into_bytes());
         self.put_blob(BlobId::for_weights(stripe, hash), data).await
     }
 
@@ -106,7 +107,12 @@ impl Blobs {
         self.cache.demote_entry(&BlobKey::Weights { stripe, hash });
     }
 
-    pub async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+    pub async fn load_chunk(&self, chunk: &Chunk) -> Result<Bytes, ApiError> {
+        let reservation = self.cache.reserve_bytes(chunk.get_info().length as usize);
+        Ok(attach_reservation(self.load_blob(chunk.get_blob()).await?, reservation))
+    }
+
+    async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         if let Some(data) = self.store.get(&blob.get_key()).await {
             return Ok(data);
         }
@@ -141,7 +147,7 @@ impl Blobs {
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
         let size_bytes = self.ledger.read(get_layout).get_stripe(stripe).get_f32_bytes();
         let blob = BlobId::for_weights(stripe, hash);
-        let load = async { Ok(Weights::from_blob(self.load_blob(blob).await?).into_bytes()) };
+        let load = || async { Ok(Weights::from_blob(self.load_blob(blob).await?).into_bytes()) };
         self.cache.get_or_load(blob.get_key(), size_bytes, load).await.map(Weights::from_aligned_bytes)
     }
 

@@ -57,6 +57,7 @@ impl Chunk {
     ) -> Result<T, ApiError> {
         let stripe = self.get_info().stripe;
         let (group, parameter_count) = (layout.get_stripe(stripe).group, layout.get_stripe(stripe).parameter_count);
+        let _permit = blobs.decoding_limit.acquire_bytes(4 * parameter_count).await;
         let base = match moefed_codec::requires_base(&encoded) {
             true => Some(blobs.load_version_weights(stripe, self.manifest.base_version).await?),
             false => None,

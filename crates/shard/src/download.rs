@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Shard;
 use crate::blobs::BlobId;
+use crate::cache::attach_reservation;
 use crate::ledger_view::{find_retained_weights, get_layout};
 use crate::peer_api::ENCODE_WEIGHTS;
 
@@ -58,7 +59,8 @@ impl Shard {
             let blob = BlobId::for_weights(stripe, hash);
             ApiError::new(ErrorCode::Released, format!("no retained version contains {blob}"))
         })?;
-        if format == WeightsFormat::Bf16 && self.ledger.read(get_layout).get_stripe(stripe).group == Group::Frozen {
+        let layout = self.ledger.read(get_layout);
+        if format == WeightsFormat::Bf16 && layout.get_stripe(stripe).group == Group::Frozen {
             return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has no bf16 format")));
         }
         let request = DownloadRequest { stripe, hash, held, format };
@@ -67,7 +69,8 @@ impl Shard {
         } else {
             let body = Bytes::from(encode_message(&request));
             let forward = |node| self.peers.send_request(node, ENCODE_WEIGHTS, body.clone(), Lane::Bulk);
-            self.peers.read_from_any(&placement, forward).await?
+            let reservation = self.reserve_cache_bytes(layout.get_stripe(stripe).get_f32_bytes());
+            attach_reservation(self.peers.read_from_any(&placement, forward).await?, reservation)
         };
         self.reporter.served_weights_bytes.fetch_add(encoded.len() as u64, Ordering::Relaxed);
         Ok(encoded)
@@ -88,40 +91,58 @@ impl Shard {
     }
 
     async fn load_download(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
-        let DownloadRequest { stripe, hash, format, .. } = request;
+        let DownloadRequest { stripe, hash, .. } = request;
         let size_bytes = self.ledger.read(|ledger| {
             request.held = request.held.filter(|held| find_retained_weights(ledger, stripe, *held).is_some());
             get_layout(ledger).get_stripe(stripe).get_f32_bytes()
         });
         let variant = Hash::compute(&encode_message(&request));
         let key = BlobKey::Download { stripe, hash, variant };
-        let load = async {
+        let mut unstored_checksum = None;
+        let checksum_output = &mut unstored_checksum;
+        let load = move || async move {
             if let Some(encoded) = self.store.get(&key).await {
                 return Ok(encoded);
             }
-            // A cache that has lost the weights will lose their encoding too.
-            let should_store = !self.blobs.cache.contains_key(&BlobKey::Weights { stripe, hash });
-            let weights = self.blobs.load_weights(stripe, hash).await?;
-            let held = match request.held {
-                // The held stripe only saves bytes, so the download goes on without it.
-                Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
-                None => None,
-            };
-            let (checksum, encoded) = run_sized_compute(size_bytes, move || {
-                let encoded = encode_download(&weights, held.as_deref(), format);
-                (should_store.then(|| Hash::compute(&encoded)), Bytes::from(encoded.into_boxed_slice()))
-            })
-            .await;
-            if let Some(held) = request.held {
-                self.blobs.demote_weights(stripe, held);
-            }
-            if let Some(checksum) = checksum {
-                let (store, stored) = (self.store.clone(), encoded.clone());
-                // If the disk is full or behind, the next cache miss encodes the stripe again.
-                spawn(async move { store.put(key, checksum, stored).await });
-            }
+            let (encoded, checksum) = self.encode_stripe(request, size_bytes).await?;
+            *checksum_output = checksum;
             Ok(encoded)
         };
-        self.blobs.cache.get_or_load(key, size_bytes, load).await
+        let encoded = self.blobs.cache.get_or_load(key, size_bytes, load).await?;
+        if let Some(checksum) = unstored_checksum {
+            let (store, stored) = (self.store.clone(), encoded.clone());
+            // If the disk is full or behind, the next cache miss encodes the stripe again.
+            spawn(async move { store.put(key, checksum, stored).await });
+        }
+        Ok(encoded)
+    }
+
+    /// Returns the download, with its checksum if the store should keep it.
+    async fn encode_stripe(
+        &self,
+        request: DownloadRequest,
+        size_bytes: usize,
+    ) -> Result<(Bytes, Option<Hash>), ApiError> {
+        let DownloadRequest { stripe, hash, format, .. } = request;
+        // For the weights and the held weights.
+        let _permit = self.blobs.encoding_limit.acquire_bytes(2 * size_bytes).await;
+        // A cache that has lost the weights will lose their encoding too.
+        let should_store = !self.blobs.cache.contains_key(&BlobKey::Weights { stripe, hash });
+        let weights = self.blobs.load_weights(stripe, hash).await?;
+        let held = match request.held {
+            // The held stripe only saves bytes, so the download goes on without it.
+            Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
+            None => None,
+        };
+        let result = run_sized_compute(size_bytes, move || {
+            let encoded = encode_download(&weights, held.as_deref(), format);
+            let checksum = should_store.then(|| Hash::compute(&encoded));
+            (Bytes::from(encoded.into_boxed_slice()), checksum)
+        })
+        .await;
+        if let Some(held) = request.held {
+            self.blobs.demote_weights(stripe, held);
+        }
+        Ok(result)
     }
 }

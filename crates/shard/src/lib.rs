@@ -17,6 +17,7 @@ mod durability;
 mod lateness;
 mod ledger_view;
 mod magnitudes;
+mod memory;
 mod peer_api;
 mod peers;
 mod publisher;
@@ -41,7 +42,8 @@ use moefed_store::Store;
 
 pub use crate::agreement::RoundHashes;
 use crate::blobs::Blobs;
-pub use crate::cache::CacheReservation;
+use crate::cache::Cache;
+pub use crate::cache::{CacheReservation, attach_reservation};
 pub use crate::durability::Durability;
 use crate::ledger_view::LedgerReader;
 pub use crate::ledger_view::LedgerView;
@@ -75,9 +77,10 @@ impl Shard {
         let ShardConfig { node_id, resources } = config;
         let ledger = LedgerReader::new(view);
         let peers = Arc::new(Peers::new(node_id, ledger.clone(), transport));
+        let cache = Cache::new(resources.buffer_memory_bytes as usize);
         let shard = Self {
             node_id,
-            blobs: Arc::new(Blobs::new(node_id, store.clone(), ledger.clone(), peers.clone())),
+            blobs: Arc::new(Blobs::new(node_id, store.clone(), ledger.clone(), peers.clone(), cache)),
             sums: Arc::new(Sums::new(resources.sum_memory_bytes)),
             publisher: Arc::default(),
             reporter: Arc::default(),
@@ -94,7 +97,7 @@ impl Shard {
         // A restarted node's ledger may lack entries that its store already reflects.
         self.ledger.wait_until_current().await;
         spawn_essential(self.clone().run_publisher());
-        spawn_essential(self.clone().run_release());
+        spawn_essential(self.clone().run_release(resources.buffer_memory_bytes as usize));
         spawn_essential(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
         self.run_repair(resources).await;
     }
@@ -103,11 +106,6 @@ impl Shard {
     /// be repeated until the result changes.
     fn get_revisions(&self) -> (u64, u64) {
         (self.ledger.get_applied_index(), self.store.get_revision())
-    }
-
-    /// Shrinks the cache by `size_bytes` of a request body, so that the node's memory does not grow with its load.
-    pub fn reserve_cache_bytes(&self, size_bytes: usize) -> CacheReservation {
-        self.blobs.cache.reserve_bytes(size_bytes)
     }
 
     /// Down and slow nodes are read from last, and down ones are not waited for. No result depends on either set.

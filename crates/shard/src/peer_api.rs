@@ -56,7 +56,7 @@ impl Shard {
             }
             ["read", stripe, hash, ref submission @ ..] => {
                 let blob = parse_blob(stripe, hash, submission)?;
-                let data = self.store.get(&blob.get_key()).await;
+                let data = self.store.get(&blob.get_key()).await.map(|data| self.attach_cache_reservation(data));
                 data.ok_or_else(|| ApiError::unavailable(format!("no reachable replica holds {blob}")))
             }
             [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode_body(&body)?).await?).into()),

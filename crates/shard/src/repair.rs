@@ -130,6 +130,8 @@ impl Shard {
 
     pub(crate) async fn copy_from_peer(&self, blob: BlobId) -> Result<(), ApiError> {
         if !self.store.contains(&blob.get_key()) {
+            let stripe_bytes = self.ledger.read(get_layout).get_stripe(blob.stripe).get_f32_bytes();
+            let _reservation = self.reserve_cache_bytes(stripe_bytes);
             self.blobs.restore_blob(blob, self.blobs.fetch_blob(blob).await?).await?;
             self.sums.request_catch_up();
         }

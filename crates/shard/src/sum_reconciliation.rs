@@ -106,7 +106,7 @@ impl Shard {
             let result = async {
                 let encoded = match self.blobs.arriving_chunks.find_chunk(chunk.get_blob()) {
                     Some(encoded) => encoded,
-                    None => self.blobs.load_blob(chunk.get_blob()).await?,
+                    None => self.blobs.load_chunk(&chunk).await?,
                 };
                 let (sum, applied_chunk) = (sum.clone(), chunk.clone());
                 let apply = move |deltas: &[f32]| sum.lock().apply_operation(round, operation, applied_chunk, deltas);

@@ -104,7 +104,7 @@ impl Shard {
 
     /// Returns a stored chunk, from whichever replica has it.
     pub async fn read_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Bytes, ApiError> {
-        self.blobs.load_blob(self.find_chunk(submission, stripe)?.get_blob()).await
+        self.blobs.load_chunk(&self.find_chunk(submission, stripe)?).await
     }
 
     fn find_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Chunk, ApiError> {

@@ -15,11 +15,14 @@ use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::{ApiError, ErrorCode, Hash};
 
 use super::HttpError;
+use super::extractors::reserve_ledger_wait;
 use crate::admission::RateLimiter;
 use crate::node::NodeContext;
 
 /// Not a valid account name, so the ledger accepts no action under it.
 const BOOTSTRAP_NAME: &str = "(bootstrap)";
+/// The account whose share of memory all requests with tokens that this node does not know have together.
+const UNIDENTIFIED_NAME: &str = "(unidentified)";
 
 /// The roles that an endpoint admits.
 pub(crate) trait Access: Send {
@@ -88,11 +91,20 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
 
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
         let token_hash = compute_token_hash(parts)?;
-        if A::REQUIRES_CURRENT_LEDGER {
-            context.ledger.wait_for_client_index(parse_log_index(parts)?).await?;
-        }
-        let caller =
-            context.ledger.read_or_catch_up(|ledger| Self::identify_caller(context, ledger, token_hash)).await?;
+        let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash);
+        let client_index = if A::REQUIRES_CURRENT_LEDGER { Some(parse_log_index(parts)?) } else { None };
+        let is_current = client_index.is_none_or(|index| context.ledger.has_applied(index));
+        let caller = match context.ledger.read(identify_caller) {
+            Ok(caller) if is_current => caller,
+            local_result => {
+                let account = local_result.map_or_else(|_| UNIDENTIFIED_NAME.into(), |caller| caller.name);
+                let _reservation = reserve_ledger_wait(context, &account, parts)?;
+                if let Some(index) = client_index {
+                    context.ledger.wait_for_client_index(index).await?;
+                }
+                context.ledger.read_or_catch_up(identify_caller).await?
+            }
+        };
         if !A::ROLES.contains(&caller.role) {
             let message =
                 format!("account {} has the role {:?}, but this needs one of {:?}", caller.name, caller.role, A::ROLES);

@@ -7,10 +7,13 @@ use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use bytes::Bytes;
 use futures::StreamExt;
+use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use moefed_platform::process::run_compute;
+use moefed_protocol::limits::MAX_STRIPE_BYTES;
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
 use moefed_shard::CacheReservation;
+pub(super) use moefed_shard::attach_reservation;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -20,6 +23,10 @@ use crate::node::NodeContext;
 
 /// A body may take any time in total, as long as some of it arrives within each such period.
 const BODY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request's task, headers and HTTP/2 stream.
+const REQUEST_BYTES: usize = 12 << 10;
+/// An upload has a task for each replica too.
+const UPLOAD_REQUEST_BYTES: usize = 3 * REQUEST_BYTES;
 /// A parser's message may quote the input.
 const MAX_MESSAGE_LENGTH: usize = 400;
 
@@ -53,6 +60,33 @@ define_extractor!(Query);
 /// A request body's share of `upload_memory_bytes`, and the memory that the cache has given up for it.
 pub(super) type BodyReservation = (Reservation, CacheReservation);
 
+fn reserve_body_bytes(
+    context: &NodeContext,
+    account: &Arc<str>,
+    size_bytes: usize,
+) -> Result<BodyReservation, ApiError> {
+    let budget_share = context.admission.uploads.try_reserve_bytes(account, size_bytes)?;
+    Ok((budget_share, context.shard.reserve_cache_bytes(size_bytes + UPLOAD_REQUEST_BYTES)))
+}
+
+/// Reserves the memory of a request that waits for the ledger before its handler runs. The connection buffers its body
+/// meanwhile, up to about the size of a stripe.
+pub(super) fn reserve_ledger_wait(
+    context: &NodeContext,
+    account: &Arc<str>,
+    parts: &Parts,
+) -> Result<BodyReservation, ApiError> {
+    let body_bytes = parts.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
+    match body_bytes {
+        Some(body_bytes @ 1..) => reserve_body_bytes(context, account, body_bytes.min(MAX_STRIPE_BYTES as usize)),
+        // A commit must not be refused because the uploads of other sites fill their budget.
+        _ => {
+            let budget_share = context.admission.ledger_waits.try_reserve_bytes(account, REQUEST_BYTES)?;
+            Ok((budget_share, context.shard.reserve_cache_bytes(REQUEST_BYTES)))
+        }
+    }
+}
+
 /// Reads a body of at most `max_bytes`. Its memory is reserved before the first byte is read.
 pub(super) async fn read_body(
     context: &NodeContext,
@@ -67,8 +101,7 @@ pub(super) async fn read_body(
         return Err(create_size_error());
     }
     let capacity_bytes = declared_bytes.map_or(max_bytes, |declared_bytes| declared_bytes as usize);
-    let budget_share = context.admission.uploads.try_reserve_bytes(account, capacity_bytes)?;
-    let reservation = (budget_share, context.shard.reserve_cache_bytes(capacity_bytes));
+    let reservation = reserve_body_bytes(context, account, capacity_bytes)?;
     let (mut frames, mut data) = (body.into_data_stream(), Vec::with_capacity(capacity_bytes));
     loop {
         let cause = match timeout(BODY_PROGRESS_TIMEOUT, frames.next()).await {
@@ -109,29 +142,15 @@ pub(super) fn get_stripe_bytes(context: &NodeContext, stripe: StripeIndex) -> Re
     size_bytes.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the model has no stripe {stripe}")))
 }
 
-struct ReservedBytes<R> {
-    data: Bytes,
-    _reservation: R,
-}
-
-impl<R> AsRef<[u8]> for ReservedBytes<R> {
-    fn as_ref(&self) -> &[u8] {
-        &self.data
-    }
-}
-
-/// Keeps `reservation` until the last reference to `data` is dropped.
-pub(super) fn attach_reservation(data: Bytes, reservation: impl Send + 'static) -> Bytes {
-    Bytes::from_owner(ReservedBytes { data, _reservation: reservation })
-}
-
-/// Loads one stripe's worth of response. Its memory stays reserved until the connection has sent or dropped it.
-pub(super) async fn load_stripe_response(
+/// Loads a response of about `size_bytes`, whose buffer `load` counts against the cache. Its share of
+/// `download_memory_bytes` stays reserved until the connection has sent or dropped it.
+pub(super) async fn load_response<F: Future<Output = Result<Bytes, ApiError>>>(
     context: &NodeContext,
     account: &Arc<str>,
-    stripe: StripeIndex,
-    load: impl Future<Output = Result<Bytes, ApiError>>,
+    size_bytes: usize,
+    load: impl FnOnce() -> F,
 ) -> Result<Bytes, ApiError> {
-    let reservation = context.admission.downloads.reserve_bytes(account, get_stripe_bytes(context, stripe)?).await?;
-    Ok(attach_reservation(load.await?, reservation))
+    let budget_share = context.admission.downloads.reserve_bytes(account, size_bytes).await?;
+    let reservation = (budget_share, context.shard.reserve_cache_bytes(REQUEST_BYTES));
+    Ok(attach_reservation(load().await?, reservation))
 }

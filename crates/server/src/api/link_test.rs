@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller};
 use super::error::HttpResult;
-use super::extractors::{Binary, Query, attach_reservation, read_body};
+use super::extractors::{Binary, Query, load_response, read_body};
 use crate::node::NodeContext;
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -40,8 +40,10 @@ pub(super) async fn test_link(
         return Err(ApiError::invalid_input(message).into());
     }
     read_body(&context, &caller.name, body, MAX_BODY_BYTES).await?;
-    let reservation = context.admission.downloads.reserve_bytes(&caller.name, response_bytes).await?;
-    let mut data = vec![0; response_bytes];
-    blake3::Hasher::new().finalize_xof().fill(&mut data);
-    Ok(attach_reservation(data.into(), reservation))
+    let generate = async || {
+        let mut data = vec![0; response_bytes];
+        blake3::Hasher::new().finalize_xof().fill(&mut data);
+        Ok(context.shard.attach_cache_reservation(data.into()))
+    };
+    Ok(load_response(&context, &caller.name, response_bytes, generate).await?)
 }

@@ -19,10 +19,12 @@ use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller, WithoutQuorum};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, attach_reservation, load_stripe_response};
+use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::node::NodeContext;
 
 const MAX_WAIT_MS: u64 = 60_000;
+/// A hash in a version's manifest, with its quotes and comma.
+const JSON_HASH_BYTES: usize = 2 * size_of::<Hash>() + 3;
 
 /// Responses whose size is proportional to the model, encoded once for all sites.
 #[derive(Default)]
@@ -159,6 +161,25 @@ impl ExpertsQuery {
     }
 }
 
+fn build_manifest(
+    context: &NodeContext,
+    ledger: &Ledger,
+    requested: Option<Version>,
+    experts: &BTreeSet<ExpertIndex>,
+) -> Result<VersionManifest, ApiError> {
+    let (layout, round) = (get_layout_of(ledger)?, build_round_info(context, ledger)?);
+    let version = requested.unwrap_or(round.version);
+    let hashes = ledger.get_retained_version(version)?;
+    let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
+    Ok(VersionManifest {
+        version,
+        gate: list_hashes(Group::Gate),
+        frozen: list_hashes(Group::Frozen),
+        experts: experts.iter().map(|expert| (*expert, list_hashes(Group::Expert(*expert)))).collect(),
+        round,
+    })
+}
+
 /// Get the stripe hashes of a version, linearizably
 #[utoipa::path(
     get, path = "/v1/versions/{version}", tag = "any role",
@@ -177,25 +198,20 @@ pub(super) async fn get_version(
     let requested = requested.map_err(|_| {
         ApiError::invalid_input(format!("version is {}, expected a number or \"latest\"", quote_excerpt(&version)))
     })?;
-    let experts = context.ledger.read(|ledger| experts_query.parse_experts(get_layout_of(ledger)?))?;
-    wait_query.wait_for_version(&context, requested).await?;
-    let manifest = context.ledger.read(|ledger| {
-        let (layout, round) = (get_layout_of(ledger)?, build_round_info(&context, ledger)?);
-        let version = requested.unwrap_or(round.version);
-        let hashes = ledger.get_retained_version(version)?;
-        let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
-        Ok::<_, ApiError>(VersionManifest {
-            version,
-            gate: list_hashes(Group::Gate),
-            frozen: list_hashes(Group::Frozen),
-            experts: experts.into_iter().map(|expert| (expert, list_hashes(Group::Expert(expert)))).collect(),
-            round,
-        })
+    let (experts, stripe_count) = context.ledger.read(|ledger| {
+        let layout = get_layout_of(ledger)?;
+        let experts = experts_query.parse_experts(layout)?;
+        let groups = experts.iter().copied().map(Group::Expert).chain([Group::Gate, Group::Frozen]);
+        let stripe_count = groups.flat_map(|group| layout.iterate_group_stripes(group)).count();
+        Ok::<_, ApiError>((experts, stripe_count))
     })?;
+    wait_query.wait_for_version(&context, requested).await?;
     // Its size is proportional to the model, and a client may leave any number of responses unread.
-    let body = encode_json(&manifest);
-    let reservation = context.admission.downloads.reserve_bytes(&caller.name, body.len()).await?;
-    Ok(create_json_response(attach_reservation(body, reservation)))
+    let encode = async || {
+        let manifest = context.ledger.read(|ledger| build_manifest(&context, ledger, requested, &experts))?;
+        Ok(context.shard.attach_cache_reservation(encode_json(&manifest)))
+    };
+    Ok(create_json_response(load_response(&context, &caller.name, stripe_count * JSON_HASH_BYTES, encode).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -217,6 +233,6 @@ pub(super) async fn download_weights(
     Path((stripe, hash)): Path<(StripeIndex, Hash)>,
     Query(query): Query<WeightsQuery>,
 ) -> HttpResult<Bytes> {
-    let read = context.shard.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
-    Ok(load_stripe_response(&context, &caller.name, stripe, read).await?)
+    let read = || context.shard.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
+    Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

@@ -15,7 +15,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, load_stripe_response};
+use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::dashboard::{RoundActivity, build_activity};
 use crate::node::NodeContext;
 
@@ -174,5 +174,6 @@ pub(super) async fn download_chunk(
     Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
 ) -> HttpResult<Bytes> {
     find_manifest(&context, id).await?;
-    Ok(load_stripe_response(&context, &caller.name, stripe, context.shard.read_chunk(id, stripe)).await?)
+    let read = || context.shard.read_chunk(id, stripe);
+    Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

@@ -5,6 +5,7 @@
 mod access;
 mod backup;
 mod bad_input;
+mod buffer_memory;
 mod cluster;
 mod early_chunks;
 mod faults;

@@ -319,3 +319,13 @@ async fn caches_hold_only_retained_versions() {
     wait_until("released versions are evicted", || cluster.shards[0].get_cache_bytes() <= max_bytes).await;
     assert!(cluster.shards[0].get_cache_bytes() >= 3 * STRIPE_BYTES);
 }
+
+/// Each request allocates its future, and thousands may wait at a time.
+#[tokio::test]
+async fn futures_of_downloads_and_peer_requests_are_small() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let download = cluster.shards[0].read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), None, WeightsFormat::F32);
+    let peer_request = cluster.shards[0].handle_peer_request("store", bytes::Bytes::new());
+    let sizes = [size_of_val(&download), size_of_val(&peer_request)];
+    assert!(sizes.iter().all(|size_bytes| *size_bytes <= 4 << 10), "{sizes:?}");
+}
