@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::{Authority, build_request, build_router, start_server};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use moefed_platform::*;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
 const FUTURE_YEAR: i32 = 3000;
@@ -43,6 +44,35 @@ async fn large_body_is_echoed_and_counted_through_a_shaped_link() {
     for socket_bytes in [link.get_sent_bytes(), link.get_received_bytes()] {
         assert!((12_000_001..12_050_000).contains(&socket_bytes), "{socket_bytes}");
     }
+}
+
+/// Returns the largest DATA frame that a new connection's server accepts, from its first SETTINGS frame.
+async fn read_max_frame_bytes(authority: &Authority, server: SocketAddr) -> (u32, impl Sized + use<>) {
+    const FRAME_HEADER_BYTES: usize = 9;
+    const MAX_FRAME_SIZE_SETTING: [u8; 2] = [0, 5];
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(authority.get_ca_file()).unwrap()).unwrap();
+    let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let mut config =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    let (connector, socket) = (tokio_rustls::TlsConnector::from(Arc::new(config)), TcpStream::connect(server).await);
+    let mut stream = connector.connect(server.ip().into(), socket.unwrap()).await.unwrap();
+    let mut header = [0; FRAME_HEADER_BYTES];
+    stream.read_exact(&mut header).await.unwrap();
+    let mut settings = vec![0; header[2].into()];
+    stream.read_exact(&mut settings).await.unwrap();
+    let setting = settings.chunks(6).find_map(|setting| setting.strip_prefix(&MAX_FRAME_SIZE_SETTING)).unwrap();
+    (u32::from_be_bytes(setting.try_into().unwrap()), stream)
+}
+
+#[tokio::test]
+async fn only_the_first_site_connections_get_large_frames() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let connections = join_all((0..300).map(|_| read_max_frame_bytes(&authority, server))).await;
+    let count_connections = |frame_bytes| connections.iter().filter(|(actual, _)| *actual == frame_bytes).count();
+    assert_eq!([64 << 10, 16 << 10].map(count_connections), [256, 44]);
 }
 
 #[tokio::test]

@@ -145,7 +145,8 @@ impl Transport for HttpsTransport {
         let mut request = request.map(|unsent| RequestBody { unsent, progress: progress.clone() });
         let (connection, idle) = match self.get_session(&uri, authority, lane).await? {
             Session::Http2(sender) => (Connection::Http2(sender), None),
-            Session::Http1(idle) => (self.take_http1_connection(&idle, &uri).await?, Some(idle)),
+            // Boxed, because the handshake's state would add 10 KB to the future of every request.
+            Session::Http1(idle) => (Box::pin(self.take_http1_connection(&idle, &uri)).await?, Some(idle)),
         };
         match connection {
             Connection::Http2(mut sender) => {

@@ -33,6 +33,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Interval and timeout of the pings that detect a client that disappeared without closing its connection.
 const KEEP_ALIVE_DURATION: Duration = Duration::from_secs(45);
+/// Closes a connection whose client accepts no data for this long, which frees the responses that it has not read.
+#[cfg(target_os = "linux")]
+const SEND_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// All sites may connect in the same instant, and a dropped SYN costs its sender one second.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -57,6 +60,10 @@ struct Http2Limits {
 /// Thousands of connections, each able to carry 100 Mbps at a round trip of 300 ms.
 const SITE_LIMITS: Http2Limits =
     Http2Limits { connection_window_bytes: 8 << 20, frame_bytes: 64 << 10, stream_count: 256 };
+/// A connection's buffers take up to four frames. Sites beyond this many connections get the smallest frames, which save
+/// 190 KB each and cost a quarter more CPU for HTTPS.
+const MAX_LARGE_FRAME_CONNECTION_COUNT: usize = 256;
+const SMALL_FRAME_SITE_LIMITS: Http2Limits = Http2Limits { frame_bytes: 16 << 10, ..SITE_LIMITS };
 /// A few connections from authenticated nodes, each multiplexing the requests of many sites.
 const PEER_LIMITS: Http2Limits =
     Http2Limits { connection_window_bytes: 64 << 20, frame_bytes: LARGE_FRAME_BYTES, stream_count: 4096 };
@@ -65,7 +72,7 @@ const PEER_LIMITS: Http2Limits =
 ///
 /// Each new connection uses the current contents of the files in `tls`. Requests carry `ConnectInfo<SocketAddr>`.
 pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) -> Result<(), HttpsSetupError> {
-    let limits = if tls.client_ca_file.is_some() { PEER_LIMITS } else { SITE_LIMITS };
+    let is_peer_port = tls.client_ca_file.is_some();
     let tls = load_server_config(tls)?;
     socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG).map_err(HttpsSetupError::Listener)?;
     // A quarter of the file descriptors stay available for the disk and for outgoing connections.
@@ -77,6 +84,11 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((stream, address)) => {
+                    let limits = match (is_peer_port, connections.len() < MAX_LARGE_FRAME_CONNECTION_COUNT) {
+                        (true, _) => PEER_LIMITS,
+                        (false, true) => SITE_LIMITS,
+                        (false, false) => SMALL_FRAME_SITE_LIMITS,
+                    };
                     let connection = serve_connection(stream, address, tls.get_config(), router.clone(), limits);
                     connections.spawn(async move {
                         if let Err(error) = connection.await {
@@ -109,8 +121,11 @@ async fn serve_connection(
     router: Router,
     limits: Http2Limits,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let handshake = TlsAcceptor::from(tls).accept(Socket::new(stream, Arc::default())?);
-    let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_PROGRESS_TIMEOUT))?;
+    // Boxed, because the task's future would otherwise have space for several copies of the TLS state.
+    let handshake = Box::pin(TlsAcceptor::from(tls).accept(Socket::new(stream, Arc::default())?));
+    let mut stream = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??);
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(SEND_BUFFER_BYTES.min(limits.frame_bytes as usize * 2)));
     let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
