@@ -69,7 +69,7 @@ impl Default for NodeResources {
     fn default() -> Self {
         Self {
             sum_memory_bytes: 12 << 30,
-            buffer_memory_bytes: 256 << 20,
+            buffer_memory_bytes: 224 << 20,
             upload_memory_bytes: 192 << 20,
             download_memory_bytes: 512 << 20,
             reserved_disk_bytes: 256 << 20,

@@ -116,7 +116,7 @@ async fn count_admitted_requests(node: &TestNode, endpoint: &str, content_length
 
 #[test]
 fn requests_that_wait_for_the_ledger_hold_only_the_share_of_their_site() {
-    run_with_cluster(create_options(256 << 20), async |cluster| {
+    run_with_cluster(create_options(1 << 30), async |cluster| {
         let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 0, 0, &[1]));
         // An account's requests may take a ninth of a budget: of 192 MiB for bodies, and of 2,048 requests without one.
         assert_eq!(count_admitted_requests(&node, &submission.format_upload_endpoint(0), STRIPE_BYTES).await, 21);
