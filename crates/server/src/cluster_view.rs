@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::HeaderValue;
 use moefed_ledger::Ledger;
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, SubmissionId};
@@ -67,6 +68,7 @@ pub(crate) struct ViewTracker(Mutex<TrackedView>);
 #[derive(Default)]
 struct TrackedView {
     view: Arc<ClusterView>,
+    slow_nodes_header: Option<HeaderValue>,
     silent_tick_count: u32,
 }
 
@@ -75,11 +77,16 @@ impl ViewTracker {
         self.0.lock().view.clone()
     }
 
+    /// Returns `None` if no node is slow.
+    pub fn get_slow_nodes_header(&self) -> Option<HeaderValue> {
+        self.0.lock().slow_nodes_header.clone()
+    }
+
     /// Ignores the view of a deposed leader while its successor is heard.
     pub fn record_heartbeat(&self, view: Arc<ClusterView>) {
         let mut tracked = self.0.lock();
         if view.term >= tracked.view.term || tracked.silent_tick_count >= DOWN_TICK_COUNT {
-            *tracked = TrackedView { view, silent_tick_count: 0 };
+            *tracked = TrackedView { slow_nodes_header: view.slow_nodes.format_header(), view, silent_tick_count: 0 };
         }
     }
 
@@ -91,7 +98,7 @@ impl ViewTracker {
             let view = Arc::make_mut(&mut tracked.view);
             view.down_nodes.extend(view.leader.filter(|leader| *leader != own_id));
         } else if tracked.silent_tick_count == VIEW_EXPIRY_TICK_COUNT {
-            tracked.view = Arc::default();
+            (tracked.view, tracked.slow_nodes_header) = (Arc::default(), None);
         }
     }
 }

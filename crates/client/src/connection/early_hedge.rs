@@ -21,6 +21,8 @@ const PENALTY_DURATION: Duration = Duration::from_secs(3);
 
 pub(super) struct EarlyHedge {
     suspect: EndpointIndex,
+    /// The endpoint that gets the repetition.
+    pub alternative: EndpointIndex,
     pub started_at: Instant,
     /// The age of the suspect's attempt at `started_at`.
     suspect_age: Duration,
@@ -49,7 +51,13 @@ impl Connection {
             return None;
         }
         let permit = self.early_hedge_permits.clone().try_acquire_owned().ok()?;
-        Some(EarlyHedge { suspect, started_at: Instant::now(), suspect_age: attempted_at.elapsed(), permit })
+        Some(EarlyHedge {
+            suspect,
+            alternative,
+            started_at: Instant::now(),
+            suspect_age: attempted_at.elapsed(),
+            permit,
+        })
     }
 
     /// `has_overtaken` states whether the request was answered while the suspect's attempt was still outstanding.

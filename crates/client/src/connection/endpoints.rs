@@ -48,6 +48,13 @@ struct Endpoint {
     probed_at: Option<Instant>,
 }
 
+impl Endpoint {
+    /// Returns the number of transfers in flight.
+    fn get_queue_length(&self) -> usize {
+        Arc::strong_count(&self.transfers) - 1
+    }
+}
+
 pub(super) struct Endpoints {
     /// The configured addresses, then those of other nodes. Entries keep their index.
     entries: Vec<Endpoint>,
@@ -167,10 +174,10 @@ impl Endpoints {
             let replicas = replicas.filter_map(|node| self.node_endpoints.get(node).copied()).filter(may_carry);
             let forwarders = (0..carriers.len()).map(|offset| carriers[(stripe.to_usize() + offset) % carriers.len()]);
             // The leader wins unless its queue is clearly longer, so that a slow node gets only the share that it can take.
-            let get_queue_length = |(rank, index): &(usize, EndpointIndex)| {
-                (self.is_slow(*index), Arc::strong_count(&self.entries[*index].transfers) + usize::from(*rank > 0))
+            let get_load_rank = |(rank, index): &(usize, EndpointIndex)| {
+                (self.is_slow(*index), self.entries[*index].get_queue_length() + usize::from(*rank > 0))
             };
-            let replica = replicas.filter(is_eligible).enumerate().min_by_key(get_queue_length);
+            let replica = replicas.filter(is_eligible).enumerate().min_by_key(get_load_rank);
             replica
                 .map(|(_, index)| index)
                 .or_else(|| forwarders.filter(is_eligible).min_by_key(|index| self.is_slow(*index)))
@@ -190,7 +197,7 @@ impl Endpoints {
     /// Counts a transfer in the endpoint's queue until the result is dropped.
     pub fn begin_transfer(&mut self, index: EndpointIndex) -> Arc<()> {
         let entry = &mut self.entries[index];
-        if Arc::strong_count(&entry.transfers) == 1 {
+        if entry.get_queue_length() == 0 {
             entry.queue_began_at = Some(Instant::now());
         }
         entry.transfers.clone()
@@ -199,7 +206,7 @@ impl Endpoints {
     /// Returns whether the endpoint's queue has been empty at some moment after `time`.
     pub fn has_drained_since(&self, index: EndpointIndex, time: Instant) -> bool {
         let entry = &self.entries[index];
-        Arc::strong_count(&entry.transfers) == 1 || entry.queue_began_at > Some(time)
+        entry.get_queue_length() == 0 || entry.queue_began_at > Some(time)
     }
 
     pub fn record_response(&mut self, index: EndpointIndex, lane: Lane, latency: Duration) {

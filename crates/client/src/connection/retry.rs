@@ -94,10 +94,10 @@ impl Connection {
         };
         loop {
             driver.max_queued_bytes = driver.max_queued_bytes.max(driver.get_queued_bytes());
-            if driver.is_attempt_due() || driver.begin_early_hedge() {
-                // Before every attempt: the nodes that still seem up may all be outside the quorum.
+            if let Some(endpoint) = driver.select_due_endpoint().or_else(|| driver.begin_early_hedge()) {
+                // With every attempt: the nodes that still seem up may all be outside the quorum.
                 self.start_rechecks();
-                driver.start_attempt();
+                driver.start_attempt(endpoint);
             }
             let check_at = Instant::now() + CHECK_INTERVAL;
             let wake_at = if driver.attempts.is_empty() { driver.retry_at.min(check_at) } else { check_at };
@@ -133,9 +133,17 @@ impl RequestDriver<'_> {
         self.request.get_direction().map_or(self.request.body.len() as u64, |_| self.link.lock().in_flight_bytes)
     }
 
-    fn is_attempt_due(&self) -> bool {
+    /// Returns the endpoint for a first attempt, a retry or an ordinary hedge, if one is due.
+    fn select_due_endpoint(&self) -> Option<EndpointIndex> {
         let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay();
-        Instant::now() >= self.retry_at && self.attempts.iter().all(is_silent)
+        if Instant::now() < self.retry_at || !self.attempts.iter().all(is_silent) {
+            return None;
+        }
+        let mut endpoints = self.connection.endpoints.lock();
+        if let Some(previous) = self.tried.last().filter(|_| self.request.stripe.is_none()) {
+            endpoints.mark_stalled(*previous);
+        }
+        Some(endpoints.select_endpoint(self.request.stripe, &self.tried))
     }
 
     fn get_hedge_delay(&self) -> Duration {
@@ -144,10 +152,10 @@ impl RequestDriver<'_> {
         self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
     }
 
-    /// Returns whether an early hedge is due. A request without a payload gets one only if its node is known to be slow,
-    /// because repeating begins and commits would add to the load of a busy ledger.
-    fn begin_early_hedge(&mut self) -> bool {
-        let ([attempt], 0, None) = (&self.attempts[..], self.hedge_count, &self.early_hedge) else { return false };
+    /// Returns the endpoint for an early hedge, if one is due. A request without a payload gets one only if its node is
+    /// known to be slow, because repeating begins and commits would add to the load of a busy ledger.
+    fn begin_early_hedge(&mut self) -> Option<EndpointIndex> {
+        let ([attempt], 0) = (&self.attempts[..], self.hedge_count) else { return None };
         let is_newly_slow = !attempt.was_slow && self.connection.endpoints.lock().is_slow(attempt.endpoint);
         if is_newly_slow || self.request.get_direction().is_some() {
             let idle_duration = self.link.lock().get_idle_duration() - attempt.initial_idle_duration;
@@ -158,7 +166,7 @@ impl RequestDriver<'_> {
                 idle_duration,
             );
         }
-        self.early_hedge.is_some()
+        self.early_hedge.as_ref().map(|hedge| hedge.alternative)
     }
 
     fn end_early_hedge(&mut self) {
@@ -168,7 +176,7 @@ impl RequestDriver<'_> {
         }
     }
 
-    fn start_attempt(&mut self) {
+    fn start_attempt(&mut self, endpoint: EndpointIndex) {
         if !self.attempts.is_empty() {
             tracing::debug!(request = self.request.description, "hedging");
             self.hedge_count += 1;
@@ -179,11 +187,7 @@ impl RequestDriver<'_> {
         if self.attempts.len() == MAX_CONCURRENT_ATTEMPTS {
             self.attempts.remove(0);
         }
-        let mut endpoints = self.connection.endpoints.lock();
-        if let Some(previous) = self.tried.last().filter(|_| self.request.stripe.is_none()) {
-            endpoints.mark_stalled(*previous);
-        }
-        let endpoint = endpoints.select_endpoint(self.request.stripe, &self.tried);
+        let endpoints = self.connection.endpoints.lock();
         let (was_up, was_slow) = (endpoints.is_up(endpoint), endpoints.is_slow(endpoint));
         drop(endpoints);
         self.tried.push(endpoint);

@@ -106,9 +106,7 @@ async fn finish_response(State(context): State<NodeContext>, request: Request, n
     let (started_at, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
     let mut response = next.run(request).await;
     response.headers_mut().insert(LOG_INDEX_HEADER, context.ledger.get_applied_index().into());
-    let slow_nodes: Vec<_> = context.view.get_current().slow_nodes.nodes.iter().map(ToString::to_string).collect();
-    if !slow_nodes.is_empty() {
-        let value = slow_nodes.join(",").try_into().expect("digits and commas are a valid header value");
+    if let Some(value) = context.view.get_slow_nodes_header() {
         response.headers_mut().insert(SLOW_NODES_HEADER, value);
     }
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
