@@ -12,8 +12,10 @@ import json
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 
 def run_command(command: str) -> str:
@@ -39,51 +41,70 @@ def limit_link(index: int, inbound_mbps: int | None, outbound_mbps: int | None) 
             run_command(f"tc {prefix} qdisc replace dev {device} root tbf rate {mbps}mbit burst 256k latency 100ms")
 
 
-def provision_cluster(binary: Path, directory: Path, node_count: int, site_count: int) -> None:
+def provision_cluster(binary: Path, directory: Path, node_options: list[str], resources: str, site_count: int) -> None:
+    """`node_options` has further lines of the description for each node, and `resources` those of that table."""
     (directory / "sites.csv").write_text("name\n" + "".join(f"site-{index:03}\n" for index in range(site_count)))
     description = f'format = 1\nsites_file = "sites.csv"\nsite_state_directory = "{directory}/state"\n'
-    description += "[settings]\nretained_rounds = 1\n"
-    for index in range(node_count):
+    description += f"[settings]\nretained_rounds = 1\n[resources]\n{resources}\n"
+    for index, options in enumerate(node_options):
         host = f"10.9.0.{10 + index}"
         description += f'[[nodes]]\nname = "node-{index}"\ndata_directory = "{directory}/data-{index}"\n'
-        description += f'api_address = "{host}:7443"\npeer_address = "{host}:7444"\n'
+        description += f'api_address = "{host}:7443"\npeer_address = "{host}:7444"\n{options}\n'
     (directory / "cluster.toml").write_text(description)
     run_command(f"{binary} cluster provision --description {directory}/cluster.toml")
 
 
+def get_status(binary: Path, directory: Path) -> Any:
+    return json.loads(run_command(f"{binary} status --config {directory}/admin.toml --json"))
+
+
 def select_slow_nodes(arguments: argparse.Namespace, directory: Path) -> list[int]:
-    status = json.loads(run_command(f"{arguments.binary} status --config {directory}/admin.toml --json"))
-    leader = int(status["ledger_leader"].removeprefix("node-"))
+    leader = int(get_status(arguments.binary, directory)["ledger_leader"].removeprefix("node-"))
     nodes = {"none": [], "leader": [leader], "follower": [leader + 1], "two": [leader + 1, leader + 4]}
     return [index % arguments.nodes for index in nodes[arguments.slow]]
 
 
-def run_workload(arguments: argparse.Namespace, directory: Path) -> None:
-    workload = run_command(f"{arguments.binary} simulate --print-workload {' '.join(arguments.workload_options)}")
+@contextmanager
+def start_workload(
+    binary: Path, directory: Path, workload: str, node_options: list[str], resources: str = ""
+) -> Iterator[Callable[[bool], None]]:
+    """Starts the nodes and the sites, and yields a function of `closes_early` that runs the rounds.
+
+    On exit it stops the nodes and checks the histories, which writes `report.json`.
+    """
     (directory / "workload.json").write_text(workload)
-    provision_cluster(arguments.binary, directory, arguments.nodes, len(json.loads(workload)["sites"]))
+    provision_cluster(binary, directory, node_options, resources, len(json.loads(workload)["sites"]))
 
     def format_role(role: str, history: str | None) -> str:
-        command = f"{arguments.binary} simulate {role} --deployment {directory} --workload {directory}/workload.json"
+        command = f"{binary} simulate {role} --deployment {directory} --workload {directory}/workload.json"
         return f"{command} --history {directory}/{history}.jsonl" if history else command
 
+    def run_rounds(closes_early: bool) -> None:
+        run_command(format_role("observe", "observer") + (" --close-early" if closes_early else ""))
+        sites.wait()
+        time.sleep(1)
+
     with ExitStack() as stack:
-        for index in range(arguments.nodes):
+        for index in range(len(node_options)):
             command = f"ip netns exec node-{index} {format_role('node', f'node-{index}')} --name node-{index}"
             stack.callback(stack.enter_context(subprocess.Popen(command.split(), stdout=subprocess.DEVNULL)).terminate)
         run_command(format_role("create", None))
         sites = stack.enter_context(subprocess.Popen(format_role("sites", "sites").split(), stdout=subprocess.PIPE))
         stack.callback(sites.terminate)
         assert sites.stdout and sites.stdout.readline() == b"ready\n"
+        yield run_rounds
+    histories = " ".join(str(path) for path in directory.glob("*.jsonl"))
+    run_command(f"{binary} simulate check {histories} --report {directory}/report.json")
+
+
+def run_workload(arguments: argparse.Namespace, directory: Path) -> None:
+    workload = run_command(f"{arguments.binary} simulate --print-workload {' '.join(arguments.workload_options)}")
+    with start_workload(arguments.binary, directory, workload, [""] * arguments.nodes) as run_rounds:
         for index, mbps in enumerate(arguments.node_mbps):
             limit_link(index, mbps, mbps)
         for index in select_slow_nodes(arguments, directory):
             limit_link(index, None if arguments.outbound_only else arguments.slow_mbps, arguments.slow_mbps)
-        run_command(format_role("observe", "observer") + (" --close-early" if arguments.close_early else ""))
-        sites.wait()
-        time.sleep(1)
-    histories = " ".join(str(path) for path in directory.glob("*.jsonl"))
-    run_command(f"{arguments.binary} simulate check {histories} --report {directory}/report.json")
+        run_rounds(arguments.close_early)
 
 
 def print_report(path: Path) -> None:
