@@ -18,9 +18,17 @@ use crate::slow_nodes::SlowNodes;
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(150);
 /// A node that is silent for this many ticks is down.
 pub(crate) const DOWN_TICK_COUNT: u32 = 4;
+/// Replaces [`DOWN_TICK_COUNT`] for a congested node. Sites send their chunks again when a node is reported down, so a
+/// false report adds load where there is already too much; see journal/ingest-scaling.md.
+const CONGESTED_DOWN_TICK_COUNT: u32 = 12;
 /// A view that no heartbeat has renewed for this many ticks is discarded.
 const VIEW_EXPIRY_TICK_COUNT: u32 = 40;
 const DISK_FULL_RETRY_AFTER_MS: u64 = 2000;
+
+/// Returns the number of silent ticks after which a node is down.
+pub(crate) fn get_down_tick_count(is_congested: bool) -> u32 {
+    if is_congested { CONGESTED_DOWN_TICK_COUNT } else { DOWN_TICK_COUNT }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -28,6 +36,8 @@ pub(crate) struct ClusterView {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
+    /// Nodes that have recently taken more than a tick to answer a heartbeat.
+    pub congested_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
@@ -94,7 +104,8 @@ impl ViewTracker {
     pub fn record_tick(&self, own_id: NodeId) {
         let mut tracked = self.0.lock();
         tracked.silent_tick_count = tracked.silent_tick_count.saturating_add(1);
-        if tracked.silent_tick_count == DOWN_TICK_COUNT {
+        // This node is congested if the path between it and the leader is.
+        if tracked.silent_tick_count == get_down_tick_count(tracked.view.congested_nodes.contains(&own_id)) {
             let view = Arc::make_mut(&mut tracked.view);
             view.down_nodes.extend(view.leader.filter(|leader| *leader != own_id));
         } else if tracked.silent_tick_count == VIEW_EXPIRY_TICK_COUNT {

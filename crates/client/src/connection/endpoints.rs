@@ -118,6 +118,10 @@ impl Endpoints {
         self.entries[index].address.clone()
     }
 
+    pub fn get_node(&self, index: EndpointIndex) -> Option<NodeId> {
+        self.entries[index].node
+    }
+
     /// Returns the shortest time that any request has taken.
     pub fn get_round_trip(&self) -> Duration {
         self.min_latency.unwrap_or(ASSUMED_ROUND_TRIP)
@@ -142,6 +146,14 @@ impl Endpoints {
         let entry = &self.entries[index];
         entry.node.is_some_and(|node| self.slow_nodes.contains(&node))
             || !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME)
+    }
+
+    /// Returns whether the cluster reports a replica of `stripe` other than the endpoint's node as slow. A timely majority
+    /// then includes that node, so an upload that is repeated elsewhere only lengthens its queue.
+    pub fn is_needed_for_majority(&self, index: EndpointIndex, stripe: StripeIndex) -> bool {
+        let replicas = self.stripe_replicas.get(stripe.to_usize()).map_or(&[][..], Vec::as_slice);
+        self.entries[index].node.is_some_and(|node| replicas.contains(&node) && !self.slow_nodes.contains(&node))
+            && replicas.iter().any(|node| self.slow_nodes.contains(node))
     }
 
     pub fn mark_slow(&mut self, index: EndpointIndex) {

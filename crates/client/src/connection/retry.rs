@@ -37,6 +37,8 @@ const CONTROL_PROBE_DELAY: Duration = Duration::from_millis(350);
 const TRANSFER_PROBE_DELAY: Duration = Duration::from_millis(650);
 /// An attempt without progress for this long, plus the time that the link explains, is hedged.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Multiplies that delay for an upload that waits for a node which every timely majority includes.
+const REQUIRED_REPLICA_DELAY_FACTOR: u32 = 4;
 
 type AttemptResult = Result<http::Response<Bytes>, TransportError>;
 
@@ -135,7 +137,7 @@ impl RequestDriver<'_> {
 
     /// Returns the endpoint for a first attempt, a retry or an ordinary hedge, if one is due.
     fn select_due_endpoint(&self) -> Option<EndpointIndex> {
-        let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay();
+        let is_silent = |attempt: &Attempt| attempt.progressed_at.elapsed() >= self.get_hedge_delay(attempt);
         if Instant::now() < self.retry_at || !self.attempts.iter().all(is_silent) {
             return None;
         }
@@ -146,10 +148,18 @@ impl RequestDriver<'_> {
         Some(endpoints.select_endpoint(self.request.stripe, &self.tried))
     }
 
-    fn get_hedge_delay(&self) -> Duration {
+    /// Returns whether `attempt` is an upload to a node that a repetition would have to wait for too.
+    fn is_at_required_replica(&self, attempt: &Attempt) -> bool {
+        let stripe = self.request.stripe.filter(|_| self.request.get_direction() == Some(Direction::Upload));
+        stripe.is_some_and(|stripe| self.connection.endpoints.lock().is_needed_for_majority(attempt.endpoint, stripe))
+    }
+
+    fn get_hedge_delay(&self, attempt: &Attempt) -> Duration {
         let round_trip = self.connection.endpoints.lock().get_round_trip();
         let link_duration = 2 * self.link.lock().estimate_duration(self.max_queued_bytes);
-        self.request.server_wait + (HEDGE_DELAY + 4 * round_trip + link_duration) * (1 << self.hedge_count.min(6))
+        let factor = if self.is_at_required_replica(attempt) { REQUIRED_REPLICA_DELAY_FACTOR } else { 1 };
+        let first_delay = factor * (HEDGE_DELAY + 4 * round_trip + link_duration);
+        self.request.server_wait + first_delay * (1 << self.hedge_count.min(6))
     }
 
     /// Returns the endpoint for an early hedge, if one is due. A request without a payload gets one only if its node is
@@ -157,7 +167,7 @@ impl RequestDriver<'_> {
     fn begin_early_hedge(&mut self) -> Option<EndpointIndex> {
         let ([attempt], 0) = (&self.attempts[..], self.hedge_count) else { return None };
         let is_newly_slow = !attempt.was_slow && self.connection.endpoints.lock().is_slow(attempt.endpoint);
-        if is_newly_slow || self.request.get_direction().is_some() {
+        if (is_newly_slow || self.request.get_direction().is_some()) && !self.is_at_required_replica(attempt) {
             let idle_duration = self.link.lock().get_idle_duration() - attempt.initial_idle_duration;
             self.early_hedge = self.connection.begin_early_hedge(
                 self.request.stripe,

@@ -1,7 +1,10 @@
 //! A node that is slow but answers delays a site once, and only briefly.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use moefed_client::{Event, Observer};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{EXPERT_COUNT, NODE_COUNT, TestCluster, create_input, run_with_cluster};
@@ -61,6 +64,62 @@ fn site_sends_no_chunk_to_a_node_that_another_site_has_exposed_as_slow() {
         assert_eq!(uploads.len(), CHUNK_COUNT);
         assert!(uploads.iter().all(|request| !request.contains("//node-3:")), "{uploads:?}");
     });
+}
+
+#[test]
+fn chunk_is_sent_once_while_it_waits_for_the_slower_of_the_two_usable_replicas() {
+    run_with_cluster(async |cluster| {
+        expose_slow_node(&cluster, "node-3").await;
+        cluster.network.limit_link("node-2", 10.0 * SLOW_BYTES_PER_SECOND);
+        let north = cluster.create_site("north");
+        north.open().await.submit(create_input(1, 0..EXPERT_COUNT, 1)).await.unwrap();
+        let requests = north.link.take_requests();
+        // Stripe `s` is on the three nodes from `3 * s`, so these are on nodes 2 and 3.
+        for stripe in (0..CHUNK_COUNT).filter(|stripe| matches!(3 * stripe % NODE_COUNT, 1 | 2)) {
+            let upload_count =
+                requests.iter().filter(|request| request.ends_with(&format!("/chunks/{stripe}"))).count();
+            assert_eq!(upload_count, 1, "stripe {stripe}");
+        }
+    });
+}
+
+#[derive(Default)]
+struct RetryCauses(Mutex<Vec<String>>);
+
+impl Observer for RetryCauses {
+    fn observe(&self, event: &Event<'_>) {
+        if let Event::RequestRetried { cause, .. } = event {
+            self.0.lock().push(cause.to_string());
+        }
+    }
+}
+
+#[test]
+fn site_abandons_its_request_to_a_silent_node_unless_that_node_is_congested() {
+    for is_congested in [false, true] {
+        run_with_cluster(async |cluster| {
+            let leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
+            let index = if leader == "node-2" { 3 } else { 2 };
+            let process = &cluster.nodes[index].0;
+            let pause_node = async |pause_ms| {
+                process.pause();
+                sleep(Duration::from_millis(pause_ms)).await;
+                process.resume();
+            };
+            let (mut north, causes) = (cluster.create_site("north"), Arc::new(RetryCauses::default()));
+            north.options.observer = Some(causes.clone());
+            north.config.connection.addresses = vec![format!("node-{index}:1")];
+            let site = north.open().await;
+            site.sync(None).await.unwrap();
+            if is_congested {
+                pause_node(400).await;
+                sleep(Duration::from_millis(500)).await;
+            }
+            tokio::join!(biased; pause_node(1500), async { site.get_round().await.unwrap() });
+            let causes = causes.0.lock();
+            assert_eq!(causes.iter().any(|cause| cause.ends_with("is down")), !is_congested, "{causes:?}");
+        });
+    }
 }
 
 #[test]

@@ -84,7 +84,8 @@ pub(super) async fn get_liveness(
     _: Caller<WithoutQuorum<AnyRole>>,
     State(context): State<NodeContext>,
 ) -> Json<Liveness> {
-    Json(Liveness { down_nodes: context.view.get_current().down_nodes.clone() })
+    let view = context.view.get_current();
+    Json(Liveness { down_nodes: view.down_nodes.clone(), congested_nodes: view.congested_nodes.clone() })
 }
 
 /// Get the model's tensors and striping

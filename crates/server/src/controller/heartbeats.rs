@@ -9,17 +9,21 @@ use moefed_protocol::NodeSpec;
 use tokio::time::sleep;
 
 use super::Controller;
-use crate::cluster_view::{ClusterView, DOWN_TICK_COUNT, TICK_INTERVAL};
+use crate::cluster_view::{ClusterView, DOWN_TICK_COUNT, TICK_INTERVAL, get_down_tick_count};
 use crate::peer::{CallError, NodeRequest, call_node};
 use crate::status::NodeReport;
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node counts as congested for this many ticks after a heartbeat that took longer than one.
+const CONGESTION_TICK_COUNT: u32 = 40;
 /// Bounds the size of a heartbeat. Further lost chunks are listed once these have been uploaded again.
 const MAX_LOST_CHUNK_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct NodeHealth {
     pub silent_tick_count: u32,
+    /// The remaining ticks for which the node counts as congested.
+    congestion_tick_count: u32,
     /// Absent until the node answers this leader.
     pub report: Option<NodeReport>,
     is_heartbeat_in_flight: bool,
@@ -27,7 +31,24 @@ pub(super) struct NodeHealth {
 
 impl NodeHealth {
     pub fn is_down(&self) -> bool {
-        self.silent_tick_count >= DOWN_TICK_COUNT
+        self.silent_tick_count >= get_down_tick_count(self.is_congested())
+    }
+
+    fn is_congested(&self) -> bool {
+        self.congestion_tick_count > 0
+    }
+
+    fn record_tick(&mut self) {
+        self.silent_tick_count = self.silent_tick_count.saturating_add(1);
+        self.congestion_tick_count = self.congestion_tick_count.saturating_sub(1);
+    }
+
+    fn record_report(&mut self, report: NodeReport) {
+        // A node's first answer includes connecting, and one after a longer silence is a node's return.
+        if self.report.is_some() && (2..get_down_tick_count(true)).contains(&self.silent_tick_count) {
+            self.congestion_tick_count = CONGESTION_TICK_COUNT;
+        }
+        (self.report, self.silent_tick_count) = (Some(report), 0);
     }
 
     pub fn get_current_report(&self) -> Option<&NodeReport> {
@@ -64,11 +85,15 @@ impl Controller {
         for node in nodes {
             let was_down = previous_view.down_nodes.contains(&node.id);
             let silent_tick_count = if was_down { DOWN_TICK_COUNT } else { 0 };
-            let health =
-                health_by_node.entry(node.id).or_insert(NodeHealth { silent_tick_count, ..NodeHealth::default() });
-            health.silent_tick_count = health.silent_tick_count.saturating_add(1);
+            let was_congested = previous_view.congested_nodes.contains(&node.id) && !was_down;
+            let congestion_tick_count = if was_congested { CONGESTION_TICK_COUNT } else { 0 };
+            let inherited_health = NodeHealth { silent_tick_count, congestion_tick_count, ..NodeHealth::default() };
+            let health = health_by_node.entry(node.id).or_insert(inherited_health);
+            health.record_tick();
             if health.is_down() {
                 view.down_nodes.insert(node.id);
+            } else if health.is_congested() {
+                view.congested_nodes.insert(node.id);
             }
             if health.is_down() != was_down {
                 tracing::info!(node = node.name, is_down = health.is_down(), "a node's liveness changed");
@@ -105,10 +130,11 @@ impl Controller {
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
-            Ok(report) => (health.report, health.silent_tick_count) = (Some(report), 0),
+            Ok(report) => health.record_report(report),
             // No process listens there, so waiting for more silence would only delay the failover.
             Err(CallError::Transport(TransportError::Connect(_))) => {
                 health.silent_tick_count = health.silent_tick_count.max(DOWN_TICK_COUNT);
+                health.congestion_tick_count = 0;
             }
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),
         }

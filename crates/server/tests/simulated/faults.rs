@@ -164,6 +164,27 @@ fn paused_node_is_reported_down_by_all_even_if_it_led_and_accuses_nobody_when_it
 }
 
 #[test]
+fn node_that_answered_late_is_reported_down_only_after_a_longer_silence_until_it_is_prompt_again() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let leader = cluster.find_leader().await;
+        let follower = NodeId((leader + 1) % 5);
+        let is_down_after_pause = async |pause_ms| {
+            cluster.get_node(follower.0).process.pause();
+            sleep(Duration::from_millis(pause_ms)).await;
+            let is_down = list_down_nodes(&cluster, leader).await.contains(&follower);
+            cluster.get_node(follower.0).process.resume();
+            sleep(Duration::from_millis(500)).await;
+            is_down
+        };
+        assert!(!is_down_after_pause(400).await);
+        assert!(!is_down_after_pause(1400).await);
+        assert!(is_down_after_pause(2000).await);
+        sleep(Duration::from_secs(6)).await;
+        assert!(is_down_after_pause(750).await);
+    });
+}
+
+#[test]
 fn full_disks_refuse_new_submissions_at_their_begin_yet_publish_and_free_space() {
     let mut options = ClusterOptions { node_count: 3, parameter_count: 64 << 10, ..Default::default() };
     options.settings.round_duration = Duration::from_secs(90);
