@@ -35,6 +35,8 @@ pub struct Scenario {
     pub spare_node_count: usize,
     /// With 0 the nodes have no zones.
     pub zone_count: u32,
+    /// Each start of a node draws its capacity anew.
+    pub has_uneven_capacities: bool,
     pub site_count: usize,
     pub settings: Settings,
     pub resources: NodeResources,
@@ -90,6 +92,7 @@ impl Scenario {
             max_fault_interval: choose_millis(&[400, 1200, 3000]),
             faults,
             actions: choose_subset(simulation, Action::ALL, 0.4),
+            has_uneven_capacities: simulation.choose_bool(0.2),
         }
     }
 }

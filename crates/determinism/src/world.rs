@@ -162,7 +162,9 @@ impl World {
     fn build_node_config(&self, index: usize) -> NodeConfig {
         let node_count = self.scenario.initial_node_count.max(index + 1);
         let nodes = test_cluster::list_node_specs(node_count, self.scenario.zone_count);
+        let choose_capacity = || choose_item(&self.simulation, &[30, 100, 300]).try_into().expect("it is in range");
         NodeConfig {
+            capacity: self.scenario.has_uneven_capacities.then(choose_capacity),
             assume_no_disk_rollback: self.scenario.assume_no_disk_rollback,
             resources: self.scenario.resources.clone(),
             ..test_cluster::build_node_config(NodeId(index as u32), nodes)

@@ -1,19 +1,23 @@
-//! Plans the replica moves that follow from added, drained, failed and returned nodes; see journal/placement.md.
+//! Plans the replica moves that follow from the nodes' capacities and from added, drained, failed and returned nodes;
+//! see journal/placement.md and journal/ingest-scaling.md.
 //!
 //! A plan changes at most one replica of a stripe. Every optional move lowers the number of replicas that share a
-//! zone or, failing that, the variance of the nodes' loads, so repeated planning ends.
+//! zone or, failing that, the sum of each node's stripe_count^2 / capacity, so repeated planning ends.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use moefed_protocol::limits::REPLICA_COUNT;
 use moefed_protocol::placement::ReplicaMove;
-use moefed_protocol::{ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
+use moefed_protocol::{Capacity, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::count_zone_peers;
 use crate::{Ledger, NodeRecord};
+
+/// The fixed-point unit of relative loads.
+const LOAD_SCALE: i64 = 1 << 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MovePlan {
@@ -30,63 +34,89 @@ pub struct Planner {
     layout: Arc<ModelLayout>,
     placement: Placement,
     nodes: BTreeMap<NodeId, NodeRecord>,
-    down_nodes: BTreeSet<NodeId>,
+    /// Of the nodes that are up.
+    capacities: BTreeMap<NodeId, Capacity>,
 }
 
-/// The number of stripes that each node holds once all moves complete.
-#[derive(Default)]
-struct Loads(BTreeMap<NodeId, isize>);
+/// The number of stripes that each node holds among some stripes, once all their moves complete.
+struct Loads<'a> {
+    stripe_counts: BTreeMap<NodeId, i64>,
+    capacities: &'a BTreeMap<NodeId, Capacity>,
+}
 
-impl Loads {
-    fn count_stripes(stripes: &[StripePlacement]) -> Self {
-        let mut loads = Self::default();
-        for stripe in stripes {
-            stripe.replicas.iter().for_each(|node| loads.add_load(*node, 1));
-            stripe.replica_move.into_iter().for_each(|replica_move| loads.apply_move(replica_move));
-        }
+impl<'a> Loads<'a> {
+    fn count_stripes(stripes: &[StripePlacement], capacities: &'a BTreeMap<NodeId, Capacity>) -> Self {
+        let mut loads = Self { stripe_counts: BTreeMap::new(), capacities };
+        loads.add_stripes(stripes);
         loads
     }
 
-    fn get_load(&self, node: NodeId) -> isize {
-        self.0.get(&node).copied().unwrap_or(0)
-    }
-
-    fn add_load(&mut self, node: NodeId, stripe_count: isize) {
-        *self.0.entry(node).or_default() += stripe_count;
+    fn add_stripes(&mut self, stripes: &[StripePlacement]) {
+        for stripe in stripes {
+            stripe.replicas.iter().for_each(|node| *self.stripe_counts.entry(*node).or_default() += 1);
+            stripe.replica_move.into_iter().for_each(|replica_move| self.apply_move(replica_move));
+        }
     }
 
     fn apply_move(&mut self, ReplicaMove { outgoing, incoming }: ReplicaMove) {
-        self.add_load(incoming, 1);
-        self.add_load(outgoing, -isize::from(outgoing != incoming));
+        *self.stripe_counts.entry(incoming).or_default() += 1;
+        *self.stripe_counts.entry(outgoing).or_default() -= i64::from(outgoing != incoming);
     }
 
-    /// Returns how much more the outgoing node holds than the incoming one.
-    fn get_difference(&self, replica_move: ReplicaMove) -> isize {
-        self.get_load(replica_move.outgoing) - self.get_load(replica_move.incoming)
+    /// Returns the node's stripe count plus `added_half_count / 2`, divided by its capacity, in fixed point.
+    fn get_relative_load(&self, node: NodeId, added_half_count: i64) -> i64 {
+        let half_count = 2 * self.stripe_counts.get(&node).copied().unwrap_or(0) + added_half_count;
+        let capacity = self.capacities.get(&node).copied().unwrap_or_default();
+        half_count * (LOAD_SCALE / i64::from(capacity.get_percent()))
+    }
+
+    /// Returns by how much the outgoing node's relative load exceeds the incoming one's.
+    fn get_difference(&self, ReplicaMove { outgoing, incoming }: ReplicaMove) -> i64 {
+        self.get_relative_load(outgoing, 0) - self.get_relative_load(incoming, 0)
+    }
+
+    /// Returns whether the move lowers the sum of stripe_count^2 / capacity, which is least for proportional loads.
+    fn is_more_even_after(&self, ReplicaMove { outgoing, incoming }: ReplicaMove) -> bool {
+        self.get_relative_load(outgoing, -1) > self.get_relative_load(incoming, 1)
     }
 }
 
+/// The loads that decide the moves of one shard group's stripes.
+struct GroupContext<'a> {
+    group_loads: Loads<'a>,
+    /// Of this group and those before it.
+    prefix_loads: Loads<'a>,
+    total_loads: Loads<'a>,
+}
+
 impl Planner {
-    /// Returns `None` until the cluster is open. No stripe moves to one of `down_nodes`.
-    pub fn new(ledger: &Ledger, down_nodes: BTreeSet<NodeId>) -> Option<Self> {
+    /// Returns `None` until the cluster is open. A node without an entry in `capacities` is down, and gets no stripe.
+    pub fn new(ledger: &Ledger, capacities: BTreeMap<NodeId, Capacity>) -> Option<Self> {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
-        Some(Self { layout, placement: ledger.placement.clone(), nodes: ledger.nodes.clone(), down_nodes })
+        Some(Self { layout, placement: ledger.placement.clone(), nodes: ledger.nodes.clone(), capacities })
     }
 
     pub fn plan_moves(&self) -> MovePlan {
         let mut changes = Vec::new();
-        let mut total_loads = Loads::count_stripes(&self.placement.stripes);
+        let count_stripes = |stripes| Loads::count_stripes(stripes, &self.capacities);
+        let mut context = GroupContext {
+            group_loads: count_stripes(&[]),
+            prefix_loads: count_stripes(&[]),
+            total_loads: count_stripes(&self.placement.stripes),
+        };
         let stripes: Vec<_> = self.layout.iterate_stripes().collect();
         let get_group = |stripe: &StripeIndex| self.layout.get_stripe(*stripe).group;
         for group_stripes in stripes.chunk_by(|left, right| get_group(left) == get_group(right)) {
             let placements = &self.placement.stripes[group_stripes[0].to_usize()..][..group_stripes.len()];
-            let mut group_loads = Loads::count_stripes(placements);
+            context.group_loads = count_stripes(placements);
+            context.prefix_loads.add_stripes(placements);
             for (index, stripe) in group_stripes.iter().zip(placements) {
                 if stripe.replica_move.is_some() {
                     changes.extend(self.is_move_obsolete(stripe).then_some((*index, None)));
-                } else if let Some(replica_move) = self.choose_move(stripe, &group_loads, &total_loads) {
-                    group_loads.apply_move(replica_move);
-                    total_loads.apply_move(replica_move);
+                } else if let Some(replica_move) = self.choose_move(stripe, &context) {
+                    for loads in [&mut context.group_loads, &mut context.prefix_loads, &mut context.total_loads] {
+                        loads.apply_move(replica_move);
+                    }
                     changes.push((*index, Some(replica_move)));
                 }
             }
@@ -95,7 +125,7 @@ impl Planner {
     }
 
     fn is_up(&self, node: NodeId) -> bool {
-        !self.down_nodes.contains(&node) && !self.nodes[&node].is_failed
+        self.capacities.contains_key(&node) && !self.nodes[&node].is_failed
     }
 
     /// A move is aborted when its incoming node leaves service, or is down while the stripe needs it for a majority.
@@ -115,14 +145,21 @@ impl Planner {
         count_conflicts(replica_move.incoming) - count_conflicts(replica_move.outgoing)
     }
 
-    /// Taking from the fullest node alone keeps the others level, so that no stripe moves merely to refill a donor.
-    fn is_fullest_in_zone(&self, node: NodeId, loads: &Loads) -> bool {
+    /// Compares the node's relative load with the mean of its zone, weighted by capacity.
+    fn compare_with_zone(&self, node: NodeId, loads: &Loads) -> Ordering {
         let zone = &self.nodes[&node].spec.zone;
-        let mut zone_nodes = self.nodes.values().filter(|other| other.is_eligible() && other.spec.zone == *zone);
-        zone_nodes.all(|other| loads.get_load(other.spec.id) <= loads.get_load(node))
+        let is_zone_peer = |other: &(&NodeId, &Capacity)| {
+            self.nodes.get(other.0).is_some_and(|record| record.is_eligible() && record.spec.zone == *zone)
+        };
+        let get_excess = |(other, capacity): (&NodeId, &Capacity)| {
+            let difference = loads.get_difference(ReplicaMove { outgoing: node, incoming: *other });
+            i128::from(difference) * i128::from(capacity.get_percent())
+        };
+        self.capacities.iter().filter(is_zone_peer).map(get_excess).sum::<i128>().cmp(&0)
     }
 
-    fn choose_move(&self, stripe: &StripePlacement, group_loads: &Loads, total_loads: &Loads) -> Option<ReplicaMove> {
+    fn choose_move(&self, stripe: &StripePlacement, context: &GroupContext) -> Option<ReplicaMove> {
+        let GroupContext { group_loads, prefix_loads, total_loads } = context;
         let is_target =
             |node: &NodeId| self.nodes[node].is_eligible() && self.is_up(*node) && !stripe.is_held_by(*node);
         let targets = self.nodes.keys().copied().filter(is_target);
@@ -132,7 +169,7 @@ impl Planner {
             (self.count_added_zone_conflicts(stripe, *replica_move), Reverse(differences))
         };
         if stripe.replicas.len() < REPLICA_COUNT
-            && let Some(incoming) = targets.clone().min_by_key(|node| total_loads.get_load(*node))
+            && let Some(incoming) = targets.clone().min_by_key(|node| total_loads.get_relative_load(*node, 1))
         {
             return Some(ReplicaMove { outgoing: incoming, incoming });
         }
@@ -143,11 +180,16 @@ impl Planner {
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
             return None;
         }
-        // Balancing never concentrates one expert's stripes further, because any expert may become hot.
+        // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
+        // and evens every prefix of the groups, which spreads the moves over all experts.
         let is_improvement = |replica_move: &ReplicaMove| {
-            let (added_conflicts, Reverse((group_difference, total_difference))) = get_rank(replica_move);
-            let is_balancing = added_conflicts == 0 && group_difference >= 1 && total_difference >= 2;
-            added_conflicts < 0 || (is_balancing && self.is_fullest_in_zone(replica_move.outgoing, total_loads))
+            let (added_conflicts, Reverse((group_difference, _))) = get_rank(replica_move);
+            let is_balancing = added_conflicts == 0
+                && group_difference > 0
+                && [prefix_loads, total_loads].iter().all(|loads| loads.is_more_even_after(*replica_move))
+                && self.compare_with_zone(replica_move.outgoing, total_loads).is_ge()
+                && self.compare_with_zone(replica_move.incoming, total_loads).is_le();
+            added_conflicts < 0 || is_balancing
         };
         stripe.replicas.iter().copied().flat_map(create_moves).filter(is_improvement).min_by_key(get_rank)
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Hash, NodeId, NodeSpec};
+use crate::{Capacity, Hash, NodeId, NodeSpec};
 
 /// The `format` key of a configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -104,6 +104,8 @@ pub struct NodeConfig {
     /// see journal/returning-voters.md.
     #[serde(default)]
     pub assume_no_disk_rollback: bool,
+    /// Absent unless the description states it, because earlier releases refuse a file with this key.
+    pub capacity: Option<Capacity>,
     pub api_certificate: CertificateFiles,
     pub peer_certificate: CertificateFiles,
     #[serde(default)]

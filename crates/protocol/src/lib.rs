@@ -18,7 +18,7 @@ pub mod tensor;
 pub use error::{ApiError, ErrorCode, quote_excerpt};
 pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, Version};
 pub use layout::{Group, ModelLayout};
-pub use placement::{NodeSpec, Placement, StripePlacement};
+pub use placement::{Capacity, NodeSpec, Placement, StripePlacement};
 pub use settings::{GateWeighting, MergePolicy, Settings};
 pub use submission::{ChunkInfo, Encoding, Manifest, Receipt, RefusalReason, TokenCounts, Verdict};
 pub use tensor::{Dtype, TensorInfo, TensorRole};

@@ -1,5 +1,7 @@
 //! Which nodes hold each stripe, and what counts as a majority of them.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,6 +16,38 @@ pub struct NodeSpec {
     pub api_address: String,
     /// `host:port` of the listener for other nodes.
     pub peer_address: String,
+}
+
+/// A node's speed, in percent of a typical node's. Nodes hold stripes in proportion to it.
+///
+/// It is part of the node's configuration and never of the ledger, so a release that does not know it applies the log
+/// like one that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "u32")]
+pub struct Capacity(u32);
+
+impl Capacity {
+    const RANGE: RangeInclusive<u32> = 10..=1000;
+
+    pub fn get_percent(self) -> u32 {
+        self.0
+    }
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        Self(100)
+    }
+}
+
+impl TryFrom<u32> for Capacity {
+    type Error = String;
+
+    fn try_from(percent: u32) -> Result<Self, String> {
+        let (min, max) = Self::RANGE.into_inner();
+        (Self::RANGE.contains(&percent).then_some(Self(percent)))
+            .ok_or_else(|| format!("capacity is {percent}, expected {min} to {max} percent of a typical node"))
+    }
 }
 
 /// The replacement of one replica, from the entry that begins it until the entry that completes it.

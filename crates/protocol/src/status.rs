@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ExpertIndex, NodeId, Settings, StripeIndex, SubmissionId, Version};
+use crate::{Capacity, ExpertIndex, NodeId, Settings, StripeIndex, SubmissionId, Version};
 
 /// A chunk that a closed round needs and that no reachable replica holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -54,6 +54,8 @@ pub struct NodeStatus {
     pub is_voter: bool,
     pub is_draining: bool,
     pub stripe_count: usize,
+    /// Absent if the node did not answer.
+    pub capacity: Option<Capacity>,
     pub shard: Option<ShardReport>,
 }
 

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
-use moefed_protocol::Settings;
 use moefed_protocol::config::{ConfigFormat, NodeResources};
 use moefed_protocol::limits::{REPLICA_COUNT, validate_name};
+use moefed_protocol::{Capacity, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{InputError, ensure_input};
@@ -42,6 +42,7 @@ pub struct Description {
 pub struct NodeDescription {
     pub name: String,
     pub zone: Option<String>,
+    pub capacity: Option<Capacity>,
     pub api_address: Address,
     pub peer_address: Address,
     pub api_listen_address: Option<SocketAddr>,

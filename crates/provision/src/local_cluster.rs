@@ -215,6 +215,7 @@ fn provision(options: &LocalClusterOptions) -> Result<Vec<PortReservation>> {
     for index in 0..options.node_count {
         let (api_port, peer_port) = (PortReservation::reserve_any()?, PortReservation::reserve_any()?);
         nodes.push(NodeDescription {
+            capacity: None,
             name: format!("node-{index}"),
             zone: index.checked_rem(options.zone_count).map(|zone_index| format!("zone-{zone_index}")),
             api_address: advertise(&api_port)?.into(),

@@ -75,6 +75,7 @@ impl LockedDeployment {
             ca_file: PEER_CA_FILE.into(),
             bootstrap_token_hash: inventory.accounts[OPERATOR_NAME].token_hash,
             assume_no_disk_rollback: inventory.description.assume_no_disk_rollback,
+            capacity: node.capacity,
             api_certificate: Listener::Api.get_certificate_files(Path::new("")),
             peer_certificate: Listener::Peer.get_certificate_files(Path::new("")),
             resources: inventory.description.resources.clone(),

@@ -70,6 +70,18 @@ fn second_run_adds_files_and_keeps_credentials_and_node_ids() {
 }
 
 #[test]
+fn capacity_can_be_set_later_and_only_its_node_gets_the_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (output, nodes) = (directory.path().join("output"), describe_nodes(&["a", "b", "c"]));
+    provision(directory.path(), &nodes, &[]).unwrap();
+    let files = read_private_files(&output);
+    assert!(!fs::read_to_string(output.join("nodes/b/node.toml")).unwrap().contains("capacity"));
+    provision(directory.path(), &nodes.replace("name = 'b'", "name = 'b'\ncapacity = 50"), &[]).unwrap();
+    assert_eq!(list_changed_files(&files, &output), ["authority/inventory.toml", "nodes/b/node.toml"]);
+    assert_eq!(load_config::<NodeConfig>(output.join("nodes/b/node.toml")).unwrap().capacity, 50.try_into().ok());
+}
+
+#[test]
 fn renewal_changes_only_the_certificates_of_the_named_node() {
     let directory = tempfile::tempdir().unwrap();
     let output = directory.path().join("output");
@@ -128,6 +140,7 @@ fn invalid_descriptions_name_the_cause_and_change_nothing() {
         (nodes.replace("b.test:2", "b.test:3"), "north", "an address of node b has changed"),
         (nodes.replace("name = 'c'", "name = 'c'\nzone = 'x'"), "north", "node a has no zone"),
         (nodes.replace("name", "zone = 'x'\nname").replacen("'x'", "'X.'", 1), "north", "also spelled \"X.\""),
+        (nodes.replace("name = 'c'", "name = 'c'\ncapacity = 2"), "north", "capacity is 2, expected 10 to 1000"),
         (format!("public_adress = 'x:1'\n{nodes}"), "north", "unknown field `public_adress`"),
         (format!("[settings]\nretained_rounds = 0\n{nodes}"), "north", "retained_rounds is 0"),
         (nodes.clone(), "operator", "conflicts with account \"operator\""),

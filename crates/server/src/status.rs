@@ -8,7 +8,7 @@ use moefed_consensus::ConsensusStatus;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, ShardReport, StripeStatus};
-use moefed_protocol::{Group, NodeId, NodeSpec, StripePlacement};
+use moefed_protocol::{Capacity, Group, NodeId, NodeSpec, StripePlacement};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -27,6 +27,8 @@ pub(crate) struct NodeReport {
     /// The node has refused a submission for lack of disk space within the last `round_duration`.
     #[serde(default)]
     pub has_refused_for_space: bool,
+    #[serde(default)]
+    pub capacity: Capacity,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         shard: context.shard.get_report(),
         consensus: context.ledger.consensus.get_status(),
         has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
+        capacity: context.config.capacity.unwrap_or_default(),
     }
 }
 
@@ -167,6 +170,7 @@ fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes) -> Vec<NodeStatus> {
             is_voter: record.is_some_and(|record| record.is_voter),
             is_draining: record.is_some_and(|record| record.state != moefed_ledger::NodeState::Active),
             stripe_count: stripe_counts.get(&spec.id).copied().unwrap_or(0),
+            capacity: probe.map(|probe| probe.report.capacity),
             shard: probe.map(|probe| probe.report.shard.clone()),
         }
     });

@@ -40,7 +40,7 @@ fn format_status(status: &ClusterStatus) -> String {
     ];
     lines.extend(status.closing_round.map(|round| format!("Closed   round {round}, not yet published")));
     lines.push(format!("Model    {} experts", status.experts.len()));
-    let header = ["NODE", "ZONE", "STATE", "LEDGER", "STRIPES", "STORED", "FREE"];
+    let header = ["NODE", "ZONE", "STATE", "LEDGER", "CAPACITY", "STRIPES", "STORED", "FREE"];
     lines.push(format!("\n{}\n", format_table(header, status.nodes.iter().map(|node| format_node(node, status)))));
     if status.problems.is_empty() {
         lines.push("No problems.".into());
@@ -49,7 +49,7 @@ fn format_status(status: &ClusterStatus) -> String {
     lines.join("\n")
 }
 
-fn format_node(node: &NodeStatus, status: &ClusterStatus) -> [String; 7] {
+fn format_node(node: &NodeStatus, status: &ClusterStatus) -> [String; 8] {
     let state = match node {
         NodeStatus { is_reachable: false, .. } => "down",
         NodeStatus { is_draining: true, .. } => "draining",
@@ -66,6 +66,7 @@ fn format_node(node: &NodeStatus, status: &ClusterStatus) -> [String; 7] {
         format_optional(node.zone.as_ref()),
         state.into(),
         ledger_role.into(),
+        format_optional(node.capacity.map(|capacity| format!("{}%", capacity.get_percent()))),
         node.stripe_count.to_string(),
         format_optional(node.shard.as_ref().map(|shard| format_bytes(shard.stored_bytes))),
         format_optional(node.shard.as_ref().map(|shard| format_bytes(shard.available_bytes))),

@@ -1,6 +1,6 @@
 //! A ledger with its archive and a clock. Every command is applied twice, to check that a repetition changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,8 @@ pub struct Harness {
     pub ledger: Ledger,
     pub archive: BTreeMap<String, Vec<u8>>,
     pub time_ms: u64,
+    /// By node id. Nodes beyond the end have 100.
+    pub capacity_percents: Vec<u32>,
     counter: u64,
 }
 
@@ -200,8 +202,11 @@ impl Harness {
     }
 
     pub fn plan_moves(&self, down_nodes: &[u32]) -> MovePlan {
-        let down_nodes: BTreeSet<_> = down_nodes.iter().copied().map(NodeId).collect();
-        Planner::new(&self.ledger, down_nodes).unwrap().plan_moves()
+        let up_nodes =
+            self.ledger.iterate_nodes().map(|node| node.spec.id).filter(|node| !down_nodes.contains(&node.0));
+        let get_capacity = |node: NodeId| self.capacity_percents.get(node.0 as usize).copied().unwrap_or(100);
+        let capacities = up_nodes.map(|node| (node, get_capacity(node).try_into().unwrap())).collect();
+        Planner::new(&self.ledger, capacities).unwrap().plan_moves()
     }
 
     /// Returns the number of stripes that changed.

@@ -194,3 +194,59 @@ fn single_node_cluster_grows_to_three_replicas() {
     assert_eq!(list_replica_sets(&harness.ledger), [[0, 1, 2].map(NodeId).into()].into());
     assert_eq!(list_voters(&harness.ledger), [0, 1, 2]);
 }
+
+const UNEVEN_PERCENTS: [u32; 12] = [50, 100, 150, 120, 60, 100, 130, 140, 50, 100, 100, 100];
+
+/// Returns the highest ratio of a node's replicas among `stripes` to its share by capacity.
+fn compute_max_overload(stripes: &[StripePlacement], capacity_percents: &[u32]) -> f64 {
+    let mean_load = (3 * stripes.len()) as f64 / f64::from(capacity_percents.iter().sum::<u32>());
+    let get_ratio = |(node, load)| load as f64 / f64::from(capacity_percents[node as usize]) / mean_load;
+    count_loads(stripes).into_iter().map(get_ratio).fold(0.0, f64::max)
+}
+
+#[test]
+fn nodes_hold_stripes_in_proportion_to_their_capacities_in_every_range_of_experts() {
+    // Each of the three zones has 400 percent.
+    for zone_count in [0, 3] {
+        let mut harness = create_harness(12, zone_count);
+        harness.capacity_percents = UNEVEN_PERCENTS.into();
+        let move_count = harness.settle_placement(&[]);
+        let stripes = &harness.ledger.get_placement().stripes;
+        assert!(compute_max_overload(stripes, &UNEVEN_PERCENTS) < 1.01);
+        assert!(stripes.chunks(128).all(|range| compute_max_overload(range, &UNEVEN_PERCENTS) < 1.2));
+        assert!(
+            stripes.chunks(STRIPES_PER_EXPERT as usize).all(|expert| count_loads(expert).values().max() <= Some(&2))
+        );
+        let required_count: usize = count_loads(stripes).values().map(|load| load.saturating_sub(256)).sum();
+        assert!(move_count < required_count * 5 / 4, "{move_count} moves where {required_count} are required");
+        if zone_count > 0 {
+            assert_zones_are_distinct(&harness.ledger);
+        }
+    }
+}
+
+#[test]
+fn loads_are_equal_again_once_the_capacities_are() {
+    let mut harness = create_harness(12, 3);
+    harness.capacity_percents = UNEVEN_PERCENTS.into();
+    harness.settle_placement(&[]);
+    harness.capacity_percents = vec![70; 12];
+    harness.settle_placement(&[]);
+    let stripes = &harness.ledger.get_placement().stripes;
+    assert!(stripes.chunks(STRIPES_PER_EXPERT as usize).all(|expert| count_loads(expert).len() == 12));
+}
+
+#[test]
+fn capacity_never_puts_two_replicas_into_one_zone() {
+    let mut harness = create_harness(6, 3);
+    harness.capacity_percents = vec![1000, 10, 10, 1000, 10, 10];
+    assert_eq!(harness.settle_placement(&[]), 0);
+}
+
+#[test]
+fn node_that_is_down_changes_no_share_although_its_capacity_is_unknown() {
+    let mut harness = create_harness(12, 0);
+    harness.capacity_percents = UNEVEN_PERCENTS.into();
+    harness.settle_placement(&[]);
+    assert!((0..12).all(|node| harness.plan_moves(&[node]).changes.is_empty()));
+}

@@ -1,13 +1,13 @@
 //! Declares nodes failed or recovered, begins the moves that the planner chooses, and completes finished ones.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
-use moefed_protocol::{ApiError, NodeId};
+use moefed_protocol::{ApiError, Capacity, NodeId};
 use tokio::time::sleep;
 
 use super::Controller;
@@ -21,7 +21,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 struct PlanInput {
     placement_epoch: u64,
     nodes: Vec<NodeRecord>,
-    down_nodes: BTreeSet<NodeId>,
+    capacities: BTreeMap<NodeId, Capacity>,
 }
 
 impl Controller {
@@ -47,11 +47,11 @@ impl Controller {
             }
             ledger.propose(operation).await?;
         }
-        let Some(down_nodes) = self.list_down_nodes() else { return Ok(()) };
+        let Some(capacities) = self.list_capacities() else { return Ok(()) };
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
-            let input = Some(PlanInput { placement_epoch, nodes, down_nodes: down_nodes.clone() });
-            let planner = if input == *settled_input { None } else { Planner::new(ledger, down_nodes) };
+            let input = Some(PlanInput { placement_epoch, nodes, capacities: capacities.clone() });
+            let planner = if input == *settled_input { None } else { Planner::new(ledger, capacities) };
             (input, planner)
         });
         let Some(planner) = planner else { return Ok(()) };
@@ -64,15 +64,16 @@ impl Controller {
         ledger.propose(Operation::ApplyMovePlan(plan)).await.map(drop)
     }
 
-    /// Returns `None` until every node has either answered this leader or been found down.
-    fn list_down_nodes(&self) -> Option<BTreeSet<NodeId>> {
+    /// Returns the capacity of each node that is up, or `None` until every node has either answered this leader or been
+    /// found down.
+    fn list_capacities(&self) -> Option<BTreeMap<NodeId, Capacity>> {
         let (nodes, health_by_node) = (self.context.list_nodes(), self.health.lock());
-        let mut down_nodes = BTreeSet::new();
+        let mut capacities = BTreeMap::new();
         for node in nodes {
             let health = health_by_node.get(&node.id).filter(|health| health.is_down() || health.report.is_some())?;
-            down_nodes.extend(health.is_down().then_some(node.id));
+            capacities.extend(health.get_current_report().map(|report| (node.id, report.capacity)));
         }
-        Some(down_nodes)
+        Some(capacities)
     }
 
     fn list_updates(&self, ledger: &Ledger) -> Vec<Operation> {

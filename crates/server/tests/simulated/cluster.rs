@@ -136,11 +136,16 @@ impl TestCluster {
 
     /// Starts a new node, or restarts one on its disk.
     pub async fn start_node(&self, index: u32) {
+        self.start_node_with_capacity(index, None).await;
+    }
+
+    pub async fn start_node_with_capacity(&self, index: u32, capacity: Option<Capacity>) {
         let previous = self.nodes.lock().remove(&index).inspect(|node| node.process.crash());
         let disk = previous.map_or_else(|| self.simulation.create_disk(), |node| node.disk);
         let (spec, mut nodes) = (self.options.create_node_spec(index), self.options.list_node_specs());
         nodes.extend((index >= self.options.node_count).then(|| spec.clone()));
-        let config = NodeConfig { resources: self.options.resources.clone(), ..build_node_config(spec.id, nodes) };
+        let config =
+            NodeConfig { capacity, resources: self.options.resources.clone(), ..build_node_config(spec.id, nodes) };
         let (process, node) = test_cluster::start_node(
             &self.simulation,
             &self.network,

@@ -73,6 +73,25 @@ fn added_nodes_take_stripes_and_votes() {
 }
 
 #[test]
+fn stripes_follow_the_capacity_that_a_node_is_restarted_with() {
+    run_with_cluster(create_options(6, 0), async |cluster| {
+        run_rounds_during(&cluster, async {
+            // The nodes share 27 replicas, and the planner is greedy, so it can end one stripe from the exact share.
+            for (percent, expected_count) in [(20, 1), (250, 9)] {
+                let capacity = Some(percent.try_into().unwrap());
+                cluster.start_node_with_capacity(5, capacity).await;
+                let has_share = |status: &ClusterStatus| {
+                    status.nodes[5].capacity == capacity && status.nodes[5].stripe_count.abs_diff(expected_count) <= 1
+                };
+                cluster.wait_for_status(&format!("node 5 to hold {expected_count} stripes"), has_share).await;
+                wait_for_holders(&cluster, &[0, 1, 2, 3, 4, 5]).await;
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
 fn single_node_grows_into_a_cluster_that_survives_its_loss() {
     run_with_cluster(create_options(1, 0), async |cluster| {
         run_rounds_during(&cluster, async {
