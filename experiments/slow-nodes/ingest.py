@@ -107,7 +107,8 @@ def print_round(
     longest_phases = " ".join(f"{it} {max(decision[f'{it}_seconds'] for decision in decisions):.1f}" for it in PHASES)
     print(
         f"{rate:.2f} MB/s, {rate * 3 * 8 / sum(link_mbps):.0%} of a third of all links, {duration:.1f} s "
-        f"({longest_phases}); sent {sent_bytes / encoded_bytes:.2f}x, nodes received {sum(inbound_bytes) / encoded_bytes:.2f}x, "
+        f"({longest_phases}); sites sent {sent_bytes / encoded_bytes:.2f}x, "
+        f"nodes received {sum(inbound_bytes) / encoded_bytes:.2f}x, "
         f"the busiest {max(inbound_bytes) * arguments.nodes / 3 / encoded_bytes:.2f}x an equal share, "
         f"{get_idle_cores(samples[0], samples[-1]):.1f} idle cores, {late_sync_count} late syncs"
     )
