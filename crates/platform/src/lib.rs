@@ -9,6 +9,7 @@ pub mod file_system;
 mod https;
 mod os_file_system;
 pub mod process;
+mod scheduler;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 pub mod transport;
@@ -19,4 +20,5 @@ pub use https::{
     HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape, ServerTls, raise_open_file_limit, serve_https,
 };
 pub use os_file_system::OsFileSystem;
+pub use scheduler::{build_worker_pool, run_with_scheduler};
 pub use transport::{Lane, TransferProgress, Transport, TransportError};

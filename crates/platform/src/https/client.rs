@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use super::connector::{Connection, Connector};
 use super::request_body::RequestBody;
 use super::{HttpsSetupError, Link, describe_error};
+use crate::scheduler::spawn_on_main_thread;
 use crate::{Lane, TransferProgress, Transport, TransportError};
 
 const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
@@ -86,14 +87,16 @@ impl HttpsTransport {
             return attempt.clone();
         }
         let (connector, uri) = (self.connector.clone(), uri.clone());
-        let attempt = async move {
+        // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
+        let task = spawn_on_main_thread(async move {
             Ok(match connector.open_connection(&uri).await? {
                 Connection::Http2(sender) => Session::Http2(sender),
                 Connection::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![sender]))),
             })
-        };
+        });
+        let attempt = task.map(|result| result.unwrap_or_else(|error| Err(TransportError::Connect(error.to_string()))));
         let attempt = attempt.boxed().shared();
-        // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
+        // `is_usable` sees a result only once the attempt has been polled.
         tokio::spawn(attempt.clone().map(drop));
         sessions.insert(key, attempt.clone());
         attempt

@@ -12,7 +12,7 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
 use tokio::net::TcpStream;
@@ -24,6 +24,7 @@ use super::socket::ByteStream;
 use super::tls::{ALPN_HTTP2, ReloadingConfig, SEND_BUFFER_BYTES, load_client_config};
 use super::{HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES, describe_error};
 use crate::TransportError;
+use crate::scheduler::MovableExecutor;
 
 /// Responses are read as they arrive, so a large window costs no memory.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -100,7 +101,7 @@ impl Connector {
             tokio::spawn(connection);
             return Ok(Connection::Http1(sender));
         }
-        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+        let (sender, connection) = http2::Builder::new(MovableExecutor)
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -12,21 +12,24 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::ConnectInfo;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::Socket;
 use super::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES, load_server_config};
 use super::{HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
+use crate::scheduler::{MovableExecutor, spawn_movable};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Closes a connection that has sent no request, and an idle HTTP/1.1 connection.
@@ -77,11 +80,11 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
     socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG).map_err(HttpsSetupError::Listener)?;
     // A quarter of the file descriptors stay available for the disk and for outgoing connections.
     let max_connection_count = MAX_CONNECTION_COUNT.min(raise_open_file_limit() / 4 * 3) as usize;
-    let mut connections = JoinSet::new();
+    let mut connections = FuturesUnordered::new();
     loop {
         tokio::select! {
             biased;
-            Some(_) = connections.join_next() => {}
+            Some(_) = connections.next() => {}
             accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((stream, address)) => {
                     let limits = match (is_peer_port, connections.len() < MAX_LARGE_FRAME_CONNECTION_COUNT) {
@@ -90,11 +93,12 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
                         (false, false) => SMALL_FRAME_SITE_LIMITS,
                     };
                     let connection = serve_connection(stream, address, tls.get_config(), router.clone(), limits);
-                    connections.spawn(async move {
+                    let task = spawn_movable(async move {
                         if let Err(error) = connection.await {
                             tracing::debug!(%address, error = describe_error(&*error), "connection failed");
                         }
                     });
+                    connections.push(AbortOnDropHandle::new(task));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -145,7 +149,7 @@ async fn serve_connection(
             .serve_connection(TokioIo::new(stream), service)
             .await?);
     }
-    let connection = http2::Builder::new(TokioExecutor::new())
+    let connection = http2::Builder::new(MovableExecutor)
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(limits.connection_window_bytes)
