@@ -108,6 +108,5 @@ confirm. A node at 40 sites is idle between packets, and each chunk passes 1 MB 
 1 MB cache. Consistent with that, the same commit on the same 12 cores takes **9.3 to 10.8 s/GB when 100 unthrottled sites
 saturate them**, against about 20 at 40 throttled sites.
 
-The roofline's work is 3.5 s/GB on this processor, so the 7.7 s target is not beyond the hardware. It is beyond this
-design at this load: the best option reached 17 s. What remains untried is a different data path, with single-threaded
-runtimes that share nothing and replication without HTTP/2.
+The roofline's work is 3.5 s/GB on this processor, but that ignores the kernel. cpu-floor.md measures the real floor with a
+prototype, and node-scheduler.md has what the product then gained.

@@ -1,7 +1,7 @@
 //! Runs a node's tasks on its main thread while that thread keeps up, and on a pool of workers while it does not.
 //!
 //! A work-stealing pool wakes a second thread for most events, and moves tasks away from their cached data. One thread
-//! needs less CPU time for the same work, but cannot carry a burst. journal/node-efficiency.md has the measurements.
+//! needs less CPU time for the same work, but cannot carry a burst. journal/node-scheduler.md has the measurements.
 //!
 //! Invariant: aborting a task drops its future, and a panic reaches its `JoinHandle`, on either runtime.
 
