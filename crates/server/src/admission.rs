@@ -30,6 +30,9 @@ const LEDGER_WAIT_BYTES: u64 = 32 << 20;
 const UPLOAD_SETTING: &str = "upload_memory_bytes";
 const DOWNLOAD_SETTING: &str = "download_memory_bytes";
 const MIN_RETRY_AFTER_MS: u64 = 50;
+/// 20 Mbps. A site sends up to 0.5 MB of a body before its refusal arrives, so it should not retry a large one sooner
+/// than its link could have carried it.
+const RETRY_BYTES_PER_MS: u64 = 2500;
 const RESERVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RESERVE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -112,23 +115,29 @@ impl ByteBudget {
     }
 
     pub fn is_half_free(&self) -> bool {
-        self.get_reserved_bytes() <= self.capacity_bytes / 2
+        let usage = self.usage.lock();
+        usage.total_bytes <= self.get_free_bytes(&usage).0
+    }
+
+    /// Returns the bytes that may still be reserved, and the name of the limit that determines them.
+    fn get_free_bytes(&self, usage: &BudgetUsage) -> (u64, &'static str) {
+        let shared_bytes = (self.get_admissible_bytes)().max(GUARANTEED_BYTES.saturating_sub(usage.total_bytes));
+        (self.capacity_bytes - usage.total_bytes, self.name).min((shared_bytes, "buffer_memory_bytes"))
     }
 
     /// An account's first reservation may exceed its share, so that every site progresses while any memory is free.
     pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
         let mut usage = self.usage.lock();
-        let shared_bytes = (self.get_admissible_bytes)().max(GUARANTEED_BYTES.saturating_sub(usage.total_bytes));
-        let (free_bytes, limit_name) =
-            (self.capacity_bytes - usage.total_bytes, self.name).min((shared_bytes, "buffer_memory_bytes"));
+        let (free_bytes, limit_name) = self.get_free_bytes(&usage);
         let limit_bytes = match usage.account_bytes.get(account) {
             Some(held_bytes) => (free_bytes / SHARE_DIVISOR).saturating_sub(*held_bytes),
             None => free_bytes,
         };
         if size_bytes > limit_bytes {
             let message = format!("account {account} has exhausted its share of this node's {limit_name}");
-            let retry_after_ms = MIN_RETRY_AFTER_MS + generate_random_u64() % (2 * MIN_RETRY_AFTER_MS);
+            let min_retry_after_ms = MIN_RETRY_AFTER_MS.max(size_bytes / RETRY_BYTES_PER_MS);
+            let retry_after_ms = min_retry_after_ms + generate_random_u64() % (2 * min_retry_after_ms);
             return Err(ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms));
         }
         usage.total_bytes += size_bytes;
@@ -228,6 +237,7 @@ mod tests {
         let reserve = |index| budget.try_reserve_bytes(&format!("site-{index}").into(), CHUNK_BYTES);
         let results: Vec<_> = (0..100).map(reserve).collect();
         assert_eq!(budget.get_reserved_bytes(), GUARANTEED_BYTES);
+        assert!(!budget.is_half_free());
         assert!(results[99].as_ref().is_err_and(|error| error.message.contains("buffer_memory_bytes")));
     }
 

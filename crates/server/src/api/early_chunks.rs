@@ -4,7 +4,7 @@
 //! - An early chunk is only in this node's memory until a pending manifest of the same site has its nonce. It then
 //!   takes the path of any other chunk, with the same checks.
 //! - The response promises nothing, so dropping an early chunk costs time only.
-//! - An early chunk is admitted only while half of `upload_memory_bytes` is free.
+//! - An early chunk is admitted only while half of the memory for request bodies is free.
 
 use std::sync::Arc;
 use std::time::Duration;
