@@ -21,6 +21,19 @@ pub fn choose_subset<T: Clone>(simulation: &Simulation, items: &[T], probability
     items.iter().filter(|_| simulation.choose_bool(probability)).cloned().collect()
 }
 
+fn choose_resources(simulation: &Simulation) -> NodeResources {
+    // The small sizes hold a few stripes, so that the others are summed at the close, or evicted from the cache.
+    let sizes = [(0, 1 << 30), (1000, 2000), (1 << 30, 1 << 30), (1 << 30, 2000)];
+    let (sum_memory_bytes, buffer_memory_bytes) = choose_item(simulation, &sizes);
+    NodeResources {
+        sum_memory_bytes,
+        buffer_memory_bytes,
+        reserved_disk_bytes: 32 << 10,
+        repair_bytes_per_second: choose_item(simulation, &[2000, 200 << 20]),
+        ..NodeResources::default()
+    }
+}
+
 pub fn choose_policy(simulation: &Simulation) -> MergePolicy {
     MergePolicy {
         gate_weighting: choose_item(simulation, &[GateWeighting::PerRow, GateWeighting::PerRow, GateWeighting::Total]),
@@ -68,12 +81,7 @@ impl Scenario {
                 replace_node_after: choose_millis(&[500, 2000, 10_000]),
                 ..Settings::default()
             },
-            resources: NodeResources {
-                sum_memory_bytes: choose_item(simulation, &[0, 1000, 1 << 30, 1 << 30]),
-                reserved_disk_bytes: 32 << 10,
-                repair_bytes_per_second: choose_item(simulation, &[2000, 200 << 20]),
-                ..NodeResources::default()
-            },
+            resources: choose_resources(simulation),
             tuning: NodeTuning {
                 consensus: Tuning {
                     // Heartbeats at the default interval are half of all messages.
