@@ -2,15 +2,19 @@
 //!
 //! A node allocates chunk-sized buffers on one thread and frees them on another. Per-thread heaps each grow to their own
 //! peak, which doubles the resident memory. A single heap does not, but small objects would contend for its lock.
-//! journal/round-speed.md has the measurements.
+//! journal/round-speed.md has the measurements. Stripe-sized buffers stay out of the heap; see [`crate::buffer_pool`].
 //!
 //! Invariant: the size of a block alone determines which allocator owns it.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 
 use mimalloc::MiMalloc;
 
+use crate::buffer_pool::{BufferPool, move_block};
+
 const MAX_SMALL_BYTES: usize = 8 << 10;
+
+static BUFFERS: BufferPool = BufferPool::new();
 
 struct SplitAllocator;
 
@@ -23,7 +27,7 @@ pub fn configure_shared_heap() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (parameter, value) in [
         (libc::M_ARENA_MAX, 1),
-        (libc::M_MMAP_THRESHOLD, 32 << 20),
+        (libc::M_MMAP_THRESHOLD, crate::buffer_pool::MIN_BLOCK_BYTES as i32),
         (libc::M_TRIM_THRESHOLD, 256 << 20),
         (libc::M_TOP_PAD, 4 << 20),
     ] {
@@ -40,34 +44,29 @@ fn is_small(size_bytes: usize) -> bool {
 unsafe impl GlobalAlloc for SplitAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's contract is that of both allocators.
-        unsafe { if is_small(layout.size()) { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        unsafe { if is_small(layout.size()) { MiMalloc.alloc(layout) } else { BUFFERS.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's contract is that of both allocators.
-        unsafe { if is_small(layout.size()) { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+        unsafe { if is_small(layout.size()) { MiMalloc.alloc_zeroed(layout) } else { BUFFERS.alloc_zeroed(layout) } }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: `layout.size()` selects the owner of `block`.
-        unsafe { if is_small(layout.size()) { MiMalloc.dealloc(block, layout) } else { System.dealloc(block, layout) } }
+        unsafe {
+            if is_small(layout.size()) { MiMalloc.dealloc(block, layout) } else { BUFFERS.dealloc(block, layout) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: `layout.size()` selects the owner of `block`, and the caller guarantees that `new_size` is valid for
-        // the alignment. A block that changes its owner is copied into a new, disjoint one, up to the smaller size.
+        // the alignment.
         unsafe {
             match (is_small(layout.size()), is_small(new_size)) {
                 (true, true) => MiMalloc.realloc(block, layout, new_size),
-                (false, false) => System.realloc(block, layout, new_size),
-                _ => {
-                    let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-                    if !new_block.is_null() {
-                        new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                        self.dealloc(block, layout);
-                    }
-                    new_block
-                }
+                (false, false) => BUFFERS.realloc(block, layout, new_size),
+                _ => move_block(self, block, layout, new_size),
             }
         }
     }

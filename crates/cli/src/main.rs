@@ -4,6 +4,7 @@
 
 mod admin_options;
 mod allocator;
+mod buffer_pool;
 mod commands;
 mod context;
 mod describe;
