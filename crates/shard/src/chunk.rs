@@ -10,6 +10,9 @@ use moefed_protocol::{ApiError, ChunkInfo, Manifest, ModelLayout, StripeIndex, S
 use crate::blobs::{BlobId, Blobs};
 use crate::ledger_view::HeldStripes;
 
+/// A longer decode buffer is not kept, because each of the many threads for blocking work would keep one.
+const MAX_REUSED_PARAMETER_COUNT: usize = 128 << 10;
+
 thread_local! {
     /// Reused, so that decoding touches no fresh pages. The decoder overwrites all of it.
     static DECODE_BUFFER: RefCell<Vec<f32>> = const { RefCell::new(Vec::new()) };
@@ -69,7 +72,11 @@ impl Chunk {
             let deltas = &mut buffer[..parameter_count];
             moefed_codec::decode_delta(&encoded, base.as_deref(), deltas).map(|()| consume(deltas))
         };
-        let result = run_sized_compute(4 * parameter_count, move || DECODE_BUFFER.with_borrow_mut(decode)).await;
+        let result = run_sized_compute(4 * parameter_count, move || match parameter_count {
+            ..=MAX_REUSED_PARAMETER_COUNT => DECODE_BUFFER.with_borrow_mut(decode),
+            _ => decode(&mut Vec::new()),
+        })
+        .await;
         result
             .map_err(|error| ApiError::invalid_input(format!("cannot decode {} of {group}: {error}", self.get_blob())))
     }
