@@ -20,7 +20,7 @@ LAGGING_BYTES_PER_SECOND = 4_000_000
 REQUIRED_BYTES_PER_SECOND = 16_000_000
 # More than a command's handshakes and JSON requests, and less than any chunk of an expert.
 MIN_UPLOAD_BYTES = 100_000
-KILL_POINTS = ["timer", "spool", "first_chunk", "upload", "commit"]
+KILL_POINTS = ["timer", "early_chunk", "spool", "first_chunk", "upload", "commit"]
 RECOVERIES = ["resume", "resume", "resume_next_round", "lose_spool", "lose_state", "retrain"]
 NODE_FAULTS = [[], [], ["slow"], ["killed"], ["slow", "killed"]]
 
@@ -104,13 +104,26 @@ class LargeSite(Site):
         def get_spooled_bytes():
             return sum(size for name, size in self.get_spool_sizes().items() if name not in old_files)
 
+        early_bytes = 0
+
+        def has_sent_from_spool(min_bytes):
+            """Leave out the early chunks, which are sent before the begin and while the spool is empty."""
+            nonlocal early_bytes
+            sent_bytes = get_sent_bytes()
+            if not get_spooled_bytes():
+                early_bytes = sent_bytes
+            return sent_bytes - early_bytes > min_bytes
+
         should_kill = {
             None: None,
             "timer": create_kill_timer(fraction**2),
+            "early_chunk": lambda _: get_sent_bytes() > MIN_UPLOAD_BYTES + fraction * 5e6,
             "spool": lambda _: get_spooled_bytes() > fraction * 30e6,
-            "first_bytes": lambda _: get_sent_bytes() > MIN_UPLOAD_BYTES,
-            "first_chunk": lambda _: get_sent_bytes() > MIN_UPLOAD_BYTES + fraction * 5e6,
-            "upload": lambda _: get_sent_bytes() > max(MIN_UPLOAD_BYTES, fraction * get_spooled_bytes()),
+            "first_bytes": lambda _: has_sent_from_spool(MIN_UPLOAD_BYTES),
+            "first_chunk": lambda _: has_sent_from_spool(MIN_UPLOAD_BYTES + fraction * 5e6),
+            "upload": lambda _: (
+                has_sent_from_spool(MIN_UPLOAD_BYTES) and get_sent_bytes() > fraction * get_spooled_bytes()
+            ),
             "commit": lambda _: get_sent_bytes() > max(30e6, (0.9 + 0.1 * fraction) * get_spooled_bytes()),
         }[kill_point]
         with restrict_to_one_core(self.random) if kill_point else contextlib.nullcontext():
