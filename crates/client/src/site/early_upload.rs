@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::connection::{Connection, Direction, Request};
 use crate::{ClientError, Result};
 
-/// The f32 bytes of the early chunks, which stay in memory until they are sent. Encoded, they last 9 s at 20 Mbps.
+/// The f32 bytes of the early chunks, which stay in memory until they are sent. Encoded, they last 8.7 s at 20 Mbps.
 const MAX_EARLY_BYTES: usize = 32 << 20;
 /// At most one stripe in this many is sent early, so that a fast link's commit does not overtake their replication.
 const STRIPES_PER_EARLY_CHUNK: usize = 8;
