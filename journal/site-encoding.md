@@ -139,6 +139,8 @@ about 0.1 s, hence the negative values. Three alternating runs each; the range c
 | Two, evicted, with one deltas file | 2.62 to 3.35 | -0.02 to 0.03 |
 | Four, cached, two of them with their state on tmpfs | 1.49 to 2.85 | -0.03 to 0.13 |
 
+A fourth pair of runs, an hour later, gave 1.37, 7.25, 4.01 and 5.05 s before for the worst site of each row, and at most 0.17 s after.
+
 Whole verified rounds of `moefed simulate`, with two such sites, which is what the disk allowed. Links were 40 and 200 Mbps to
 fit the time, with a 30 ms round trip. Deltas and bases were evicted. Each cell is the worse site of three alternating runs.
 
@@ -160,7 +162,7 @@ machines was not repeated.**
 
 ### What it costs
 
-- **Memory.** A site's peak rose from 57 to 63 MB to 75 to 85 MB. A node holds early chunks within `upload_memory_bytes`, and
+- **Memory.** A site's peak rose from 57 to 63 MB to 75 to 86 MB. A node holds early chunks within `upload_memory_bytes`, and
   admits them only while half of it is free. The nodes' peak rose by 12 to 33 MB, of 3.56 GB.
 - **Node CPU and bytes.** 76 to 96 CPU seconds a round before, and 84 to 103 after: the ranges overlap, and three runs cannot
   resolve less. The sites sent the same 2,098 MB.
