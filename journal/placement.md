@@ -37,7 +37,8 @@ replicas in one zone, an even spread of the stripe's own expert, and an even tot
 
 The first balancing rule moved a replica from any node that held two more than the target. Adding a thirteenth node took
 411 moves to give it 236 replicas: the first set of every expert was drained, and then refilled from the others. Taking
-only from the fullest node of a zone gives exactly 236.
+only from the fullest node of a zone gives exactly 236. The table is for that rule; ingest-scaling.md has its successor, which
+also follows the nodes' capacities.
 
 | Nodes, zones | A node fails: moves, then sets | It returns: moves, then sets | A node is added: moves for replicas, then sets |
 |---|---|---|---|

@@ -127,8 +127,8 @@ to gain is the slow nodes' idle outbound links, and placement by speed.
 Three nodes had a second-slowest link of 245 MB/s, and each larger cluster had a replica set at 152 to 158. Every submission uses
 every set, so the links' own limit scales at 62 to 64% of linear. The runs reached 62, 76, 80, 64 and 48% of that limit on 3 to 48
 nodes. On 48 nodes all 25 site machines finished within 0.5 s of each other, whatever their own link, so a shared part paces the
-run. A set moved about 82 MB/s. I did not profile the slowest, whose tunnel competes with the node for its cores.
-Capacity-weighted placement could raise the limit, and was not built.
+run. A set moved about 82 MB/s. Sites sent 4 to 8% of their bytes twice. ingest-scaling.md traces such repeats to the slowest
+sets, and adds placement by capacity.
 
 ### Full size
 

@@ -74,7 +74,7 @@ three runs after. The links' counters were at their limits throughout the peaks.
 
 - Sites avoid a slow node for downloads too, although its outbound link is then idle. If its two partners are saturated, that
   wastes up to a third of the replica set's outbound rate. A node that is behind often lacks the new weights anyway.
-- Placement ignores speed. Two slow nodes in one replica set delay every submission.
+- Two slow nodes in one replica set delay every submission, unless they are given lower capacities (ingest-scaling.md).
 - A site behind a load balancer cannot choose its node. Other nodes forward around the slow one, but if the site is routed to
   it, only the ordinary hedge helps.
 - A slow disk takes the same path as a slow inbound link, but only the link was measured.
