@@ -15,7 +15,7 @@ lane, so that Raft never waits behind a chunk; errors that name their stage; and
 |---|---|---|
 | Stream window | 5 MiB | The largest chunk needs no window update. The default of 1 MiB allows 28 Mbps at 300 ms. |
 | Connection window | 8 MiB from sites, 64 MiB otherwise | It costs memory only while a handler leaves a body unread. |
-| Frame | 64 KiB from sites, 256 KiB otherwise | The receiver keeps a buffer of one frame per connection. |
+| Frame | 64 KiB from sites (16 KiB beyond 256 connections; node-memory.md), 256 KiB otherwise | The receiver keeps a buffer of one frame per connection. |
 | `TCP_NOTSENT_LOWAT` | 256 KiB | Otherwise a ping waits behind 4 MB of send buffer, which is 32 s at 1 Mbps. |
 | Ping interval and timeout | 3 s between nodes, 15 s from sites | After a partition TCP backs off for as long as the partition lasted; a new connection does not. |
 

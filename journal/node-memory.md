@@ -1,6 +1,116 @@
 # A node's memory beyond its sums
 
-## One capacity for the cache and request bodies
+The target is the sums plus 512 MB, at any number of sites. At 400 sites a node took 495 to 613 MB, for no known reason.
+
+**Buffers and requests are now bounded by construction. Connections and the records of chunks are not:** they grow with
+the sites, and 2,000 sites on five nodes miss the target in their third round.
+
+All runs shared 10 cores between nodes and sites, on a 32-core machine with a load average of 40 to 110. Node data was on
+tmpfs, builds had no LTO, and every run was verified. Times are therefore noisy, and most rows overload the cores.
+"Before" is 151a29d with the fix of the node load, and "after" is d72f4a6 or a few unrelated commits earlier.
+
+| Peak resident MB beyond the sums; one figure a run | Before | After |
+|---|---|---|
+| `deadline-burst`, 100 sites, two rounds | 404, 431, 418 | 398, 399, 427 |
+| 100 sites, unthrottled, three rounds | 450, 458, 463 | 449, 436 |
+| 400 sites, one round | 518*, 471* | 432 |
+| 400 sites, 512 experts of 500 KB, two rounds | 552 | 482 |
+| 2 MB stripes, 400 sites on five nodes, three experts of 8 MB each | 684 | 406 |
+| 2 MB stripes, 100 of 400 sites on three nodes, as many a node as 400 on twelve | 599, 565 | 344, 341 |
+| 1,500 sites, experts of 128 KB, one round | 674*, 907* | 434*, on 0116dfe |
+| 2,000 sites, experts of 32 KB, two rounds | not run | 437, on 0116dfe |
+| The same, three rounds | not run | **546** |
+| 1,000 sites that read nothing, on one node | 718 | 232, on 0116dfe |
+| 1,000 sites that read 100 KB/s each, on one node | 961 | 235, on 0116dfe |
+
+\* With the heap profiler, which takes some memory itself. The benchmark's own case, two rounds of 400 sites with 1 MB
+experts, needed more space than I had.
+
+## Causes
+
+`experiments/node_memory/heap-profile.patch`, on d72f4a6, records the call stack of every live buffer, and
+`summarize_heap.py` groups them. My first profile was taken at the peak resident set. It showed 174 MB free in the heap, and
+I took that for fragmentation. But the heap never shrinks, so that moment is usually long after the cause. At the peak of
+*live* bytes, the heap was only 20 to 50 MB larger than its contents. I then told myself that fragmentation did not
+matter, which was wrong too: it does with 2 MB stripes, which no benchmark has.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The future of a download was 73 KB, and that of each request from a peer 36 KB. Each nested `get_or_load` embedded its argument several times | 5,788 downloads waited for the ledger: 422 MB | A load is boxed, on a miss only. Both are under 4 KiB |
+| Nothing limited the requests that wait for the ledger or for memory | 6,747 read barriers: 69 MB | Both have limits, and a waiting body counts as an upload |
+| A response kept its buffer after the eviction, up to `download_memory_bytes` (512 MiB) | The two rows with slow readers | An entry is pinned while it is referenced, and requests are admitted by what is pinned or reserved |
+| Each chunk or download that waited for a core had loaded its stripes | From the code; not seen in a profile | 32 MiB for decoding and 32 MiB for encoding |
+| A connection's frame buffer grows to 110 KB, and its TLS buffer to 128 KB | 27 MB in 246 frame buffers at 400 sites | 16 KiB frames beyond 256 connections |
+| Every thread of the blocking pool kept a decode buffer | 31 and 52 buffers of 2 MB | Only buffers up to 512 KiB are kept |
+| Gaps that 1.3 MB chunks leave between connection buffers do not fit 2 MB of weights | The heap grew from 318 to 442 MB while under 300 MB were live | `cli/src/buffer_pool.rs` |
+
+I cannot say which of these gave the benchmark's 613 MB. The first two fit best, because they appear only when a node
+lags behind the ledger, and that run was overloaded.
+
+The benchmark's figure for the sums is right: it subtracts 307.5 MB, and two profiles had 307.8 and 307.4 MB.
+
+## What each step gained
+
+| Cumulative, one run each | 2 MB stripes, 400 sites | 1,500 sites* | 100 unthrottled |
+|---|---|---|---|
+| Before | 684 | 674, 907 | 450 |
+| Pinning, admission and small futures, with 256 MiB | | 511 | |
+| Connection buffers | | | 462 |
+| 224 MiB | 581 | 434 | |
+| A retry hint that grows with the body | 512* | | |
+| *Each sum in its own mapping; not kept* | *558, 559* | | *419* |
+| The buffer pool | 477 | | 436 |
+| No large decode buffers | 406 | | 449, 436 |
+
+- **Sums in their own mappings** was a wrong guess at the 166 MB of gaps, and made things worse: the sums had been filling
+  some of them. It is `experiments/node_memory/mapped-sums.patch`. It may be the better choice for small stripes.
+- **The retry hint.** A site has sent about 0.5 MB of a chunk when its refusal arrives. With full nodes and 1.3 MB chunks,
+  uploads took 53 bits a parameter before, and 67 with the lower limit. With the longer hint they take 32 to 36, and the
+  round 31 to 38 s instead of 57. The rest needs a site that shrinks its window.
+
+## What it costs
+
+| Alternating runs | Before | After |
+|---|---|---|
+| `deadline-burst`: close to publish, s | 0.27, 0.25; 0.51, 0.49; 0.24, 0.24 | 0.23, 0.32; 0.22, 0.21; **0.87, 0.77** |
+| p99 overhead, s | 2.9, 1.4; 3.6, 3.8; 3.0, 2.6 | 2.9, 1.7; 2.7, 1.2; **5.3, 4.7** |
+| On time | 100%, 100%, 99% | 100%, 100%, **88%** |
+| CPU s/GB | 22.2, 22.5, 22.3 | 22.4, 22.9, 22.1 |
+| 100 sites unthrottled: mean round, s | 6.8, 7.2 | 6.7, 7.5 |
+| CPU s/GB | 13.7, 14.2 | 13.5, 14.5 |
+| 2 MB stripes, 100 of 400 sites: p99 overhead, s | 2.4, 2.8; 2.9, 2.8 | **3.3**, 2.6; **3.4**, 2.7 |
+| Refused requests | 247, 213 | 381, 459 |
+
+The last three `deadline-burst` runs were slow with both builds, while the machine's load rose. I did not separate that
+from the change. An early pair showed 12.3 and 10.5 CPU s/GB, and the later ones did not confirm that gain.
+
+Two costs are real:
+
+- Uploads of 400 sites get about 135 MB, where they took 150 to 160. The first round's p99 was 0.5 to 0.9 s worse in both pairs.
+- **Fewer slow readers fill a node.** One site holds at most an eighth of the free memory, but 40 to 120 different 2 MB
+  stripes fill all of it, where 256 responses did before. 1,000 readers at 100 KB/s completed 329 downloads instead of
+  1,515, and a fast site got none, as good as before (3). Uploads and publication go on. With 140 stalled readers, the fast
+  site waited for the 30 s timeout of their connections, and then ran at 270 downloads a second.
+  `experiments/node_memory/stalled_readers.py` measures this.
+
+## Not done
+
+- **Streaming responses from the store** when memory is short. A slow reader would hold about 90 KB instead of a stripe. It
+  needs unverified range reads, and a thread wake-up for each frame.
+- **A constant bound on connections.** Each takes about 55 KB, mostly fixed buffers of h2 and rustls, and under overload
+  a site opens two to every node. Closing idle ones does not lower the peak, when all are in use, and leaving sites in the
+  accept queue would make them declare the node down.
+- The limits of merges, repair and the peers' windows are fixed, but their sum with a full buffer memory exceeds the
+  target. No run reached them all at once.
+
+## The node load of `deadline-burst`
+
+It read up to 1.37 times the mean because the simulator took each node's count from a scan that could precede the last
+commits. In one run the old build reported 20, 45, 21, 45 and 29 MB for a round, or 1.41. Four runs of the same workload
+that waited for a scan after the publication all reported 44, 45, 46, 45 and 43 MB, or 1.02. In two overloaded runs, two or
+three nodes reported no such scan for the first round, and were left out of its figure.
+
+## The earlier step: one capacity for the cache and request bodies
 
 The weights cache (160 MiB), the download cache (64 MiB) and request bodies (192 MiB, plus the peers' windows) were
 bounded separately. They now share one capacity: a body evicts entries before it is allocated, down to a quarter.
@@ -15,7 +125,4 @@ The smaller capacity made no clear difference to the close (0.56 and 0.54 s agai
 With 288 MiB at 400 sites, a histogram of live allocations showed 310 MB in the cache and in flight, 25 MB of batch buffers,
 35 MB of connection buffers, 35 MB free within the heap, and 100 to 115 MB of small objects, stacks and code.
 
-**The bound does not hold by construction.** The second run at 400 sites missed it. It was on a later commit, and I have not
-found the cause. Three things are outside the capacity: connections, responses that a site is still reading after their
-entry was evicted, and bodies beyond three quarters of it. The next step is to count a response until its last reference
-is dropped.
+The second run at 400 sites missed the target, and the benchmark later read 613 MB. That was the problem above.
