@@ -50,7 +50,9 @@ impl fmt::Debug for Token {
 pub struct NodeResources {
     /// Memory for running sums, at 16 bytes a parameter. Stripes beyond it are summed when their round closes.
     pub sum_memory_bytes: u64,
-    /// Memory for the cache, request bodies and responses together, less 128 KiB for each site.
+    /// Memory for the cache, request bodies and responses together, less 128 KiB for each site. The default is not
+    /// written, because earlier releases refuse a file with this key.
+    #[serde(skip_serializing_if = "is_default_buffer_memory")]
     pub buffer_memory_bytes: u64,
     /// Memory for request bodies. Uploads beyond it are refused with a retry hint.
     pub upload_memory_bytes: u64,
@@ -63,6 +65,10 @@ pub struct NodeResources {
     pub repair_bytes_per_second: u64,
     /// The rate at which stored data is read back and verified.
     pub scrub_bytes_per_second: u64,
+}
+
+fn is_default_buffer_memory(size_bytes: &u64) -> bool {
+    *size_bytes == NodeResources::default().buffer_memory_bytes
 }
 
 impl Default for NodeResources {

@@ -81,6 +81,20 @@ fn capacity_can_be_set_later_and_only_its_node_gets_the_key() {
     assert_eq!(load_config::<NodeConfig>(output.join("nodes/b/node.toml")).unwrap().capacity, 50.try_into().ok());
 }
 
+/// Builds from before this setting refuse a file with its key.
+#[test]
+fn buffer_memory_is_written_only_if_it_differs_from_the_default() {
+    let directory = tempfile::tempdir().unwrap();
+    let (output, nodes) = (directory.path().join("output"), describe_nodes(&["a", "b", "c"]));
+    provision(directory.path(), &nodes, &[]).unwrap();
+    for path in ["authority/inventory.toml", "nodes/a/node.toml"] {
+        assert!(!fs::read_to_string(output.join(path)).unwrap().contains("buffer_memory_bytes"), "{path}");
+    }
+    provision(directory.path(), &format!("[resources]\nbuffer_memory_bytes = 1000\n{nodes}"), &[]).unwrap();
+    let config: NodeConfig = load_config(output.join("nodes/a/node.toml")).unwrap();
+    assert_eq!(config.resources.buffer_memory_bytes, 1000);
+}
+
 #[test]
 fn renewal_changes_only_the_certificates_of_the_named_node() {
     let directory = tempfile::tempdir().unwrap();
