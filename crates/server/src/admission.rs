@@ -100,6 +100,12 @@ pub(crate) struct Reservation {
     size_bytes: u64,
 }
 
+/// Returns the delay after the refusal of a request whose body has `body_bytes`.
+fn choose_retry_hint_ms(body_bytes: u64) -> u64 {
+    let min_hint_ms = MIN_RETRY_AFTER_MS.max(body_bytes / RETRY_BYTES_PER_MS);
+    min_hint_ms + generate_random_u64() % (2 * min_hint_ms)
+}
+
 impl ByteBudget {
     fn new(
         name: &'static str,
@@ -132,13 +138,15 @@ impl ByteBudget {
         let (free_bytes, limit_name) = self.get_free_bytes(&usage);
         let limit_bytes = match usage.account_bytes.get(account) {
             Some(held_bytes) => (free_bytes / SHARE_DIVISOR).saturating_sub(*held_bytes),
+            // A body of 64 MiB may exceed all of a small buffer memory, and would otherwise be refused forever.
+            None if usage.total_bytes == 0 => self.capacity_bytes,
             None => free_bytes,
         };
         if size_bytes > limit_bytes {
             let message = format!("account {account} has exhausted its share of this node's {limit_name}");
-            let min_retry_after_ms = MIN_RETRY_AFTER_MS.max(size_bytes / RETRY_BYTES_PER_MS);
-            let retry_after_ms = min_retry_after_ms + generate_random_u64() % (2 * min_retry_after_ms);
-            return Err(ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms));
+            return Err(
+                ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(choose_retry_hint_ms(size_bytes))
+            );
         }
         usage.total_bytes += size_bytes;
         *usage.account_bytes.entry(account.clone()).or_default() += size_bytes;
@@ -156,7 +164,7 @@ impl ByteBudget {
         loop {
             match self.try_reserve_bytes(account, size_bytes) {
                 Err(_) if waiter_permit.is_ok() && Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
-                result => return result,
+                result => return result.map_err(|error| error.with_retry_after_ms(choose_retry_hint_ms(0))),
             }
         }
     }
@@ -205,6 +213,7 @@ impl RateLimiter {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use moefed_protocol::limits::MAX_GENESIS_BYTES;
 
     use super::*;
 
@@ -239,6 +248,25 @@ mod tests {
         assert_eq!(budget.get_reserved_bytes(), GUARANTEED_BYTES);
         assert!(!budget.is_half_free());
         assert!(results[99].as_ref().is_err_and(|error| error.message.contains("buffer_memory_bytes")));
+    }
+
+    #[test]
+    fn body_that_exceeds_the_buffer_memory_is_admitted_when_no_other_is_held() {
+        let budget = ByteBudget::new("upload_memory_bytes", 192 << 20, || 0);
+        let reserve_genesis = || budget.try_reserve_bytes(&"operator".into(), MAX_GENESIS_BYTES);
+        let reservation = budget.try_reserve_bytes(&"site".into(), CHUNK_BYTES).unwrap();
+        assert!(reserve_genesis().is_err());
+        drop(reservation);
+        assert!(reserve_genesis().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_hint_grows_with_a_refused_body_but_not_with_a_refused_response() {
+        let budget = ByteBudget::new("memory", MIN_BUDGET_BYTES, || u64::MAX);
+        let _reservation = budget.try_reserve_bytes(&"stalled".into(), MIN_BUDGET_BYTES as usize).unwrap();
+        let get_hint_ms = |result: Result<_, ApiError>| result.err().unwrap().retry_after_ms.unwrap();
+        assert!((400..1200).contains(&get_hint_ms(budget.try_reserve_bytes(&"other".into(), 1_000_000))));
+        assert!((50..150).contains(&get_hint_ms(budget.reserve_bytes(&"other".into(), 1_000_000).await)));
     }
 
     #[tokio::test(start_paused = true)]

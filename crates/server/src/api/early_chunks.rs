@@ -28,7 +28,10 @@ const BEGIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Is not retryable: the site sends the chunk after its begin instead.
 fn create_memory_error() -> ApiError {
-    ApiError::new(ErrorCode::Conflict, "too little of this node's upload_memory_bytes is free for an early chunk")
+    ApiError::new(
+        ErrorCode::Conflict,
+        "too little of this node's upload_memory_bytes or buffer_memory_bytes is free for an early chunk",
+    )
 }
 
 /// Upload one chunk before the begin
