@@ -106,8 +106,12 @@ impl LinkEstimate {
         (self.idle_duration, self.busy_until) = (self.get_idle_duration(), busy_until);
     }
 
-    /// Samples the rate over the lifetime of one transfer, counting every transfer that ended within it.
+    /// Samples the rate over the lifetime of one transfer, counting every transfer that ended within it. A transfer
+    /// without bytes was skipped or refused, and says nothing about the link.
     pub fn record_delivery(&mut self, byte_count: u64, start: TransferStart) {
+        if byte_count == 0 {
+            return;
+        }
         let now = Instant::now();
         self.delivered_bytes += byte_count;
         self.delivered_at = Some(now);
@@ -147,5 +151,14 @@ mod tests {
     async fn link_is_idle_only_by_a_rate_measured_in_the_same_set_of_transfers() {
         assert_eq!(measure_idle_duration(false).await, Duration::from_millis(8500));
         assert_eq!(measure_idle_duration(true).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn skipped_or_refused_transfer_does_not_lower_the_peak_rate() {
+        let mut link = LinkEstimate::new(Direction::Upload);
+        let start = link.begin_transfer(TRANSFER_BYTES);
+        sleep(SAMPLE_PERIOD).await;
+        link.record_delivery(0, start);
+        assert_eq!((link.get_peak_rate(), link.delivered_at), (INITIAL_UPLINK_BYTES_PER_SECOND, None));
     }
 }
