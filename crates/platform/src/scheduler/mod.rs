@@ -3,7 +3,9 @@
 //! A work-stealing pool wakes a second thread for most events, and moves tasks away from their cached data. One thread
 //! needs less CPU time for the same work, but cannot carry a burst. journal/node-scheduler.md has the measurements.
 //!
-//! Invariant: aborting a task drops its future, and a panic reaches its `JoinHandle`, on either runtime.
+//! Invariants:
+//! - Aborting a task drops its future, and a panic reaches its `JoinHandle`, on either runtime.
+//! - Neither runtime is ever shut down, because a task on one would panic when it polls a timer of the other.
 
 mod overload;
 mod wake_limiter;
@@ -50,22 +52,15 @@ fn build_main_runtime(detector: Arc<OverloadDetector>) -> io::Result<Runtime> {
         .build()
 }
 
-/// Runs `future` on the calling thread, which becomes the main thread. A process can call this once.
+/// Runs `future` on the calling thread, which becomes the main thread. A process can call this once, and should exit
+/// afterwards: the tasks on the pool keep running.
 pub fn run_with_scheduler<F: Future>(future: F) -> io::Result<F::Output> {
+    assert!(SCHEDULER.get().is_none(), "run_with_scheduler was called twice");
     let detector = Arc::new(OverloadDetector::new());
-    let main_runtime = build_main_runtime(detector.clone())?;
-    let pool = build_worker_pool()?;
-    let scheduler = Scheduler {
-        main_thread: thread::current().id(),
-        main_runtime: main_runtime.handle().clone(),
-        pool: pool.handle().clone(),
-        detector,
-    };
-    assert!(SCHEDULER.set(scheduler).is_ok(), "run_with_scheduler was called twice");
-    let output = main_runtime.block_on(future);
-    pool.shutdown_background();
-    main_runtime.shutdown_background();
-    Ok(output)
+    let (main_runtime, pool) = (build_main_runtime(detector.clone())?, build_worker_pool()?);
+    let scheduler =
+        SCHEDULER.get_or_init(|| Scheduler { main_thread: thread::current().id(), main_runtime, pool, detector });
+    Ok(scheduler.main_runtime.block_on(future))
 }
 
 /// Spawns a task that moves between the main thread and the pool, if the process has a scheduler.
@@ -78,7 +73,7 @@ pub(crate) fn spawn_movable<F: Future<Output: Send> + Send + 'static>(future: F)
 
 /// Spawns a task that opens a socket, whose events always go to the runtime that opened it.
 pub(crate) fn spawn_on_main_thread<F: Future<Output: Send> + Send + 'static>(future: F) -> JoinHandle<F::Output> {
-    SCHEDULER.get().map_or_else(Handle::current, |scheduler| scheduler.main_runtime.clone()).spawn(future)
+    SCHEDULER.get().map_or_else(Handle::current, |scheduler| scheduler.main_runtime.handle().clone()).spawn(future)
 }
 
 /// Spawns hyper's tasks with [`spawn_movable`].
@@ -93,13 +88,13 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Movabl
 
 struct Scheduler {
     main_thread: ThreadId,
-    main_runtime: Handle,
-    pool: Handle,
+    main_runtime: Runtime,
+    pool: Runtime,
     detector: Arc<OverloadDetector>,
 }
 
 impl Scheduler {
-    fn select_runtime(&self) -> &Handle {
+    fn select_runtime(&self) -> &Runtime {
         if self.detector.is_overloaded() { &self.pool } else { &self.main_runtime }
     }
 
