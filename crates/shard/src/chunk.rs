@@ -60,7 +60,8 @@ impl Chunk {
     ) -> Result<T, ApiError> {
         let stripe = self.get_info().stripe;
         let (group, parameter_count) = (layout.get_stripe(stripe).group, layout.get_stripe(stripe).parameter_count);
-        let _permit = blobs.decoding_limit.acquire_bytes(4 * parameter_count).await;
+        let size_bytes = layout.get_stripe(stripe).get_f32_bytes();
+        let _permit = blobs.decoding_limit.acquire_bytes(size_bytes).await;
         let base = match moefed_codec::requires_base(&encoded) {
             true => Some(blobs.load_version_weights(stripe, self.manifest.base_version).await?),
             false => None,
@@ -72,7 +73,7 @@ impl Chunk {
             let deltas = &mut buffer[..parameter_count];
             moefed_codec::decode_delta(&encoded, base.as_deref(), deltas).map(|()| consume(deltas))
         };
-        let result = run_sized_compute(4 * parameter_count, move || match parameter_count {
+        let result = run_sized_compute(size_bytes, move || match parameter_count {
             ..=MAX_REUSED_PARAMETER_COUNT => DECODE_BUFFER.with_borrow_mut(decode),
             _ => decode(&mut Vec::new()),
         })
