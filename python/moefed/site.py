@@ -2,6 +2,7 @@
 
 import atexit
 import json
+import os
 import weakref
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
@@ -32,6 +33,8 @@ from moefed.upload import Upload
 BYTES_PER_MEGABIT = 125_000
 
 _NATIVE_SITES: weakref.WeakSet[_native.Site] = weakref.WeakSet()
+# A forked child has none of the sites' threads, and closing a site would wait for them forever.
+os.register_at_fork(after_in_child=_NATIVE_SITES.clear)
 
 
 @atexit.register

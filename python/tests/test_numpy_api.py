@@ -209,3 +209,21 @@ site.get_round()
     command = [sys.executable, "-c", program, cluster.get_site_config(0)]
     result = subprocess.run(command, check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert result.stdout == "the site is closed\n"
+
+
+def test_forked_child_exits_without_waiting_for_the_threads_of_its_parent(cluster):
+    program = f"""
+import os, signal, sys
+import moefed
+
+site = moefed.Site(sys.argv[1])
+site.get_round()
+if (child_id := os.fork()) == 0:
+    signal.alarm({TIMEOUT_SECONDS} // 2)
+    sys.exit(0)
+print(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]))
+site.get_round()
+"""
+    command = [sys.executable, "-c", program, cluster.get_site_config(0)]
+    result = subprocess.run(command, check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.stdout == "0\n"
