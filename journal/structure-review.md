@@ -86,3 +86,31 @@ only adds faults, and `tests/promises` gained faults and checks under the same s
 queue begins microseconds after the attempt on a real clock, and at the same instant in the simulation, where this therefore never
 happens. It affects time only. A private submission's chunks are sent while its spool is being fsynced, so a power loss in that
 interval can still lead to a second sample.
+
+## Third review: the changes from `d0d9f78` to `d72f4a6`
+
+A third reviewer, who had written none of them, read the changes to the product's crates and the Python package, and the node side of
+`experiments/node_cpu/floor`. No way to lose data or change a result was found, and no fault in the buffer pool's `unsafe` code.
+Each of these six has a test that failed without its fix.
+
+| | Defect | Fix |
+|---|---|---|
+| 1 | **No downgrade.** Provisioning wrote `buffer_memory_bytes` into every `node.toml` and the inventory, and earlier builds refuse unknown keys. | The default is not written. |
+| 2 | **Hang.** Python's new exit handler closed the parent's sites in a forked child, and waited forever for threads that the child lacks. | A child forgets them. |
+| 3 | With a small `buffer_memory_bytes`, a body above 16 MiB, such as a large model's creation or restore, was refused forever with a retryable error. | A budget with no reservation admits any size. |
+| 4 | The retry hint that grows with a body applied to downloads too: 0.8 to 2.5 s for 2 MiB, instead of 50 to 150 ms. | It grows with request bodies only. |
+| 5 | A stopping node shut down its main runtime while the pool still polled tasks. One with a timer of the main thread panicked, which in an essential task means exit status 1. | Both runtimes live until the exit. |
+| 6 | A skipped or refused early chunk was a rate sample of zero. It could lower the peak rate to 1 byte a second, and the upload then had one chunk in flight until the next delivery. | It is no sample. |
+
+**Checks after the fixes.** Seeds 800,000 to 802,999 pass. So does the rolling upgrade test from `151a29d` and back to it.
+A submission of 100 MB was accepted and audited with the new client on old nodes, and the reverse.
+The weighted planner, with equal capacities, left all nodes within one stripe of each other in 184 cases of adding 1 to 6 nodes to 3 to 24.
+
+**Left as it is.** The first two were found by reading, and cost time only.
+
+- Decoding and encoding hold their permit while they fetch missing weights from a peer. If no peer answers, 16 chunks of such a stripe
+  stop the node's other decoding until their requests time out. Taking the permit later would let every waiting chunk pin its base.
+- Early chunks count against the 16 MiB that uploads may always use. If slow readers then fill the buffer memory, a begin is refused
+  until a reader or an early chunk expires.
+- No test covers the 30 s limit on a client that accepts no data.
+- The wake limiter and the request rate limiter are both three-line token buckets, on different clocks and in different crates.
