@@ -11,6 +11,7 @@ import signal
 from collections import Counter, defaultdict
 
 from . import model
+from .capacity import list_placement_errors
 from .cluster import MAX_STALENESS, RETRYABLE_STATUSES
 from .history import select_events
 from .large import list_missing_reactions, list_resumptions
@@ -53,6 +54,7 @@ class Analysis:
         self.receipts = [event["output"] for event in self.decided_submits]
         self.receipts += [receipt for event in self.select_events("receipts") for receipt in event["receipts"]]
         self.receipts += [event["output"]["receipt"] for event in self.begins if "receipt" in (event["output"] or {})]
+        self.receipts += [event["receipt"] for event in self.select_events("early_chunks") if event["receipt"]]
         self.receipts += [receipt["original"] for receipt in self.receipts if receipt.get("original")]
         self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
         decided_last_first = sorted(self.decided_submits, key=lambda event: -event["end"])
@@ -171,6 +173,7 @@ def check_resumed_ids(analysis):
     for listing in analysis.select_events("receipts"):
         attempts = {(e["input_id"], e["state_generation"]) for e in analysis.submits if e["site"] == listing["site"]}
         attempt_counts = Counter(analysis.inputs[input_id]["base_version"] for input_id, _ in attempts)
+        attempt_counts.update(e["base_version"] for e in analysis.select_events("early_chunks", site=listing["site"]))
         id_counts = Counter(receipt["base_version"] for receipt in listing["receipts"])
         for base in id_counts - attempt_counts:
             yield f"{listing['site']} has {id_counts[base]} ids for {attempt_counts[base]} inputs with base {base}"
@@ -185,6 +188,15 @@ def check_resumed_uploads(analysis):
         is_late_kill = killed["has_complete_spool"] and killed["sent_bytes"] > 0.75 * killed["spooled_bytes"]
         if is_late_kill and resumed["sent_bytes"] > 0.9 * killed["spooled_bytes"]:
             yield f"{resumed} repeated the upload of {killed}"
+
+
+def check_early_chunks(analysis):
+    """P2, P7: a node stores only a site's own intact early chunks, and without a commit the submission expires."""
+    for event in analysis.select_events("early_chunks"):
+        if sorted(event["missing_stripes"]) != event["invalid_stripes"]:
+            yield f"expected that exactly the invalid stripes are missing in {event}"
+        if (event["receipt"] or {}).get("reason") != "expired":
+            yield f"expected the verdict expired in {event}"
 
 
 def select_earlier_receipts(analysis, receipts, time):
@@ -402,6 +414,12 @@ def check_slow_nodes(analysis):
             yield f"expected that {reaction} in one of {len(samples)} samples, of which the last is {samples[-1]}"
 
 
+def check_capacities(analysis):
+    """After the faults, the status shows each node's capacity, and nodes hold stripes in proportion to it."""
+    for event in analysis.select_events("placement"):
+        yield from list_placement_errors(event)
+
+
 def check_cluster_creation(analysis):
     """`cluster init` waits until its timeout while a voter has not started."""
     for event in analysis.select_events("init_without_voter"):
@@ -429,6 +447,7 @@ CHECKS = [
     check_receipt_stability,
     check_resumed_ids,
     check_resumed_uploads,
+    check_early_chunks,
     check_permanent_records,
     check_weights,
     check_round_origins,
@@ -441,6 +460,7 @@ CHECKS = [
     check_error_kinds,
     check_progress,
     check_slow_nodes,
+    check_capacities,
     check_cluster_creation,
     check_restore,
 ]

@@ -23,6 +23,7 @@ from safetensors.numpy import save_file
 from .network import RelayNetwork
 
 INITIAL_NODE_COUNT = 5
+DEFAULT_CAPACITY = 100
 MAX_STALENESS = 1
 # Only a defect exceeds this timeout: recovery takes seconds, also on a loaded machine.
 PROGRESS_TIMEOUT_SECONDS = 240
@@ -55,6 +56,7 @@ class Cluster:
         self.processes = {}
         self.network = RelayNetwork()
         self.settings = ""
+        self.capacities = {}
         self.tokens = {}
 
     def is_port_free(self, port):
@@ -107,16 +109,28 @@ class Cluster:
         self.ports = {name: self.ports[name] for name in member_names}
         self.write_description()
 
-    def write_description(self):
-        description = f'format = 1\nsites_file = "sites.csv"\n[settings]\n{self.settings}'
+    def write_description(self, resources=""):
+        description = f'format = 1\nsites_file = "sites.csv"\n[settings]\n{self.settings}{resources}'
         for name, ports in self.ports.items():
             description += (
                 f'[[nodes]]\nname = "{name}"\n'
                 f'api_address = "{self.host}:{ports["public"]}"\napi_listen_address = "{self.host}:{ports["api"]}"\n'
                 f'peer_address = "{self.host}:{ports["relay"]}"\npeer_listen_address = "{self.host}:{ports["peer"]}"\n'
             )
+            if name in self.capacities:
+                description += f"capacity = {self.capacities[name]}\n"
         (self.directory / "cluster.toml").write_text(description)
         self.require_command("cluster", "provision", "--description", "cluster.toml")
+
+    def restart_with_buffer_memory(self, names, buffer_memory_bytes):
+        """Restart nodes with this `buffer_memory_bytes`. Their next start restores the default."""
+        self.write_description(f"[resources]\nbuffer_memory_bytes = {buffer_memory_bytes}\n")
+        self.kill_nodes(names)
+        for name in names:
+            self.start_node(name)
+        for name in names:
+            self.require_response(name, "anonymous", "GET", "/healthz")
+        self.write_description()
 
     def get_data_directory(self, name):
         return self.directory / "nodes" / name / "data"
@@ -208,8 +222,11 @@ class Cluster:
             raise ProgressError(f"command failed: {result}")
         return result["output"]
 
-    def send_request(self, node, account, method, path, body=None, timeout_seconds=3):
-        """Send one request. `status` is None if no response arrived, and `output` is None unless it is JSON."""
+    def send_request(self, node, account, method, path, body=None, timeout_seconds=3, is_binary=False):
+        """Send one request. `status` is None if no response arrived.
+
+        `output` is the parsed JSON. Any other body is returned with `is_binary`, and is otherwise None.
+        """
         result = {"node": node, "account": account, "request": f"{method} {path}", "start": time.monotonic()}
         headers = {"Authorization": f"Bearer {self.tokens[account]}"} if self.tokens[account] else {}
         if isinstance(body, dict):
@@ -221,7 +238,8 @@ class Cluster:
             response = connection.getresponse()
             content = response.read()
             is_json = "json" in response.getheader("Content-Type", "")
-            result |= {"status": response.status, "output": json.loads(content) if is_json else None}
+            output = json.loads(content) if is_json else content if is_binary else None
+            result |= {"status": response.status, "output": output}
             result["slow_nodes"] = response.getheader("moefed-slow-nodes")
         except (OSError, http.client.HTTPException):
             result |= {"status": None, "output": None}
@@ -229,9 +247,9 @@ class Cluster:
             connection.close()
         return result | {"end": time.monotonic()}
 
-    def require_response(self, node, account, method, path, body=None):
+    def require_response(self, node, account, method, path, body=None, is_binary=False):
         def get_final_response():
-            response = self.send_request(node, account, method, path, body, timeout_seconds=30)
+            response = self.send_request(node, account, method, path, body, timeout_seconds=30, is_binary=is_binary)
             return None if response["status"] in RETRYABLE_STATUSES else response
 
         return wait_until(get_final_response, f"{method} {path} on {node}")

@@ -14,6 +14,9 @@ from .cluster import INITIAL_NODE_COUNT, wait_until
 
 POLICIES = [("per_row", None), ("total", None), ("per_row", 3000), ("total", 3000)]
 SLOW_BYTES_PER_SECOND = [100_000, 300_000]
+UNEQUAL_CAPACITIES = [50, 200]
+# Less than one expert, and about the whole small model.
+SMALL_BUFFER_MEMORY_BYTES = [1 << 14, 1 << 18]
 
 
 class FaultInjector:
@@ -42,6 +45,8 @@ class FaultInjector:
             self.corrupt_running_node,
             self.change_membership,
             self.drain_node,
+            self.change_capacities,
+            self.limit_buffer_memory,
             self.revert_model,
             self.change_policy,
         ]
@@ -310,6 +315,23 @@ class FaultInjector:
         self.kill_node()
         self.cluster.require_command("cluster", "add-node", name)
         return name
+
+    def change_capacities(self):
+        """Halve one node's default capacity and double another's. The next faults hit while stripes move."""
+        names = self.random.sample(self.cluster.get_running_nodes(), len(UNEQUAL_CAPACITIES))
+        self.cluster.capacities |= dict(zip(names, UNEQUAL_CAPACITIES, strict=True))
+        self.cluster.write_description()
+        for name in names:
+            self.restart_nodes([name])
+        return dict(self.cluster.capacities)
+
+    def limit_buffer_memory(self):
+        """Require publications while up to three nodes have little buffer memory. It lasts until their next restart."""
+        names = sorted({self.choose_node() for _ in range(3)})
+        buffer_memory_bytes = self.random.choice(SMALL_BUFFER_MEMORY_BYTES)
+        self.cluster.restart_with_buffer_memory(names, buffer_memory_bytes)
+        self.wait_for_publications(f"while {names} have buffer_memory_bytes = {buffer_memory_bytes}")
+        return names, buffer_memory_bytes
 
     def revert_model(self):
         """Retention can release the version first, in which case the command is refused."""

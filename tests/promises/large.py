@@ -1,6 +1,6 @@
 """The workload of submissions above 64 MiB, which begin before their spool is written, and of a slow node.
 
-One command runs at a time, so the bytes that the API relays count during a submit are that command's own.
+A submit with a `transfer` event runs alone, so the bytes that the API relays count meanwhile are that command's own.
 """
 
 import contextlib
@@ -8,8 +8,9 @@ import os
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import PROGRESS_TIMEOUT_SECONDS
+from .cluster import KILL_POLL_SECONDS, PROGRESS_TIMEOUT_SECONDS
 from .history import select_events
 from .model import EXPERT_COUNT
 from .sites import Site, create_kill_timer
@@ -20,6 +21,8 @@ LAGGING_BYTES_PER_SECOND = 4_000_000
 REQUIRED_BYTES_PER_SECOND = 16_000_000
 # More than a command's handshakes and JSON requests, and less than any chunk of an expert.
 MIN_UPLOAD_BYTES = 100_000
+# A few stripes, which is less than one site has in flight.
+SMALL_BUFFER_MEMORY_BYTES = 4 << 20
 KILL_POINTS = ["timer", "early_chunk", "spool", "first_chunk", "upload", "commit"]
 RECOVERIES = ["resume", "resume", "resume_next_round", "lose_spool", "lose_state", "retrain"]
 NODE_FAULTS = [[], [], ["slow"], ["killed"], ["slow", "killed"]]
@@ -124,7 +127,9 @@ class LargeSite(Site):
             "upload": lambda _: (
                 has_sent_from_spool(MIN_UPLOAD_BYTES) and get_sent_bytes() > fraction * get_spooled_bytes()
             ),
-            "commit": lambda _: get_sent_bytes() > max(30e6, (0.9 + 0.1 * fraction) * get_spooled_bytes()),
+            "commit": lambda _: (
+                has_sent_from_spool(0) and get_sent_bytes() > max(30e6, (0.9 + 0.1 * fraction) * get_spooled_bytes())
+            ),
         }[kill_point]
         with restrict_to_one_core(self.random) if kill_point else contextlib.nullcontext():
             submit = self.submit_input(submission_input, should_kill=should_kill)
@@ -158,6 +163,10 @@ class LargeWorkload:
             self.recover_submission(site, submission_input, "resume")
         self.publish_round(killed_node_count=1)
         self.resume_partial_spool_after_sync()
+        # The cases above and the random rounds keep all of `duration_seconds`.
+        remaining_seconds = deadline - time.monotonic()
+        self.run_early_chunk_round()
+        deadline = time.monotonic() + remaining_seconds
         while time.monotonic() < deadline:
             self.run_random_round()
 
@@ -214,6 +223,37 @@ class LargeWorkload:
         self.publish_round(killed_node_count=0)
         self.recover_submission(site, submission_input, "resume_next_round")
         self.publish_round(killed_node_count=0)
+
+    def run_early_chunk_round(self):
+        """Kill a site, then two nodes, while early chunks are held. The other three nodes have little buffer memory.
+
+        The killed site trains again, so the nodes hold early chunks of deltas that must not count.
+        """
+        start, nodes = time.monotonic(), self.cluster.get_running_nodes()
+        self.random.shuffle(nodes)
+        killed_nodes, limited_nodes = nodes[:2], nodes[2:]
+        self.cluster.restart_with_buffer_memory(limited_nodes, SMALL_BUFFER_MEMORY_BYTES)
+        self.cluster.wait_until_ready()
+        self.sites[0].submit_large_input(self.sites[0].create_large_input(), "early_chunk")
+        inputs = [site.create_large_input() for site in self.sites]
+        initial_bytes = self.cluster.get_api_bytes()
+        with ThreadPoolExecutor(len(self.sites)) as executor:
+            futures = [executor.submit(site.submit_input, it) for site, it in zip(self.sites, inputs, strict=True)]
+            while (self.cluster.get_api_bytes() - initial_bytes).total() < 5e6 and not futures[0].done():
+                time.sleep(KILL_POLL_SECONDS)
+            self.cluster.kill_nodes(killed_nodes)
+            for name in killed_nodes:
+                self.cluster.start_node(name)
+            for future in futures:
+                future.result()
+        self.cluster.history.record_event(
+            "fault", name="early_chunks", start=start, details=[killed_nodes, limited_nodes]
+        )
+        self.publish_round(killed_node_count=0)
+        for name in limited_nodes:
+            self.cluster.kill_nodes([name])
+            self.cluster.start_node(name)
+        self.cluster.wait_until_ready()
 
     def recover_submission(self, site, submission_input, recovery, kill_point=None):
         """Apply one of `RECOVERIES` to a killed submit, and submit again until there is a verdict."""

@@ -10,7 +10,9 @@ import shutil
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
+from .capacity import record_placement
 from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, ProgressError, wait_until
+from .early import begin_uncommitted_submissions
 from .faults import FaultInjector
 from .history import History, load_events
 from .large import LargeSite, LargeWorkload
@@ -48,9 +50,10 @@ def run_scripted_phase(cluster, sites, observer):
     """Publish versions 1 to 4 with paused rounds. Version 4 reverts to version 1."""
 
     def submit_deltas(site, base_version, experts):
-        site.submit_input(site.create_input(base_version, experts))
+        submit = site.submit_input(site.create_input(base_version, experts))
         node = cluster.get_running_nodes()[0]
         cluster.history.record_event("read", **cluster.require_response(node, site.name, "GET", "/v1/round"))
+        return submit["output"]
 
     def inspect_version(version):
         observer.audit_version(version)
@@ -59,7 +62,7 @@ def run_scripted_phase(cluster, sites, observer):
 
     first, second, third = sites[:3]
     first.sync_experts(range(EXPERT_COUNT))
-    submit_deltas(first, 0, [0, 1])
+    source_receipt = submit_deltas(first, 0, [0, 1])
     first.submit_input(first.inputs[0])
     submit_deltas(first, 0, [0])  # duplicate
     submit_deltas(third, 0, [1, 2])
@@ -68,8 +71,11 @@ def run_scripted_phase(cluster, sites, observer):
     inspect_version(1)
     submit_deltas(second, 0, [0, 3])  # deferred
     submit_deltas(second, 1, [3])
+    uncommitted = begin_uncommitted_submissions(cluster, source_receipt["submission_id"], sites[3].name)
     cluster.require_command("round", "close")
     inspect_version(2)
+    for submission in uncommitted:
+        submission.record_outcome()
     second.submit_input(second.inputs[0])  # The refusal is final although its base is now published.
     submit_deltas(sites[3], 0, [0])  # stale_base
     submit_deltas(first, 2, [4])
@@ -108,6 +114,7 @@ def run_final_phase(cluster, sites, observer):
     cluster.require_command("round", "pause")
     for site in sites:
         site.sync_experts(range(EXPERT_COUNT))
+    record_placement(cluster)
     observer.collect_final_state()
 
 
@@ -158,6 +165,8 @@ def record_small_history(binary, directory, seed, site_count, duration_seconds):
     cluster = Cluster(binary, directory, History(directory / "history.jsonl"), site_count, SMALL_LAYOUT)
     sites = [Site(cluster, name, seed) for name in cluster.site_names]
     observer = Observer(cluster, seed)
+    if seed % 2 == 0:
+        cluster.capacities = {"node-1": 50, "node-3": 150}
     with supervise_cluster(cluster):
         cluster.create_cluster(seed, retained_rounds=2 + seed % 3, replace_node_after="6s")
         run_scripted_phase(cluster, sites, observer)

@@ -220,6 +220,29 @@ def create_cluster_without_voter(events):
     select_events(events, "init_without_voter")[0]["exit_status"] = 0
 
 
+def store_invalid_early_chunk(events):
+    select_events(events, "early_chunks")[0]["missing_stripes"].pop()
+
+
+def accept_early_chunks_without_commit(events):
+    select_events(events, "early_chunks")[1]["receipt"] |= {"status": "deferred", "reason": None, "round": 2}
+
+
+def merge_uncommitted_early_chunks(events):
+    """The early chunks hold deltas of expert 1, which no submission in round 2 uses."""
+    get_sync(events, 2)["digests"]["experts.1.weight"] = "0"
+
+
+def report_other_capacity(events):
+    select_events(events, "placement")[0]["nodes"][0]["capacity"] = 50
+
+
+def ignore_capacity_in_placement(events):
+    [placement] = select_events(events, "placement")
+    node = placement["nodes"][0]
+    node["capacity"] = placement["capacities"][node["name"]] = 50
+
+
 REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded"]
 MUTATIONS = {
     checks.check_acknowledged_submissions: [lose_contribution, merge_refused_submission],
@@ -227,8 +250,15 @@ MUTATIONS = {
     checks.check_single_counting: [count_submission_twice],
     checks.check_contribution_origins: [drop_expert_from_contribution],
     checks.check_receipt_stability: [change_id_on_retry, forget_receipt_on_begin],
+    checks.check_early_chunks: [store_invalid_early_chunk, accept_early_chunks_without_commit],
     checks.check_permanent_records: [change_record_on_one_node, omit_refusals_from_listing],
-    checks.check_weights: [merge_other_deltas, weight_router_by_total, mix_versions, change_unused_expert],
+    checks.check_weights: [
+        merge_other_deltas,
+        weight_router_by_total,
+        mix_versions,
+        change_unused_expert,
+        merge_uncommitted_early_chunks,
+    ],
     checks.check_round_origins: [revert_to_other_version, weight_router_by_total],
     checks.check_audits: [fail_audit, omit_submission_from_audit],
     checks.check_monotonic_versions: [sync_older_version, read_from_stale_node],
@@ -238,6 +268,7 @@ MUTATIONS = {
     checks.check_data_minimization: [add_manifest_field, store_private_marker],
     checks.check_error_kinds: [crash_node, fail_submit],
     checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
+    checks.check_capacities: [report_other_capacity, ignore_capacity_in_placement],
     checks.check_cluster_creation: [create_cluster_without_voter],
     checks.check_restore: [reuse_version_after_restore, restore_other_weights],
 }
