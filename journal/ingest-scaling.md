@@ -33,7 +33,8 @@ outstanding chunks to another replica, which forwards them over the same link.
 
 1. **No early hedge, and a four times later ordinary one, when another replica of the stripe is slow.** A timely majority then needs
    the node that the site is waiting for. I expected this to be the whole fix. By itself it gained nothing that I could resolve: 18.6
-   and 22.3 MB/s on 48 uneven links, against 15.7 and 20.6. It does stop those hedges, as a deterministic test shows.
+   and 22.3 MB/s on 48 uneven links, against 20.6, and 15.7 in a run whose syncs overlapped the uploads. It does stop those hedges,
+   as a deterministic test shows.
 2. **A node that answers a heartbeat late is congested for 6 s.** It is then down after 1.8 s of silence instead of 0.6 s, and sites do
    not judge it by their own probes. Added to the first change, it gave 23.3 and 25.9 MB/s, and on 24 links of twice the rate 31.1
    against 22.6. The price is 1.2 s more to leave a congested node that pauses or loses power. A refused connection still counts at once.
