@@ -93,6 +93,20 @@ Two costs are real:
   site waited for the 30 s timeout of their connections, and then ran at 270 downloads a second.
   `experiments/node_memory/stalled_readers.py` measures this.
 
+## More buffer memory for large stripes
+
+The first of those costs fell on production's own shape, which had 100 to 170 MB to spare. So the default became 288 MiB, of which a
+model with stripes under 1 MiB gets the 224 of every table above.
+
+| 2 MB stripes, 100 of 400 sites on three nodes; two simultaneous pairs | 224 MiB | 288 MiB |
+|---|---|---|
+| Upload, bits a parameter | 21.68, 21.54 | 21.37, 21.21 |
+| p99 overhead of the upload, s | 2.1, 2.3 | 1.7, 1.5 |
+| p99 overhead of rounds 1 and 2, s | 3.8, 3.2; 4.1, 3.0 | 3.9, 3.3; 3.4, 2.4 |
+| Peak resident MB, with the sums | 1,366, 1,360 | 1,434, 1,437 |
+
+Twelve unthrottled sites with 40 MB experts then took 409 MB beyond the sums.
+
 ## Not done
 
 - **Streaming responses from the store** when memory is short. A slow reader would hold about 90 KB instead of a stripe. It

@@ -50,7 +50,7 @@ impl fmt::Debug for Token {
 pub struct NodeResources {
     /// Memory for running sums, at 16 bytes a parameter. Stripes beyond it are summed when their round closes.
     pub sum_memory_bytes: u64,
-    /// Memory for the cache, request bodies and responses together, less 128 KiB for each site. The default is not
+    /// Memory for the cache, request bodies and responses together; docs/sizing.md has the details. The default is not
     /// written, because earlier releases refuse a file with this key.
     #[serde(skip_serializing_if = "is_default_buffer_memory")]
     pub buffer_memory_bytes: u64,
@@ -75,7 +75,7 @@ impl Default for NodeResources {
     fn default() -> Self {
         Self {
             sum_memory_bytes: 12 << 30,
-            buffer_memory_bytes: 224 << 20,
+            buffer_memory_bytes: 288 << 20,
             upload_memory_bytes: 192 << 20,
             download_memory_bytes: 512 << 20,
             reserved_disk_bytes: 256 << 20,
