@@ -156,3 +156,52 @@ refusal replaces the first.
 The ledger counts a `stale_base` refusal toward the latest version, not its own base. docs/guarantees.md now says so, and the
 check follows it. A second reader found that the first draft called a method that did not exist, which its unit test's mock hid. With that fixed, seed 201's
 history passes, and fails again when one listed `duplicate` or `stale_base` refusal is deleted.
+
+## Early chunks, capacities and buffer memory
+
+The documents gained these promises after commit 151a29d. The extension (d55a39a) was again written without reading Rust sources.
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| The CLI neither sends bad early chunks nor stops between the begin and the commit | Copy a published manifest and its chunks through the auditor's API, and send them for another site. A repeated begin shows which were stored | An encoder and BLAKE3 in the check |
+| A pending answer has no submission id, and the documents define it only by a Rust function | These submissions never commit; the large cluster covers commits through the CLI | Reading that function |
+| `[resources]` applies to every node | Provision, restart some nodes, and provision the default again | Editing `node.toml`, which the documents forbid |
+| The documents give no tolerance for stripes in proportion to capacity | 10% and one stripe, with at most one replica of a stripe on a node. In two development runs, every node was within one stripe | Comparing only the order of the counts |
+
+Uploads may always use 16 MiB, so the small cluster's limits of 16 and 256 KiB should affect only its cache. In one run of the large
+cluster's round, `/metrics` showed 10, 13 and 49 responses with status 429 on the three nodes with 4 MiB. No check requires a refusal,
+because that depends on timing.
+
+**The first draft of `check_early_chunks` failed, and its scenario was wrong.** It expected `expired` for pending submissions whose
+base a revert had made stale. They got `stale_base`, as the table in docs/api.md says for a base before a revert, although the sentence
+below that table suggested `expired`. They counted in no round. The assertion is unchanged: the base now becomes stale by a close.
+
+**Review of e3e0964, which changed the kill points: needed, and as strict but for one omission.** The old points counted all sent bytes,
+so early chunks triggered them too soon. The commit changes no check, limit or timeout. It left `commit` at 30 MB, which 32 MiB of `raw`
+early chunks can reach before the spool exists; that point now waits for the spool too. The unchanged check of 151a29d also ran on the
+final binary, as seed 307, with no violation.
+
+| First kills of large submissions | No chunk sent | Early chunks only | Partial spool | Complete spool |
+|---|---|---|---|---|
+| Old kill points, seed 307 | 1 | 20 | 17 | 1 |
+| New kill points, seeds 301 to 306 | 11 | 53 | 114 | 65 |
+
+One older gap remains: `commit` never kills a `bf16` submission, which has 24.5 MB.
+
+## The runs on 737f6c5
+
+Six seeds ran once each for 120 s with a release binary of that commit's product code, three at a time, on 20 cores of a shared machine
+with `$TMPDIR` on tmpfs. Each cell gives the small cluster's count, then the large one's.
+
+| Seed | Versions | Submit commands | Faults | Result |
+|---|---|---|---|---|
+| 301 | 63 + 21 | 2,445 + 94 | 33 + 7 | No violation |
+| 302 | 56 + 25 | 2,397 + 114 | 32 + 8 | No violation |
+| 303 | 57 + 21 | 2,295 + 96 | 30 + 7 | No violation |
+| 304 | 65 + 23 | 2,825 + 103 | 33 + 8 | No violation |
+| 305 | 61 + 24 | 2,257 + 112 | 31 + 9 | No violation |
+| 306 | 57 + 27 | 2,456 + 126 | 31 + 9 | No violation |
+
+With that binary, `pytest tests/promises` passed its 65 cases, and the rolling upgrade test of docs/operator-guide.md passed from a binary of
+151a29d's product code. Each ran once. With a release binary of d72f4a6 on four cores, the pytest form took 129 s (one run), and seed 300 had
+no violation in 60 s.
