@@ -4,9 +4,9 @@ node-efficiency.md left the product at about 20 CPU-seconds per GB of deltas at 
 3.5 s. That roofline counted user-space arithmetic only, so it could not say whether a different data path would reach 6 s.
 `experiments/node_cpu/floor` is that data path, with everything else removed.
 
-**It takes 7.3 to 8.1 s/GB when it reacts to every event, and 5.4 to 5.9 s when it runs every 50 ms.** The product took
-18.8 to 22.2 s in the same runs. So 6 s is within the hardware, but only with batching, and it leaves at most 1 s for HTTP,
-the ledger, authentication, repair and metrics.
+**On the benchmark's machine it takes 10.5 to 13.9 s/GB when it reacts to every event, and 7.2 to 7.5 s when it runs every 50 ms, so
+6 s is beyond that hardware.** On a faster processor it takes 7.3 to 8.1 and 5.4 to 5.9 s, which leaves at most 1 s for HTTP, the
+ledger, authentication, repair and metrics, and only with batching.
 
     experiments/node_cpu/floor/run WORK_DIRECTORY [MOEFED_BINARY]    # 1 minute to build, 4 to run, 1 for the control
 
@@ -66,8 +66,19 @@ Arithmetic at 50 ms is decoding 0.80, validation and sums 0.55, BLAKE3 0.52, new
 round took 13.1 to 13.9 s in every variant. The p99 latencies changed between runs far more than between variants, probably
 with the other load on the disk, so they do not rank the variants.
 
-The first run of all, alone and earlier, was faster: 6.6 s for `event,huge`, and 3.6 s unthrottled. An idle machine may
-therefore give figures 20% or more below the table.
+The first run of all, alone and earlier, was faster: 6.6 s for `event,huge`, and 3.6 s unthrottled. We expected an idle machine to
+be 20% below the table. The otherwise idle 32-core machine of the benchmarks was above it instead, because its decoding, hashing
+and encryption take about twice as long. Each variant ran alone there, and the product (0b8f3c9) after them.
+
+| Benchmark machine | Total, three runs | Arithmetic | TLS | TCP | Disk | Wake-ups | First touch |
+|---|---|---|---|---|---|---|---|
+| `event` | 13.9, 10.8, 10.5 | 4.4 | 1.9 | 1.6 | 2.0 | 0.4 | 0.5 |
+| `event,rustls` | 11.9, 11.4, 11.9 | 4.4 | 3.0 | 1.6 | 2.0 | 0.4 | 0.4 |
+| `50ms` | 7.5, 7.2, 7.4 | 3.6 | 1.6 | 1.1 | 0.6 | 0.1 | 0.4 |
+| `event,unthrottled` | 7.6, 7.8, 6.8 | 3.9 | 1.7 | 1.1 | 0.5 | 0.0 | 0.4 |
+| Product | 17.7, 18.5, 18.6 | | | | | | |
+
+Arithmetic, TLS and TCP alone take 6.3 s in the best variant, before any disk access.
 
 ## What each change gains
 

@@ -74,8 +74,10 @@ thread, which never sleeps, still takes 11 to 13 s/GB, where the prototype takes
 | The async runtime and allocators | 3.0 | |
 | Shard, API, ledger, scrubbing and unattributed | 2.1 | |
 
-The product pays 9 s for the work that the prototype also does, and 8 s for what it leaves out. **No design that reacts to each event
-can reach 6 s on these machines**: the prototype takes 7.3 to 8.1. With a 50 ms loop it takes 5.4 to 5.9, which adds 76 ms to each
-acknowledgement and leaves less for the rest than the ledger and the scrubber alone take (0.7 s). Sites must speak HTTP to pass
-their proxies, so half of the requests would keep that cost in any design. Overhead is the figure that a hospital pays, and a node at
-this load uses a quarter of one core. So I stopped where further savings cost latency or a protocol of our own.
+The product pays 9 s for the work that the prototype also does, and 8 s for what it leaves out. On the benchmark's machine, the product takes
+17.7 to 18.6 s, and the prototype 11.4 to 11.9 s with the same TLS library. **The target of 6 s is below the prototype's best variant
+there**, which takes 7.2 to 7.5 s and adds 76 ms to each acknowledgement (cpu-floor.md).
+
+The product is therefore at 1.6 times its floor. Sites must speak HTTP to pass their proxies, so half of the requests would keep that
+cost in any design, and all the rejected options together gain 1.3 s. Overhead is the figure that a hospital pays, and a node at this
+load uses a quarter of one core. So I stopped where further savings cost latency or a protocol of our own.
