@@ -58,6 +58,18 @@ uneven ones, so most of the loss was the software's.
 This network exaggerates two things. Heartbeats and the ledger's messages do not shrink with the links, and a link's queue
 holds 100 ms plus a burst of 85 ms.
 
+### Three alternating runs
+
+On equal links, with another seed for each pair; the three smaller clusters ran at the same time. Other work shared the cores during the
+last pair on 48 nodes.
+
+| Encoded MB/s, and the median's share of linear | 3 nodes | 12 | 24 | 48 |
+|---|---|---|---|---|
+| 151a29d | 2.66, 2.16, 2.60 | 8.1, 9.2, 8.3: 80% | 12.7, 13.1, 14.7: 63% | 19.3, 20.7, 22.5: 50% |
+| 737f6c5 | 2.89, 2.65, 2.51 | 9.0, 8.9, 10.0: 85% | 15.3, 15.9, 18.2: 75% | 25.0, 25.9, 26.2: 61% |
+
+On 48 nodes sites sent 1.34 to 1.51 times their chunks before, and 1.13 to 1.14 after.
+
 ## Placement by capacity
 
 **Where the capacity lives.** In the ledger, an older node would drop the unknown field. It would compute another initial
@@ -116,6 +128,8 @@ did not raise the rate here**, because the ledger limited it.
 
 ## Wrong guesses
 
+- Longer uploads, in which the ramp and the tail count less, scale no better. With 4 MB experts, one run each gave 2.4, 12.6 and 23.9 MB/s
+  on 3, 24 and 48 equal links, or 66 and 63% of linear, and the busiest node received 1.7 times an equal share.
 - With a slow leader, the next replica gets two thirds of a set's uploads, and its outbound link is full. Letting the two take turns
   changed nothing: 18.8, 19.5 and 19.6 MB/s against 19.8, 19.2 and 19.5 on nine links of 8 MB/s.
 - Ignoring the slow nodes changed nothing either: 32.6 against 31.2 MB/s on 24 equal links of 6 MB/s.

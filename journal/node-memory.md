@@ -107,6 +107,12 @@ model with stripes under 1 MiB gets the 224 of every table above.
 
 Twelve unthrottled sites with 40 MB experts then took 409 MB beyond the sums.
 
+**Large stripes now cost more CPU at saturation.** Eight unthrottled sites with 16 experts of 40 MB, in three alternating runs on shared
+cores, took 13.6, 12.5 and 13.5 s/GB on 151a29d, and 16.4, 14.0 and 15.4 on 737f6c5, with 50 to 70 MB less memory. The median round went
+from 3.5 to 3.9 s, and close to publish stayed at 0.5 to 0.7 s. In a profile, page faults and `munmap` rose from 1% to 13%, half of that in
+the sums of experts that the previous round did not use. That is the price of the buffer pool's mappings. A longer free list would trade
+some of it back for memory, and was not tried.
+
 ## Not done
 
 - **Streaming responses from the store** when memory is short. A slow reader would hold about 90 KB instead of a stripe. It

@@ -62,7 +62,7 @@ def choose_link_rates(arguments: argparse.Namespace) -> list[int]:
 
 def build_workload(arguments: argparse.Namespace) -> str:
     options = f"--sites {max(arguments.nodes, MIN_SITE_COUNT)} --rounds 1 --seed {arguments.seed}"
-    options += " --workload meridale --unthrottled --no-training"
+    options += f" --workload meridale --expert-bytes {arguments.expert_bytes} --unthrottled --no-training"
     workload = json.loads(run_command(f"{arguments.binary} simulate --print-workload {options}"))
     workload["round_seconds"] = ROUND_SECONDS
     for submission in workload["rounds"][0]["submissions"]:
@@ -168,6 +168,7 @@ def main() -> None:
     parser.add_argument("--median-mbps", type=int, default=24)
     parser.add_argument("--weighted", action="store_true", help="give each node its link rate as its capacity")
     parser.add_argument("--sync-seconds", type=float, default=5, help="the time allowed for the first sync")
+    parser.add_argument("--expert-bytes", type=int, default=1_000_000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeline", action="store_true", help="print each link's utilization for each second")
     parser.add_argument("--directory", type=Path)
