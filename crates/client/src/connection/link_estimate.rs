@@ -18,6 +18,8 @@ const INITIAL_DOWNLINK_BYTES_PER_SECOND: f64 = 6e6;
 const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
 /// A sample can exceed the link's rate, so the link counts as busy for this many times as long as the samples explain.
 const BUSY_TIME_FACTOR: f64 = 1.5;
+/// After a refusal the window grows by this fraction of the delivered bytes, so it doubles in about 11 windows.
+const WINDOW_GROWTH_DIVISOR: u64 = 16;
 
 /// Rates are in bytes per second.
 pub(super) struct LinkEstimate {
@@ -29,6 +31,8 @@ pub(super) struct LinkEstimate {
     delivered_bytes: u64,
     pub delivered_at: Option<Instant>,
     pub in_flight_bytes: u64,
+    /// The limit on bytes in flight that refusals have set in the current set of transfers.
+    pub max_window_bytes: u64,
     /// When the link will have carried all that has been started.
     busy_until: Instant,
     /// The total idle time before `busy_until`.
@@ -53,6 +57,7 @@ impl LinkEstimate {
             delivered_bytes: 0,
             delivered_at: None,
             in_flight_bytes: 0,
+            max_window_bytes: u64::MAX,
             busy_until: Instant::now(),
             idle_duration: Duration::ZERO,
         }
@@ -80,6 +85,7 @@ impl LinkEstimate {
     /// Begins a set of transfers. The link counts as busy until its first delivery, because the last samples of the previous
     /// set overestimate the rate, and the first transfers may still be waiting for their data.
     pub fn begin_period(&mut self) {
+        self.max_window_bytes = u64::MAX;
         (self.previous_peak, self.current_peak, self.period_started_at) = (self.get_peak_rate(), 0.0, Instant::now());
     }
 
@@ -92,6 +98,11 @@ impl LinkEstimate {
     /// Accounts for a second attempt at a transfer, which is at most as large as all those in flight.
     pub fn record_retransmission(&mut self) {
         self.add_busy_time(self.in_flight_bytes);
+    }
+
+    /// Halves the window, because a node had no memory for a transfer, whose bytes the link has carried in vain.
+    pub fn record_refusal(&mut self) {
+        self.max_window_bytes = self.max_window_bytes.min(self.in_flight_bytes / 2);
     }
 
     pub fn end_transfer(&mut self, byte_count: u64) {
@@ -113,6 +124,7 @@ impl LinkEstimate {
             return;
         }
         let now = Instant::now();
+        self.max_window_bytes = self.max_window_bytes.saturating_add(byte_count / WINDOW_GROWTH_DIVISOR);
         self.delivered_bytes += byte_count;
         self.delivered_at = Some(now);
         let lifetime = (now - start.time).max(Duration::from_millis(1));
@@ -151,6 +163,18 @@ mod tests {
     async fn link_is_idle_only_by_a_rate_measured_in_the_same_set_of_transfers() {
         assert_eq!(measure_idle_duration(false).await, Duration::from_millis(8500));
         assert_eq!(measure_idle_duration(true).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_halve_the_window_once_and_deliveries_and_a_new_period_restore_it() {
+        let mut link = LinkEstimate::new(Direction::Upload);
+        let start = link.begin_transfer(TRANSFER_BYTES);
+        (0..3).for_each(|_| link.record_refusal());
+        assert_eq!(link.max_window_bytes, TRANSFER_BYTES / 2);
+        link.record_delivery(1600, start);
+        assert_eq!(link.max_window_bytes, TRANSFER_BYTES / 2 + 100);
+        link.begin_period();
+        assert_eq!(link.max_window_bytes, u64::MAX);
     }
 
     #[tokio::test(start_paused = true)]

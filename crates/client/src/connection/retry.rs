@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use moefed_platform::process::generate_random_u64;
 use moefed_platform::{TransferProgress, TransportError};
+use moefed_protocol::ErrorCode;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -110,6 +111,9 @@ impl Connection {
             };
             match result.map(|result| result.map(|response| parse_response(request, response))) {
                 Some(Ok(Err(ClientError::Api(error)))) if error.code.is_retryable() => {
+                    if error.code == ErrorCode::Overloaded && request.get_direction() == Some(Direction::Upload) {
+                        driver.link.lock().record_refusal();
+                    }
                     driver.record_failure(error.message, error.retry_after_ms.map(Duration::from_millis));
                 }
                 Some(Ok(final_result)) => {

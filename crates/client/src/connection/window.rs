@@ -2,7 +2,7 @@
 //!
 //! The window is the measured delivery rate times a horizon that covers the round trip and the nodes' latency, so it
 //! grows until the link is the limit. Starts are paced: transfers that start together share the link, end together
-//! and leave it idle for a round trip.
+//! and leave it idle for a round trip. A node that refuses an upload for lack of memory halves the window.
 
 use std::time::Duration;
 
@@ -72,7 +72,9 @@ impl Connection {
             let rate = estimate.lock().get_peak_rate();
             let horizon = WINDOW_HORIZON + 2 * self.endpoints.lock().get_round_trip();
             let limit_bytes = match direction {
-                Direction::Upload => MAX_WINDOW_BYTES.min(INITIAL_UPLOAD_WINDOW_BYTES + total_bytes),
+                Direction::Upload => MAX_WINDOW_BYTES
+                    .min(INITIAL_UPLOAD_WINDOW_BYTES + total_bytes)
+                    .min(estimate.lock().max_window_bytes),
                 Direction::Download => MAX_WINDOW_BYTES,
             };
             let max_window_bytes = limit_bytes.min((rate * horizon.as_secs_f64()) as u64);
