@@ -205,3 +205,25 @@ with `$TMPDIR` on tmpfs. Each cell gives the small cluster's count, then the lar
 With that binary, `pytest tests/promises` passed its 65 cases, and the rolling upgrade test of docs/operator-guide.md passed from a binary of
 151a29d's product code. Each ran once. With a release binary of d72f4a6 on four cores, the pytest form took 129 s (one run), and seed 300 had
 no violation in 60 s.
+
+## The runs on 288d04d
+
+Three new seeds ran once each for 120 s with a release binary, all at once, on 12 cores of a shared machine with `$TMPDIR` on tmpfs.
+
+| Seed | Versions | Submit commands | Faults | Result |
+|---|---|---|---|---|
+| 311 | 60 + 17 | 2,035 + 69 | 28 + 5 | No violation |
+| 312 | 63 + 20 | 2,060 + 83 | 33 + 7 | No violation |
+| 313 | 62 + 18 | 2,242 + 78 | 31 + 5 | No violation |
+
+A model that wrote neither commit reviewed these two by reading the code.
+
+**288d04d, which halves the upload window on a refusal: no stall, starvation or deadlock.** Three transfers may always run, the new
+lock guards span no other lock and no `await`, and each set of transfers resets the limit. It can cost throughput, which the review
+did not measure. Every refusal caps the window at half of the bytes then in flight, so refusals during the drain halve it repeatedly,
+and one at the start can reduce it to three transfers. Each doubling then takes about 11 windows. The unit test covers only constant
+bytes in flight, and no test asserts that a 429 reduces the number of concurrent uploads.
+
+**The `commit` kill point of d55a39a: at least as strict.** It adds a condition to the unchanged threshold, so it excludes only kills
+while the spool is empty or nothing has been sent since it appeared. In these runs it killed 11 of 13 submits, all with a complete
+spool and over 94% of its bytes sent. The other two had 24.5 MB, which is the `bf16` gap above.
