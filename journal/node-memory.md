@@ -66,7 +66,7 @@ The benchmark's figure for the sums is right: it subtracts 307.5 MB, and two pro
   some of them. It is `experiments/node_memory/mapped-sums.patch`. It may be the better choice for small stripes.
 - **The retry hint.** A site has sent about 0.5 MB of a chunk when its refusal arrives. With full nodes and 1.3 MB chunks,
   uploads took 53 bits a parameter before, and 67 with the lower limit. With the longer hint they take 32 to 36, and the
-  round 31 to 38 s instead of 57. The rest needs a site that shrinks its window.
+  round 31 to 38 s instead of 57. "Refused chunks" below reduces the rest.
 
 ## What it costs
 
@@ -112,6 +112,16 @@ cores, took 13.6, 12.5 and 13.5 s/GB on 151a29d, and 16.4, 14.0 and 15.4 on 737f
 from 3.5 to 3.9 s, and close to publish stayed at 0.5 to 0.7 s. In a profile, page faults and `munmap` rose from 1% to 13%, half of that in
 the sums of experts that the previous round did not use. That is the price of the buffer pool's mappings. A longer free list would trade
 some of it back for memory, and was not tried.
+
+## Refused chunks
+
+The benchmark's 400 sites then met the memory target, but their uploads took 25.8 to 26.3 bits a parameter instead of 22.1. A local run logged
+18,859 refusals for 80,512 chunks: a site kept its window, and sent each refused chunk again. A refusal now limits the window to half the bytes
+in flight, and the limit grows by a sixteenth of the delivered bytes. The next local run had 4,100 refusals and 22.1 bits instead of 25.6, and
+rounds of 18 and 20 s instead of 27 and 28. That is one run each. docs/performance.md has three runs on the benchmark's machine.
+
+Three transfers may always run, and fill a 20 Mbps link with production's chunks. With small chunks and a long round trip, one refusal may
+leave the link partly idle for seconds. I did not measure that.
 
 ## Not done
 

@@ -67,7 +67,7 @@ from disk at the close, and new weights come from one locked heap. Neither was i
   on a slow link, already hold 112 MB on each of five nodes.
 - A received byte is copied about five times between the socket and the disk. Removing those copies needs rustls's
   unbuffered interface and a replication protocol without HTTP/2. The gain is at most 2.6 of 21 s/GB, plus some of the 6.1 s of request handling.
-- A site does not shrink its window when a node refuses a chunk.
+- A site did not yet shrink its window when a node refused a chunk; node-memory.md adds that.
 
 ## 2027-01-06: three alternating runs at d61c6ab
 

@@ -18,7 +18,7 @@ const INITIAL_DOWNLINK_BYTES_PER_SECOND: f64 = 6e6;
 const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
 /// A sample can exceed the link's rate, so the link counts as busy for this many times as long as the samples explain.
 const BUSY_TIME_FACTOR: f64 = 1.5;
-/// After a refusal the window grows by this fraction of the delivered bytes, so it doubles in about 11 windows.
+/// After a refusal the window grows by the delivered bytes divided by this, so it doubles in about 11 windows.
 const WINDOW_GROWTH_DIVISOR: u64 = 16;
 
 /// Rates are in bytes per second.
@@ -84,6 +84,7 @@ impl LinkEstimate {
 
     /// Begins a set of transfers. The link counts as busy until its first delivery, because the last samples of the previous
     /// set overestimate the rate, and the first transfers may still be waiting for their data.
+    /// Also removes the limit that refusals have set.
     pub fn begin_period(&mut self) {
         self.max_window_bytes = u64::MAX;
         (self.previous_peak, self.current_peak, self.period_started_at) = (self.get_peak_rate(), 0.0, Instant::now());
@@ -100,7 +101,7 @@ impl LinkEstimate {
         self.add_busy_time(self.in_flight_bytes);
     }
 
-    /// Halves the window, because a node had no memory for a transfer, whose bytes the link has carried in vain.
+    /// Limits the window to half the bytes in flight, because a node refused a transfer, which has to be sent again.
     pub fn record_refusal(&mut self) {
         self.max_window_bytes = self.max_window_bytes.min(self.in_flight_bytes / 2);
     }
@@ -166,7 +167,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn refusals_halve_the_window_once_and_deliveries_and_a_new_period_restore_it() {
+    async fn refusals_limit_the_window_until_deliveries_or_a_new_period_restore_it() {
         let mut link = LinkEstimate::new(Direction::Upload);
         let start = link.begin_transfer(TRANSFER_BYTES);
         (0..3).for_each(|_| link.record_refusal());
