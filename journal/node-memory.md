@@ -118,7 +118,13 @@ some of it back for memory, and was not tried.
 The benchmark's 400 sites then met the memory target, but their uploads took 25.8 to 26.3 bits a parameter instead of 22.1. A local run logged
 18,859 refusals for 80,512 chunks: a site kept its window, and sent each refused chunk again. A refusal now limits the window to half the bytes
 in flight, and the limit grows by a sixteenth of the delivered bytes. The next local run had 4,100 refusals and 22.1 bits instead of 25.6, and
-rounds of 18 and 20 s instead of 27 and 28. That is one run each. docs/performance.md has three runs on the benchmark's machine.
+rounds of 18 and 20 s instead of 27 and 28. That is one run each.
+
+Three runs of that commit (288d04d) on another benchmark machine took 21.8 to 21.9 bits, but rounds of 29 to 35 s, and **525 to 539 MB, which
+misses the target**. That machine's disk appears to be slower: its third unthrottled rounds took 6 to 10 s instead of under 4.3, and the old code's
+613 MB came with rounds of 31 s too. So the machine and the change are confounded, as they were in the 22.1 bits that I compared with. A slow
+disk fills the peers' windows and the write queues, which may exceed the buffer memory. About 30 MB less of it for small stripes should meet the target,
+at the price of more refusals. I did not try that.
 
 Three transfers may always run, and fill a 20 Mbps link with production's chunks. With small chunks and a long round trip, one refusal may
 leave the link partly idle for seconds. I did not measure that.
