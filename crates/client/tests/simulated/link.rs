@@ -30,6 +30,10 @@ pub struct TestLink {
     fault_script: Mutex<FaultScript>,
     /// `METHOD https://address/path` of every request that was sent.
     requests: Mutex<Vec<String>>,
+    /// Each chunk request in flight holds a clone.
+    upload_token: Arc<()>,
+    /// For each chunk request, the number that were in flight at its start, itself included.
+    concurrency_samples: Mutex<Vec<usize>>,
 }
 
 impl TestLink {
@@ -40,6 +44,8 @@ impl TestLink {
             last_departure: Mutex::new(Instant::now()),
             fault_script: Mutex::new(Box::new(|_| None)),
             requests: Mutex::default(),
+            upload_token: Arc::default(),
+            concurrency_samples: Mutex::default(),
         })
     }
 
@@ -78,6 +84,10 @@ impl TestLink {
     pub fn take_requests(&self) -> Vec<String> {
         std::mem::take(&mut self.requests.lock())
     }
+
+    pub fn take_concurrency_samples(&self) -> Vec<usize> {
+        std::mem::take(&mut self.concurrency_samples.lock())
+    }
 }
 
 #[async_trait::async_trait]
@@ -91,6 +101,8 @@ impl Transport for TestLink {
         }
         self.requests.lock().push(description);
         let (bytes_per_second, round_trip) = *self.shape.lock();
+        let upload_token = request.uri().path().contains("/chunks/").then(|| self.upload_token.clone());
+        self.concurrency_samples.lock().extend(upload_token.as_ref().map(|token| Arc::strong_count(token) - 1));
         // Payloads queue in order and report no progress meanwhile, as if a socket buffer had taken them whole.
         if request.extensions().get() == Some(&Lane::Bulk) {
             let duration = Duration::from_secs_f64(request.body().len() as f64 / bytes_per_second);

@@ -11,3 +11,4 @@ mod failover;
 mod link;
 mod slow_nodes;
 mod submissions;
+mod upload_window;

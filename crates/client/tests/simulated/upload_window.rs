@@ -1,0 +1,47 @@
+//! How many chunks a site uploads at once, before and after a node refuses one.
+
+use moefed_platform::simulation::run_simulation;
+use moefed_protocol::{ApiError, ErrorCode};
+use moefed_server::NodeTuning;
+
+use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, create_input, create_layout};
+use crate::link::Fault;
+
+const EXPERT_COUNT: u32 = 40;
+const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
+/// The window has reached its full size by this upload.
+const REFUSED_UPLOAD_INDEX: usize = 60;
+/// The refusal has arrived by this upload, although the refused one waited behind a full window.
+const FIRST_FINAL_UPLOAD_INDEX: usize = 2 * REFUSED_UPLOAD_INDEX;
+
+/// Submits every expert while one upload is refused with `code`, and verifies the round. Returns the number of concurrent
+/// uploads at the start of the refused one, and their maximum from [`FIRST_FINAL_UPLOAD_INDEX`] on.
+fn measure_upload_concurrency(code: ErrorCode) -> (usize, usize) {
+    run_simulation(1, async |simulation| {
+        let disks = (0..3).map(|_| simulation.create_disk()).collect();
+        let layout = create_layout(EXPERT_COUNT, 32 << 10);
+        let cluster = TestCluster::start_nodes(simulation, layout, disks, NodeTuning::default()).await;
+        cluster.import_model().await;
+        let north = cluster.create_site("north");
+        north.link.set_shape(8.0, 30);
+        let (body, mut upload_indexes) = (serde_json::to_string(&ApiError::new(code, "refused")).unwrap(), 0..);
+        north.link.set_faults(move |request| {
+            (request.contains("/chunks/") && upload_indexes.next() == Some(REFUSED_UPLOAD_INDEX))
+                .then(|| Fault::Respond(code.get_http_status(), body.clone()))
+        });
+        let receipt = north.open().await.submit(create_input(0, 0..EXPERT_COUNT, 1)).await.unwrap();
+        cluster.verify_round(&receipt).await;
+        let samples = north.link.take_concurrency_samples();
+        assert_eq!(samples.len(), CHUNK_COUNT + 1, "only the refused chunk is sent twice");
+        (samples[REFUSED_UPLOAD_INDEX], *samples[FIRST_FINAL_UPLOAD_INDEX..].iter().max().unwrap())
+    })
+}
+
+#[test]
+fn status_429_halves_the_concurrent_uploads_and_status_503_does_not() {
+    let (initial_count, final_count) = measure_upload_concurrency(ErrorCode::Overloaded);
+    // The window grows again with each delivery.
+    assert!((initial_count / 2..initial_count * 3 / 4).contains(&final_count), "{initial_count} to {final_count}");
+    let (initial_count, final_count) = measure_upload_concurrency(ErrorCode::Unavailable);
+    assert!(final_count > initial_count * 3 / 4, "{initial_count} to {final_count}");
+}
