@@ -42,6 +42,24 @@ The machine was shared, at a load average of 70 to 250 on 32 cores, so differenc
   In the profile the cipher is 11%, copies in user space 11%, and the kernel 53%, mostly wake-ups, socket copies and page
   faults. A production node needs 0.25 GB/s over all its peers, so the work stopped here.
 
+## Testing the timeouts of a stalled client
+
+A body that stops arriving is timed by tokio, so a simulated node tests it. Without `BODY_PROGRESS_TIMEOUT`,
+`site_with_stalled_uploads_holds_only_its_share_and_only_until_the_timeout` fails.
+
+A response that is not read is timed by the kernel (`TCP_USER_TIMEOUT`), whose clock cannot be paused.
+
+| Option | Verdict |
+|---|---|
+| Wait for the real timeout | Adds 30 s to every test run |
+| Time the socket's writes in tokio | A full socket is writable again only after about 128 KiB have left, so by arithmetic it would close a connection that progresses at under 4 KB/s |
+| Set the option on the listener, from which connections inherit it (**chosen**) | The test reads it from a duplicate of the listener, shortens it to 1 s, and waits until the response is freed. It fails without the option |
+
+**The timeout does not cover HTTP/2 flow control.** A test client with a 64 KiB stream window read its socket and answered pings, but
+never read a 2 MiB response. The server still held that response after 130 s, and freed it when the stream was reset. Such a site keeps
+its share of the download memory for as long as its connection lives. moefed's client reads every response at once. A fix needs a timer
+on each response's progress that excludes the time for which the socket is full; it is not built.
+
 ## Link shaping
 
 Each direction of a site's link is one FIFO queue with computed departure times, so a late timer delays a packet but does

@@ -17,6 +17,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::client::TlsStream;
 
 const FUTURE_YEAR: i32 = 3000;
 const PAST_YEAR: i32 = 2001;
@@ -46,18 +47,22 @@ async fn large_body_is_echoed_and_counted_through_a_shaped_link() {
     }
 }
 
-/// Returns the largest DATA frame that a new connection's server accepts, from its first SETTINGS frame.
-async fn read_max_frame_bytes(authority: &Authority, server: SocketAddr) -> (u32, impl Sized + use<>) {
-    const FRAME_HEADER_BYTES: usize = 9;
-    const MAX_FRAME_SIZE_SETTING: [u8; 2] = [0, 5];
+async fn connect_tls(authority: &Authority, server: SocketAddr, protocol: &str) -> TlsStream<TcpStream> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(authority.get_ca_file()).unwrap()).unwrap();
     let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let mut config =
         builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".into()];
+    config.alpn_protocols = vec![protocol.into()];
     let (connector, socket) = (tokio_rustls::TlsConnector::from(Arc::new(config)), TcpStream::connect(server).await);
-    let mut stream = connector.connect(server.ip().into(), socket.unwrap()).await.unwrap();
+    connector.connect(server.ip().into(), socket.unwrap()).await.unwrap()
+}
+
+/// Returns the largest DATA frame that a new connection's server accepts, from its first SETTINGS frame.
+async fn read_max_frame_bytes(authority: &Authority, server: SocketAddr) -> (u32, TlsStream<TcpStream>) {
+    const FRAME_HEADER_BYTES: usize = 9;
+    const MAX_FRAME_SIZE_SETTING: [u8; 2] = [0, 5];
+    let mut stream = connect_tls(authority, server, "h2").await;
     let mut header = [0; FRAME_HEADER_BYTES];
     stream.read_exact(&mut header).await.unwrap();
     let mut settings = vec![0; header[2].into()];
@@ -73,6 +78,37 @@ async fn only_the_first_site_connections_get_large_frames() {
     let connections = join_all((0..300).map(|_| read_max_frame_bytes(&authority, server))).await;
     let count_connections = |frame_bytes| connections.iter().filter(|(actual, _)| *actual == frame_bytes).count();
     assert_eq!([64 << 10, 16 << 10].map(count_connections), [256, 44]);
+}
+
+/// The timer is the kernel's and cannot be paused, so the test checks its value and then shortens it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn unread_response_is_freed_after_the_send_progress_timeout() {
+    use tokio::io::AsyncWriteExt;
+
+    // More than the socket buffers hold.
+    let body = Bytes::from(vec![0; 64 << 20]);
+    let response = Arc::new(parking_lot::Mutex::new(Some(body.clone())));
+    let router = build_router().route("/large", axum::routing::get(async move || response.lock().take().unwrap()));
+    let (authority, listener) = (Authority::create(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (server, socket) = (listener.local_addr().unwrap(), socket2::SockRef::from(&listener).try_clone().unwrap());
+    tokio::spawn(serve_https(listener, authority.issue_server_tls(FUTURE_YEAR), router));
+    // A handshake shows that the server has configured the listener.
+    connect_tls(&authority, server, "http/1.1").await;
+    assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(30)));
+    socket.set_tcp_user_timeout(Some(Duration::from_secs(1))).unwrap();
+
+    let mut stream = connect_tls(&authority, server, "http/1.1").await;
+    stream.write_all(b"GET /large HTTP/1.1\r\nhost: node\r\n\r\n").await.unwrap();
+    let wait_for_release = async {
+        while !body.is_unique() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_release).await.expect("the server holds the response");
+    let mut received = Vec::new();
+    stream.read_to_end(&mut received).await.unwrap_err();
+    assert!(received.len() < body.len());
 }
 
 #[tokio::test]

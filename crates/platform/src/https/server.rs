@@ -77,7 +77,11 @@ const PEER_LIMITS: Http2Limits =
 pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) -> Result<(), HttpsSetupError> {
     let is_peer_port = tls.client_ca_file.is_some();
     let tls = load_server_config(tls)?;
-    socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG).map_err(HttpsSetupError::Listener)?;
+    let socket = socket2::SockRef::from(&listener);
+    socket.listen(LISTEN_BACKLOG).map_err(HttpsSetupError::Listener)?;
+    // Accepted sockets inherit this option.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SEND_PROGRESS_TIMEOUT)).map_err(HttpsSetupError::Listener)?;
     // A quarter of the file descriptors stay available for the disk and for outgoing connections.
     let max_connection_count = MAX_CONNECTION_COUNT.min(raise_open_file_limit() / 4 * 3) as usize;
     let mut connections = FuturesUnordered::new();
@@ -125,8 +129,6 @@ async fn serve_connection(
     router: Router,
     limits: Http2Limits,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_PROGRESS_TIMEOUT))?;
     // Boxed, because the task's future would otherwise have space for several copies of the TLS state.
     let handshake = Box::pin(TlsAcceptor::from(tls).accept(Socket::new(stream, Arc::default())?));
     let mut stream = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??);
