@@ -78,6 +78,7 @@ pub struct Manifest {
 
 impl Manifest {
     /// Hashes the fields in declaration order, with little-endian integers and a u64 length before each sequence.
+    /// Other clients implement this from docs/api.md.
     pub fn compute_id(&self) -> SubmissionId {
         let mut hasher = blake3::Hasher::new_derive_key("moefed manifest 1");
         for text in [&self.cluster_id, &self.site] {
