@@ -171,6 +171,10 @@ machines was not repeated.**
 - **A fast link gains nothing.** Unthrottled, 160 MB took 1.12 to 2.03 s before and 1.16 to 1.33 s after, in five runs each.
 - **An older node** answers 404, which ends the early upload. Against real nodes of 151a29d, a submission had one refusal and
   took 8.77 s, against 8.76 s with the old client.
+- **A refused early chunk does not shrink the upload window**, because it gets a 409 and not a 429. I left that, by reading the code
+  and without a measurement. After the first refusal the site starts no further early chunk, so a smaller window would limit
+  nothing, and only the chunks then in flight are sent twice. Carrying the limit into the upload would be wrong: early chunks are
+  refused while half of the memory is still free for ordinary ones, which have their own 429.
 - **The measured uplink rate** leaves out the early chunks that are in flight at the begin, usually three. That lowers it by
   0.4% at full size and by up to 10% just above 64 MiB, by arithmetic, so a site stops training slightly early.
 

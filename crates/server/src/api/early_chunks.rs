@@ -26,7 +26,8 @@ use crate::node::NodeContext;
 /// Covers a site that reads 3.2 GB of deltas and base weights from a hard disk before it begins.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Is not retryable: the site sends the chunk after its begin instead.
+/// Is not `Overloaded`, which the site would retry with a smaller window. The site starts no further early chunk, and sends
+/// this one after its begin.
 fn create_memory_error() -> ApiError {
     ApiError::new(
         ErrorCode::Conflict,
