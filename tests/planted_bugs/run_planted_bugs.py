@@ -60,8 +60,11 @@ def list_failed_tests(package_directory: Path, executable: Path) -> list[str]:
         return [f"{executable.name} exceeded the timeout of {TEST_TIMEOUT_SECONDS} s"]
     if result.returncode == 0:
         return []
-    names = re.findall(r"^test (\S+) \.\.\. FAILED$", result.stdout.decode(errors="replace"), re.MULTILINE)
-    return sorted(names) or [f"{executable.name} exited with status {result.returncode}"]
+    output = result.stdout.decode(errors="replace")
+    names = sorted(re.findall(r"^test (\S+) \.\.\. FAILED$", output, re.MULTILINE))
+    if failed_seeds := set(re.findall(r'"seed (\d+): ', output)):
+        names.append(f"{len(failed_seeds)} seeds report a violation")
+    return names or [f"{executable.name} exited with status {result.returncode}"]
 
 
 def run_tests(directory: Path) -> list[str]:
