@@ -186,7 +186,7 @@ final binary, as seed 307, with no violation.
 | Old kill points, seed 307 | 1 | 20 | 17 | 1 |
 | New kill points, seeds 301 to 306 | 11 | 53 | 114 | 65 |
 
-One older gap remains: `commit` never kills a `bf16` submission, which has 24.5 MB.
+One older gap remained until later (see the last section): `commit` never killed a `bf16` submission, which has 24.5 MB.
 
 ## The runs on 737f6c5
 
@@ -227,3 +227,12 @@ bytes in flight, and no test asserts that a 429 reduces the number of concurrent
 **The `commit` kill point of d55a39a: at least as strict.** It adds a condition to the unchanged threshold, so it excludes only kills
 while the spool is empty or nothing has been sent since it appeared. In these runs it killed 11 of 13 submits, all with a complete
 spool and over 94% of its bytes sent. The other two had 24.5 MB, which is the `bf16` gap above.
+
+## The `commit` kill point and `bf16`
+
+The gap was wider than noted above. With pytest's seed, the only `commit` case draws `bf16`, so under pytest that point killed nothing. Its
+planted defect hid this, because it overwrote the exit status with `killed`.
+
+The point now also fires below 30 MB once the spool is complete, which only adds kills. Two new fixed cases submit `lossless` and `bf16`
+inputs until one of each is killed there, and the planted defects start from those real kills. In one pytest run with a release binary of
+288d04d, all three cases were killed at the first attempt, after 93 to 100% of their bytes, and there was no violation.

@@ -10,7 +10,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import KILL_POLL_SECONDS, PROGRESS_TIMEOUT_SECONDS
+from .cluster import KILL_POLL_SECONDS, PROGRESS_TIMEOUT_SECONDS, wait_until
 from .history import select_events
 from .model import EXPERT_COUNT
 from .sites import Site, create_kill_timer
@@ -80,10 +80,10 @@ class LargeSite(Site):
     DELTA_SCALES = (1e-3,)
     DELTA_SCALE_WEIGHTS = (1,)
 
-    def create_large_input(self, is_base_dependent=False):
+    def create_large_input(self, **options):
         self.sync_experts(range(EXPERT_COUNT))
         experts = sorted(self.random.sample(range(EXPERT_COUNT - 1), LARGE_EXPERT_COUNT))
-        return self.create_input(self.synced_version, experts, is_base_dependent)
+        return self.create_input(self.synced_version, experts, **options)
 
     def get_spool_directory(self):
         return self.directory / f"{self.name}.state" / "spool"
@@ -97,7 +97,7 @@ class LargeSite(Site):
         return sizes
 
     def submit_large_input(self, submission_input, kill_point=None):
-        """Submit, with a SIGKILL at `kill_point`, and record the bytes that the command sent and spooled."""
+        """Submit, with a SIGKILL at `kill_point`, and return the `transfer` event with its sent and spooled bytes."""
         initial_bytes, old_files = self.cluster.get_api_bytes(), self.get_spool_sizes()
         fraction = self.random.random()
 
@@ -106,6 +106,9 @@ class LargeSite(Site):
 
         def get_spooled_bytes():
             return sum(size for name, size in self.get_spool_sizes().items() if name not in old_files)
+
+        def has_complete_spool():
+            return any(name.endswith(".entry") for name in self.get_spool_sizes().keys() - old_files.keys())
 
         early_bytes = 0
 
@@ -128,22 +131,23 @@ class LargeSite(Site):
                 has_sent_from_spool(MIN_UPLOAD_BYTES) and get_sent_bytes() > fraction * get_spooled_bytes()
             ),
             "commit": lambda _: (
-                has_sent_from_spool(0) and get_sent_bytes() > max(30e6, (0.9 + 0.1 * fraction) * get_spooled_bytes())
+                has_sent_from_spool(0)
+                # A bf16 submission has only 24.5 MB.
+                and (has_complete_spool() or get_sent_bytes() > 30e6)
+                and get_sent_bytes() > (0.9 + 0.1 * fraction) * get_spooled_bytes()
             ),
         }[kill_point]
         with restrict_to_one_core(self.random) if kill_point else contextlib.nullcontext():
             submit = self.submit_input(submission_input, should_kill=should_kill)
-        self.cluster.history.record_event(
+        return self.cluster.history.record_event(
             "transfer",
             **{key: submit[key] for key in ("input_id", "state_generation", "exit_status")},
             kill_point=kill_point,
             sent_bytes=get_sent_bytes(),
             spooled_bytes=get_spooled_bytes(),
-            has_complete_spool=any(
-                name.endswith(".entry") for name in self.get_spool_sizes().keys() - old_files.keys()
-            ),
+            encoding=submission_input["encoding"],
+            has_complete_spool=has_complete_spool(),
         )
-        return submit
 
 
 class LargeWorkload:
@@ -166,6 +170,8 @@ class LargeWorkload:
         # The cases above and the random rounds keep all of `duration_seconds`.
         remaining_seconds = deadline - time.monotonic()
         self.run_early_chunk_round()
+        for encoding in ("lossless", "bf16"):
+            self.kill_submit_at_commit(encoding)
         deadline = time.monotonic() + remaining_seconds
         while time.monotonic() < deadline:
             self.run_random_round()
@@ -195,14 +201,14 @@ class LargeWorkload:
                 site = self.sites[len(samples) % len(self.sites)]
                 submission_input = site.create_large_input()
                 initial_bytes = self.cluster.get_api_bytes()
-                submit = site.submit_large_input(submission_input)
+                transfer = site.submit_large_input(submission_input)
                 received_bytes = (self.cluster.get_api_bytes() - initial_bytes)[node["name"]]
                 response = self.cluster.require_response(other_node, site.name, "GET", "/v1/round")
                 status = self.cluster.require_command("status")
                 sample = {
                     "node": node["name"],
                     "node_id": node["id"],
-                    "is_acknowledged": submit["exit_status"] == 0,
+                    "is_acknowledged": transfer["exit_status"] == 0,
                     "received_bytes": received_bytes,
                     "header": response["slow_nodes"],
                     "problems": status["problems"],
@@ -223,6 +229,19 @@ class LargeWorkload:
         self.publish_round(killed_node_count=0)
         self.recover_submission(site, submission_input, "resume_next_round")
         self.publish_round(killed_node_count=0)
+
+    def kill_submit_at_commit(self, encoding):
+        """A command can exit between two polls of its kill point, so new inputs are submitted until one is killed."""
+        site, *_ = self.sites
+
+        def is_submit_killed():
+            submission_input = site.create_large_input(encoding=encoding)
+            transfer = site.submit_large_input(submission_input, "commit")
+            self.recover_submission(site, submission_input, "resume")
+            self.publish_round(killed_node_count=0)
+            return transfer["exit_status"] == "killed" and transfer["has_complete_spool"]
+
+        wait_until(is_submit_killed, f"the kill of a {encoding} submit at its commit")
 
     def run_early_chunk_round(self):
         """Kill a site, then two nodes, while early chunks are held. The other three nodes have little buffer memory.

@@ -54,10 +54,11 @@ class Site:
         self.cluster.history.record_event("sync", experts=list(experts), **result)
         return result["exit_status"] == 0
 
-    def create_input(self, base_version, experts, is_base_dependent=False):
+    def create_input(self, base_version, experts, is_base_dependent=False, encoding=None):
         """Write new deltas. Their token counts are unique at this site, which identifies them in a round's record.
 
         `is_base_dependent` selects relative deltas and `lossless`, whose encoded chunks depend on the cached base.
+        Otherwise the encoding is `encoding`, or random.
         """
         tokens = None
         while tokens is None or any(tokens == earlier["tokens"] for earlier in self.inputs):
@@ -75,7 +76,7 @@ class Site:
             delta_seed=self.random.getrandbits(48),
             scale=self.random.choices(self.DELTA_SCALES, self.DELTA_SCALE_WEIGHTS)[0],
             is_relative=has_base and (is_base_dependent or self.random.random() < 0.7),
-            encoding="lossless" if is_base_dependent else self.random.choice(ENCODINGS),
+            encoding="lossless" if is_base_dependent else encoding or self.random.choice(ENCODINGS),
         )
         input_id = submission_input["input_id"]
         deltas = self.cluster.layout.create_deltas(submission_input, self.synced_weights)

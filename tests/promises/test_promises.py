@@ -307,11 +307,17 @@ def resume_under_new_id(events):
         listing["receipts"] += [r | expired for r in listing["receipts"] if r["submission_id"] == submission_id]
 
 
-def repeat_whole_upload(events):
-    """The kill can miss a command that is about to exit, so the planted defect sets the exit status too."""
-    [killed] = select_events(events, "transfer", kill_point="commit")
-    killed["exit_status"] = "killed"
+def repeat_whole_upload(events, encoding):
+    killed = select_events(events, "transfer", kill_point="commit", encoding=encoding, exit_status="killed")[-1]
     select_events(events, "transfer", input_id=killed["input_id"])[1]["sent_bytes"] = killed["spooled_bytes"]
+
+
+def repeat_lossless_upload(events):
+    repeat_whole_upload(events, "lossless")
+
+
+def repeat_bf16_upload(events):
+    repeat_whole_upload(events, "bf16")
 
 
 def omit_slow_node_from_status(events):
@@ -338,7 +344,7 @@ LARGE_MUTATIONS = {
     checks.check_single_counting: [count_resumed_submission_twice],
     checks.check_weights: [merge_resumed_submission_partially],
     checks.check_resumed_ids: [resume_under_new_id],
-    checks.check_resumed_uploads: [repeat_whole_upload],
+    checks.check_resumed_uploads: [repeat_lossless_upload, repeat_bf16_upload],
     checks.check_slow_nodes: [omit_slow_node_from_status, omit_slow_node_header, keep_slow_leader, upload_to_slow_node],
 }
 
