@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use moefed_client::{Admin, ClientOptions, ClusterSpec, Site, StripeSource, SubmissionInput};
@@ -18,9 +19,12 @@ use moefed_test_cluster::{
     build_settings, build_site_config,
 };
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 pub const EXPERT_COUNT: u32 = 8;
 pub const SITE_COUNT: usize = 40;
+/// Simulated time. A test that waits for a version which is never published would otherwise run forever.
+const TEST_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone)]
 pub struct ClusterOptions {
@@ -69,7 +73,7 @@ pub fn run_with_cluster(options: ClusterOptions, test: impl AsyncFnOnce(TestClus
         let cluster = TestCluster::start_empty(simulation, options).await;
         cluster.admin.create_cluster(cluster.create_spec(), create_source(0)).await.unwrap();
         cluster.wait_until_ready().await;
-        test(cluster).await;
+        timeout(TEST_TIMEOUT, test(cluster)).await.expect("the test exceeded TEST_TIMEOUT");
     });
 }
 
