@@ -66,7 +66,7 @@ impl<M: StateMachine> Node<M> {
             let metrics = raft.metrics().borrow_watched().clone();
             let current_ids = self.list_current_nodes(&metrics);
             *self.network.control.parent_addresses.lock() =
-                assign_parents(metrics.membership_config.membership(), &current_ids);
+                assign_parents(metrics.membership_config.membership(), self.config.node_id, &current_ids);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
             if let Step::SetVoters(voter_ids) = &step
                 && !self.are_new_voters_complete(metrics.membership_config.membership(), voter_ids).await

@@ -32,7 +32,7 @@ const LEARNER_REQUEST_SPACING: Duration = Duration::from_micros(500);
 /// Lets an idle learner receive an entry and its commit without a pause.
 const BURST_REQUEST_COUNT: u32 = 2;
 /// A smaller batch costs the leader less to send than the relay costs the learner.
-const MIN_RELAYED_BYTES: usize = 16 << 10;
+const MIN_RELAYED_BYTES: usize = 2 << 10;
 /// How long a learner is sent its entries directly after its parent has failed it.
 const RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -1,7 +1,7 @@
-//! Takes the entries for most learners off the leader's link.
+//! Takes the entries for the learners of a large cluster off the leader's link.
 //!
-//! The learners form a tree. The leader still sends every append itself, but to a learner below the first level it
-//! sends only the id of the last entry and a parent, from which the learner fetches the entries. Equal log ids imply
+//! The learners form trees whose roots are the other voters. The leader still sends every append itself, but to a learner
+//! it sends only the id of the last entry and a parent, from which the learner fetches the entries. Equal log ids imply
 //! equal logs, so this changes nothing in Raft. After a failure the leader sends the entries directly.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +15,34 @@ use crate::peer::{ReadEntries, RelayedAppend};
 use crate::raft_types::{Entry, Membership, Types};
 use crate::{ConsensusError, StateMachine};
 
-/// The number of learners that the leader, and each parent, sends entries to.
-const FAN_OUT: usize = 10;
-const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
+/// With at most this many learners the leader sends every entry itself, so that a paused node delays no other.
+const MAX_DIRECT_LEARNER_COUNT: usize = 10;
+/// The number of children of each parent.
+const FAN_OUT: usize = 4;
+/// Covers a parent that is behind on a saturated link. A relay that fails puts its bytes back on the leader's link.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Returns the parent's address for each learner that has one. Only `current_ids`, which have caught up, take part.
-pub(crate) fn assign_parents(membership: &Membership, current_ids: &BTreeSet<u32>) -> BTreeMap<u32, String> {
-    let learners: Vec<_> =
-        membership.nodes().filter(|(node_id, peer)| !peer.is_electable && current_ids.contains(node_id)).collect();
-    let children = learners.iter().enumerate().skip(FAN_OUT);
-    children.map(|(index, (node_id, _))| (**node_id, learners[index / FAN_OUT - 1].1.address.clone())).collect()
+/// Returns the parent's address for each learner that has one: its nearest ancestor in `current_ids`, which respond and
+/// have caught up. A learner has a parent even if it is not current itself, because the cause may be the leader's link.
+pub(crate) fn assign_parents(
+    membership: &Membership,
+    leader_id: u32,
+    current_ids: &BTreeSet<u32>,
+) -> BTreeMap<u32, String> {
+    let (mut nodes, learners): (Vec<_>, Vec<_>) =
+        membership.nodes().filter(|(node_id, _)| **node_id != leader_id).partition(|(_, peer)| peer.is_electable);
+    if learners.len() <= MAX_DIRECT_LEARNER_COUNT {
+        return BTreeMap::new();
+    }
+    let root_count = nodes.len().max(1);
+    nodes.extend(learners);
+    let get_parent = |index: &usize| Some(index.checked_sub(root_count)? / FAN_OUT);
+    let find_parent = |index| {
+        let mut ancestors = std::iter::successors(get_parent(&index), get_parent).map(|ancestor| nodes[ancestor]);
+        let (_, parent) = ancestors.find(|(node_id, _)| current_ids.contains(node_id))?;
+        Some((*nodes[index].0, parent.address.clone()))
+    };
+    (0..nodes.len()).filter_map(find_parent).collect()
 }
 
 impl<M: StateMachine> Node<M> {
@@ -42,5 +60,36 @@ impl<M: StateMachine> Node<M> {
         wait.log_index_at_least(Some(query.last_log_id.index), "relay").await.map_err(ConsensusError::from_cause)?;
         let entries = self.storage.log.read_entries(query.first_index, query.last_log_id);
         entries.ok_or_else(|| ConsensusError::Unavailable(format!("the log lacks entries up to {}", query.last_log_id)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft_types::Peer;
+
+    /// Returns each child's parent in a cluster whose voters are nodes 0 to 2 and whose leader is node 1.
+    fn list_parents(node_count: u32, lagging_ids: &[u32]) -> BTreeMap<u32, u32> {
+        let create_peer = |id: u32| (id, Peer { address: id.to_string(), is_electable: id < 3 });
+        let nodes: BTreeMap<_, _> = (0..node_count).map(create_peer).collect();
+        let membership = Membership::new(vec![(0..3).collect()], nodes).unwrap();
+        let current_ids = (0..node_count).filter(|id| !lagging_ids.contains(id)).collect();
+        let parents = assign_parents(&membership, 1, &current_ids);
+        parents.into_iter().map(|(child, address)| (child, address.parse().unwrap())).collect()
+    }
+
+    #[test]
+    fn every_learner_has_a_parent_only_in_a_large_cluster() {
+        assert!(list_parents(13, &[]).is_empty());
+        let parents = list_parents(14, &[]);
+        assert!(parents.keys().copied().eq(3..14));
+        assert!(parents.values().eq(&[0, 0, 0, 0, 2, 2, 2, 2, 3, 3, 3]));
+    }
+
+    #[test]
+    fn lagging_node_keeps_its_parent_and_its_children_use_the_nearest_current_ancestor() {
+        let parents = list_parents(14, &[3]);
+        assert_eq!((parents[&3], parents[&11]), (0, 0));
+        assert!(list_parents(14, &[0, 3]).keys().copied().eq(7..11));
     }
 }

@@ -27,6 +27,8 @@ use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 pub const LOG_INDEX_HEADER: &str = "moefed-log-index";
 /// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
 pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
+/// Response header: the comma-separated ids of the nodes at which uploads queue. It is absent if there are none.
+pub const BACKLOGGED_NODES_HEADER: &str = "moefed-backlogged-nodes";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeEndpoint {

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::HeaderValue;
+use http::{HeaderMap, HeaderValue};
 use moefed_ledger::Ledger;
+use moefed_protocol::api::{BACKLOGGED_NODES_HEADER, SLOW_NODES_HEADER};
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub(crate) struct ClusterView {
     /// Nodes that have recently taken more than a tick to answer a heartbeat.
     pub congested_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
+    /// Nodes at which uploads have recently waited long for their majority.
+    pub backlogged_nodes: BTreeSet<NodeId>,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
     pub lost_chunks: BTreeSet<LostChunk>,
@@ -47,6 +50,20 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
+    /// Returns the response headers that list nodes, without those whose list is empty.
+    fn format_headers(&self) -> Vec<(&'static str, HeaderValue)> {
+        let lists = [(SLOW_NODES_HEADER, &self.slow_nodes.nodes), (BACKLOGGED_NODES_HEADER, &self.backlogged_nodes)];
+        let format_ids = |nodes: &BTreeSet<NodeId>| {
+            let ids: Vec<_> = nodes.iter().map(ToString::to_string).collect();
+            ids.join(",").try_into().expect("digits and commas are a valid header value")
+        };
+        lists
+            .into_iter()
+            .filter(|(_, nodes)| !nodes.is_empty())
+            .map(|(name, nodes)| (name, format_ids(nodes)))
+            .collect()
+    }
+
     pub fn list_lost_stripes(&self, id: SubmissionId) -> Vec<StripeIndex> {
         self.lost_chunks.iter().filter(|chunk| chunk.submission_id == id).map(|chunk| chunk.stripe).collect()
     }
@@ -78,7 +95,7 @@ pub(crate) struct ViewTracker(Mutex<TrackedView>);
 #[derive(Default)]
 struct TrackedView {
     view: Arc<ClusterView>,
-    slow_nodes_header: Option<HeaderValue>,
+    headers: Vec<(&'static str, HeaderValue)>,
     silent_tick_count: u32,
 }
 
@@ -87,16 +104,18 @@ impl ViewTracker {
         self.0.lock().view.clone()
     }
 
-    /// Returns `None` if no node is slow.
-    pub fn get_slow_nodes_header(&self) -> Option<HeaderValue> {
-        self.0.lock().slow_nodes_header.clone()
+    /// Adds the headers that list the slow and the backlogged nodes.
+    pub fn insert_headers(&self, headers: &mut HeaderMap) {
+        for (name, value) in &self.0.lock().headers {
+            headers.insert(*name, value.clone());
+        }
     }
 
     /// Ignores the view of a deposed leader while its successor is heard.
     pub fn record_heartbeat(&self, view: Arc<ClusterView>) {
         let mut tracked = self.0.lock();
         if view.term >= tracked.view.term || tracked.silent_tick_count >= DOWN_TICK_COUNT {
-            *tracked = TrackedView { slow_nodes_header: view.slow_nodes.format_header(), view, silent_tick_count: 0 };
+            *tracked = TrackedView { headers: view.format_headers(), view, silent_tick_count: 0 };
         }
     }
 
@@ -109,7 +128,7 @@ impl ViewTracker {
             let view = Arc::make_mut(&mut tracked.view);
             view.down_nodes.extend(view.leader.filter(|leader| *leader != own_id));
         } else if tracked.silent_tick_count == VIEW_EXPIRY_TICK_COUNT {
-            (tracked.view, tracked.slow_nodes_header) = (Arc::default(), None);
+            (tracked.view, tracked.headers) = (Arc::default(), Vec::new());
         }
     }
 }

@@ -16,12 +16,12 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How long a proposer waits to apply its own committed entry before it answers regardless.
 const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node waits for a client's log index before it asks the leader whether that entry exists.
-const CLIENT_INDEX_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long a node waits for an entry that a request presumes before it asks the leader whether that entry exists.
+const BARRIER_DELAY: Duration = Duration::from_millis(50);
 const CACHED_BASE_COUNT: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -108,12 +108,31 @@ impl ReplicatedLedger {
         Ok(index)
     }
 
-    /// Runs `reader` on the local state and, if it fails there, again after a read barrier.
+    /// Returns once `is_satisfied` holds for the local state, or after a read barrier. The barrier covers every entry up
+    /// to the newest, so on a node that lags it can take much longer than the one entry that the caller needs.
+    async fn wait_for_condition_or_barrier(&self, is_satisfied: impl Fn() -> bool) -> Result<(), ApiError> {
+        let mut applied = self.consensus.subscribe_applied();
+        let barrier = async {
+            sleep(BARRIER_DELAY).await;
+            self.wait_for_barrier().await.map(drop)
+        };
+        let mut barrier = std::pin::pin!(barrier);
+        while !is_satisfied() {
+            tokio::select! {
+                biased;
+                Ok(()) = applied.changed() => {}
+                result = &mut barrier => return result,
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `reader` on the local state. A failure is final only after a read barrier.
     pub async fn read_or_catch_up<T>(&self, reader: impl Fn(&Ledger) -> Result<T, ApiError>) -> Result<T, ApiError> {
         if let Ok(output) = self.read(&reader) {
             return Ok(output);
         }
-        self.wait_for_barrier().await?;
+        self.wait_for_condition_or_barrier(|| self.read(&reader).is_ok()).await?;
         self.read(reader)
     }
 
@@ -125,12 +144,7 @@ impl ReplicatedLedger {
     /// Returns once this node has applied what a client has seen. An index that does not exist, such as one from before
     /// a restore, costs a read barrier.
     pub async fn wait_for_client_index(&self, index: u64) -> Result<(), ApiError> {
-        if self.has_caught_up.load(Ordering::Relaxed)
-            && timeout(CLIENT_INDEX_TIMEOUT, self.consensus.wait_for_applied(index)).await.is_ok()
-        {
-            return Ok(());
-        }
-        self.wait_for_barrier().await.map(drop)
+        self.wait_for_condition_or_barrier(|| self.has_applied(index)).await
     }
 
     /// Waits until `min_version` is published or `max_wait` has passed, and then for a read barrier. Fails early if

@@ -5,7 +5,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use http::HeaderValue;
 use moefed_protocol::{NodeId, StripePlacement};
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +26,6 @@ impl SlowNodes {
     /// Yields the slow nodes, and those that would be slow if their replica set had no slower one.
     pub fn iterate_reported(&self) -> impl Iterator<Item = NodeId> {
         self.tick_counts.keys().copied()
-    }
-
-    /// Returns the slow nodes' ids, separated by commas, or `None` if there are none.
-    pub fn format_header(&self) -> Option<HeaderValue> {
-        let ids: Vec<_> = self.nodes.iter().map(ToString::to_string).collect();
-        (!ids.is_empty()).then(|| ids.join(",").try_into().expect("digits and commas are a valid header value"))
     }
 
     /// Returns the state one tick later. `late_replicas` yields a node once for each node that reports it as late.

@@ -51,6 +51,7 @@ impl Shard {
             lost_chunks: inventory.lost_chunks,
             completed_moves: inventory.completed_moves,
             late_replicas: self.reporter.lateness.list_late_replicas(),
+            is_backlogged: self.reporter.lateness.is_backlogged(),
             unreserved_bytes: available_bytes
                 .saturating_sub_unsigned(inventory.reserved_bytes + inventory.expected_bytes),
             available_bytes: usage.available_bytes,

@@ -26,6 +26,8 @@ use crate::peer_api::format_store_operation;
 /// A copy that is not stored this long after the majority is late, and is left to repair if it has not been sent. Repair
 /// reads the chunk back from a disk, so a short wait is cheaper. Meanwhile the chunk counts against the upload memory.
 const LATE_DELAY: Duration = Duration::from_millis(250);
+/// A majority that takes longer than this is late. A site considers repeating its upload after twice as long.
+const MAX_MAJORITY_DURATION: Duration = Duration::from_millis(100);
 
 type CopyResult = (NodeId, Result<(), ApiError>);
 
@@ -113,6 +115,7 @@ impl Shard {
     }
 
     async fn replicate_blob(&self, blob: BlobId, data: Bytes, placement: StripePlacement) -> Result<(), ApiError> {
+        let started_at = Instant::now();
         blob.verify_hash(&data).await?;
         let (result_sender, mut results) = mpsc::channel(placement.iterate_holders().count());
         for node in placement.iterate_holders() {
@@ -124,6 +127,7 @@ impl Shard {
             let Err(error) = result else {
                 stored.insert(node);
                 if placement.has_majority(|node| stored.contains(&node)) {
+                    self.reporter.lateness.record_majority(started_at.elapsed() > MAX_MAJORITY_DURATION);
                     stored.iter().for_each(|node| self.reporter.lateness.record_copy(*node, false));
                     let is_outstanding = |node: &NodeId| !stored.contains(node) && !failed.contains(node);
                     let outstanding = placement.iterate_holders().filter(is_outstanding).collect();

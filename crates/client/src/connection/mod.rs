@@ -20,7 +20,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
-use moefed_protocol::api::{ClusterInfo, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER};
+use moefed_protocol::api::{BACKLOGGED_NODES_HEADER, ClusterInfo, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER};
 use moefed_protocol::config::{ConnectionConfig, Token};
 use moefed_protocol::{Hash, Version};
 use parking_lot::Mutex;
@@ -160,7 +160,7 @@ impl Connection {
         request: &Request,
         progress: TransferProgress,
     ) -> Result<http::Response<Bytes>, TransportError> {
-        let sent_index = self.log_index.load(Ordering::Relaxed);
+        let sent_index = if request.sends_log_index { self.log_index.load(Ordering::Relaxed) } else { 0 };
         let mut builder = http::Request::builder()
             .method(request.method.clone())
             .uri(format!("https://{address}{}", request.path))
@@ -176,9 +176,11 @@ impl Connection {
             builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
         let response = self.transport.send(http_request).await?;
         if response.status().is_success() {
-            let slow_nodes = response.headers().get(SLOW_NODES_HEADER).and_then(|value| value.to_str().ok());
-            let slow_nodes = slow_nodes.unwrap_or_default().split(',').filter_map(|node| node.parse().ok());
-            self.endpoints.lock().set_slow_nodes(slow_nodes.collect());
+            let parse_nodes = |name| {
+                let ids = response.headers().get(name).and_then(|value| value.to_str().ok());
+                ids.unwrap_or_default().split(',').filter_map(|id| id.parse().ok()).collect()
+            };
+            self.endpoints.lock().set_node_load(parse_nodes(SLOW_NODES_HEADER), parse_nodes(BACKLOGGED_NODES_HEADER));
         }
         let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         match log_index {

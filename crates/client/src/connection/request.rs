@@ -29,12 +29,23 @@ pub(crate) struct Request {
     pub stripe: Option<StripeIndex>,
     /// How long the node may hold a long poll.
     pub server_wait: Duration,
+    /// Whether the node must first apply every ledger entry that this client has seen.
+    pub sends_log_index: bool,
 }
 
 impl Request {
     pub fn new(method: Method, path: String, body: Bytes) -> Self {
         let description = format!("{method} {path}");
-        Self { method, path, description, body, lane: Lane::Control, stripe: None, server_wait: Duration::ZERO }
+        Self {
+            method,
+            path,
+            description,
+            body,
+            lane: Lane::Control,
+            stripe: None,
+            server_wait: Duration::ZERO,
+            sends_log_index: true,
+        }
     }
 
     pub fn get(path: String) -> Self {
@@ -59,6 +70,10 @@ impl Request {
 
     pub fn with_server_wait(self, server_wait: Duration) -> Self {
         Self { server_wait, ..self }
+    }
+
+    pub fn without_log_index(self) -> Self {
+        Self { sends_log_index: false, ..self }
     }
 
     /// Returns the direction of a bulk request's payload.

@@ -12,6 +12,8 @@ use crate::failover::{CHUNK_COUNT, measure_overhead};
 
 /// The node's share of one submission takes more than 10 s at this rate.
 const SLOW_BYTES_PER_SECOND: f64 = 1e5;
+/// If every node has this rate, most majorities take several hundred milliseconds.
+const OVERLOADED_BYTES_PER_SECOND: f64 = 2e5;
 
 /// Uploads from site "south" until the status names node `name` as slow, and publishes the round.
 async fn expose_slow_node(cluster: &TestCluster, name: &str) {
@@ -80,6 +82,25 @@ fn chunk_is_sent_once_while_it_waits_for_the_slower_of_the_two_usable_replicas()
                 requests.iter().filter(|request| request.ends_with(&format!("/chunks/{stripe}"))).count();
             assert_eq!(upload_count, 1, "stripe {stripe}");
         }
+    });
+}
+
+#[test]
+fn overloaded_cluster_gets_each_chunk_once_and_names_no_node_as_slow() {
+    run_with_cluster(async |cluster| {
+        let (north, south) = (cluster.create_site("north"), cluster.create_site("south"));
+        let (north_site, south_site) = (north.open().await, south.open().await);
+        for index in 0..NODE_COUNT {
+            cluster.network.limit_link(&format!("node-{index}"), OVERLOADED_BYTES_PER_SECOND);
+        }
+        let submit_later = async {
+            sleep(Duration::from_secs(2)).await;
+            south_site.submit(create_input(0, 0..EXPERT_COUNT, 2)).await
+        };
+        tokio::try_join!(biased; north_site.submit(create_input(0, 0..EXPERT_COUNT, 1)), submit_later).unwrap();
+        let problems = cluster.admin.get_status().await.unwrap().problems;
+        assert!(!problems.iter().any(|problem| problem.contains("stores chunks later")), "{problems:?}");
+        assert_eq!(south.link.take_request_count("/chunks/"), CHUNK_COUNT);
     });
 }
 

@@ -119,10 +119,10 @@ fn learners_relay_entries_and_outlive_their_parent() {
             cluster.received_bytes.lock()[&(17, "append".to_owned())]
         };
         assert!(add_spaced_values().await < cluster.padding_bytes);
-        // Node 3, the first learner, is the parent of node 17.
-        cluster.network.partition_hosts(&get_host(3), &get_host(17));
+        // Node 4, the second learner, is the parent of node 17.
+        cluster.network.partition_hosts(&get_host(4), &get_host(17));
         assert!(add_spaced_values().await > cluster.padding_bytes);
-        cluster.crash_node(3);
+        cluster.crash_node(4);
         cluster.check_running_nodes().await;
     });
 }

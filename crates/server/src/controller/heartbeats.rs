@@ -16,6 +16,8 @@ use crate::status::NodeReport;
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node counts as congested for this many ticks after a heartbeat that took longer than one.
 const CONGESTION_TICK_COUNT: u32 = 40;
+/// A node counts as backlogged for this many ticks after it has reported so.
+const BACKLOG_TICK_COUNT: u32 = 20;
 /// Bounds the size of a heartbeat. Further lost chunks are listed once these have been uploaded again.
 const MAX_LOST_CHUNK_COUNT: usize = 256;
 
@@ -24,6 +26,8 @@ pub(super) struct NodeHealth {
     pub silent_tick_count: u32,
     /// The remaining ticks for which the node counts as congested.
     congestion_tick_count: u32,
+    /// The remaining ticks for which the node counts as backlogged.
+    backlog_tick_count: u32,
     /// Absent until the node answers this leader.
     pub report: Option<NodeReport>,
     is_heartbeat_in_flight: bool,
@@ -38,15 +42,23 @@ impl NodeHealth {
         self.congestion_tick_count > 0
     }
 
+    fn is_backlogged(&self) -> bool {
+        self.backlog_tick_count > 0
+    }
+
     fn record_tick(&mut self) {
         self.silent_tick_count = self.silent_tick_count.saturating_add(1);
         self.congestion_tick_count = self.congestion_tick_count.saturating_sub(1);
+        self.backlog_tick_count = self.backlog_tick_count.saturating_sub(1);
     }
 
     fn record_report(&mut self, report: NodeReport) {
         // A node's first answer includes connecting, and one after a longer silence is a node's return.
         if self.report.is_some() && (2..get_down_tick_count(true)).contains(&self.silent_tick_count) {
             self.congestion_tick_count = CONGESTION_TICK_COUNT;
+        }
+        if report.shard.is_backlogged {
+            self.backlog_tick_count = BACKLOG_TICK_COUNT;
         }
         (self.report, self.silent_tick_count) = (Some(report), 0);
     }
@@ -99,6 +111,7 @@ impl Controller {
                 tracing::info!(node = node.name, is_down = health.is_down(), "a node's liveness changed");
             }
             if let Some(report) = health.get_current_report() {
+                view.backlogged_nodes.extend(health.is_backlogged().then_some(node.id));
                 view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
                 view.lost_chunks
                     .extend(report.shard.lost_chunks.iter().take(MAX_LOST_CHUNK_COUNT - view.lost_chunks.len()));
@@ -107,7 +120,10 @@ impl Controller {
                 recipients.push(node);
             }
         }
-        let reports = health_by_node.values().filter_map(NodeHealth::get_current_report);
+        // In an overloaded replica set one replica always trails, and avoiding it would only idle its outbound link. If a
+        // slow node is the bottleneck, the backlog of the others ends and their reports count again.
+        let reports = health_by_node.values().filter(|health| !health.is_backlogged());
+        let reports = reports.filter_map(NodeHealth::get_current_report);
         let late_replicas: Vec<_> = reports.flat_map(|report| report.shard.late_replicas.iter().copied()).collect();
         drop(health_by_node);
         view.slow_nodes = self.context.ledger.read(|ledger| {
