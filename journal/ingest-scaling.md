@@ -1,6 +1,7 @@
 # Why ingest did not scale to 48 nodes
 
-The target is 80% of linear. **It is now met up to 12 nodes, and still missed on 24 and 48.**
+The target is 80% of linear. **On equal links on one machine it is now met up to 24 nodes, and 48 nodes reach 78 to 83%.** The last
+section has those changes. They were not measured on separate machines, where 24 and 48 nodes had missed it.
 
 ## The problem
 
@@ -107,19 +108,19 @@ on 24 more. Each line is one run at commit f37935c with the switches, and each p
 | Capacities, and 25 for the five voters | 403, 471, 466 | 3 | 7 | 7,354 |
 | No upload hedges at all | 336, 358, 390 | 49 | 6,087 | 0 |
 | The same with capacities | 333, 382, 501 | 26 | 2,883 | 0 |
-| `narrow-relay.patch`, two runs | 369, 452, 281; 404, 371, 444 | 33; 5 | 855; 418 | 7,463; 5,034 |
+| A narrower relay, two runs | 369, 452, 281; 404, 371, 444 | 33; 5 | 855; 418 | 7,463; 5,034 |
 | The same with capacities | 408, 472, 469 | 1 | 1 | 7,802 |
 
 Thirteen clusters of three nodes had a median of 53 MB/s, and 6, 12 and 24 nodes without capacities 96, 178 and 305: 91, 84 and
 72% of linear. On 48 nodes it is 34%, and 57% with capacities. Changes 1 and 2 cut the repeated bytes from 23 to 32% to 8 to 22%, **but
 did not raise the rate here**, because the ledger limited it.
 
-## What is left
+## What was left then
 
 - **The ledger's fan-out.** All begins arrive within a second, and the leader sends each manifest to 14 to 47 nodes while it carries
-  its share of chunks. Nodes then waited over 5 s for a read barrier, and refused uploads. `narrow-relay.patch` relays from 4 KiB,
+  its share of chunks. Nodes then waited over 5 s for a read barrier, and refused uploads. A patch (in commit f49f37e) relayed from 4 KiB,
   through four learners instead of ten. It helped above, and cut the slowest begin on 48 equal links from 6.9 to 2.5 s (29.7 against
-  28.0 MB/s). It gained nothing with capacities, and I did not measure what the deeper tree costs on 100 nodes, so it is not applied.
+  28.0 MB/s). It gained nothing with capacities, and I did not measure what the deeper tree costs on 100 nodes, so I did not apply it.
   On the earlier 4-core machines no begin took over 0.9 s. With 40 MB experts, manifests are an eighth as large for each byte uploaded.
 - **Hedges still repeat a tenth of the chunks** on 48 nodes. A site hedges only toward a node for which it has no backlog itself, and with
   six chunks a set that is nearly always true. Removing them was no clear gain, because they also route around a lagging ledger.
@@ -133,3 +134,87 @@ did not raise the rate here**, because the ledger limited it.
 - With a slow leader, the next replica gets two thirds of a set's uploads, and its outbound link is full. Letting the two take turns
   changed nothing: 18.8, 19.5 and 19.6 MB/s against 19.8, 19.2 and 19.5 on nine links of 8 MB/s.
 - Ignoring the slow nodes changed nothing either: 32.6 against 31.2 MB/s on 24 equal links of 6 MB/s.
+
+## Telling overload from a slow node
+
+**The roofline** on 48 equal links: 16 replica sets at the 2.73 MB/s of three nodes are 43.7 MB/s. The workload gives the busiest set
+1.07 times the mean, which leaves 40.8, or 93%. The first begin and the last commit move no chunk, and take about 2 s of 21 on these
+slow links, which leaves about 84%. The product had 26 MB/s.
+
+`experiments/slow-nodes/overload-switches.patch` applies to f49f37e. It has the changes below behind environment variables, and
+logs each hedge, election and failed relay. Runs overlapped on 16 cores, and repeats differ by up to 20%, so single runs show only
+large effects. All used seed 1 and had no violation.
+
+I first removed mechanisms, to find what there was to gain. One run each:
+
+| 48 equal links | MB/s | Busiest node over an equal share |
+|---|---|---|
+| Unchanged | 24.6 | 1.57 |
+| Narrower relay | 30.5 | 1.34 |
+| No hedges | 29.9 | 1.25 |
+| Both | 33.6 | 1.16 |
+| Both, and no node ever slow | 34.5 | 1.16 |
+
+Hedges and slow marks both assume that the other replicas have capacity to spare. In an overloaded set none has. The queues collect at
+the busiest set, so that is where the hedges go. And its third replica, which no upload waits for, always trails and is marked slow. Its
+outbound link then idles, and its two partners need all of theirs: each forwards two copies of half the chunks. A site cannot see
+overload, because it has a chunk at each node only every few seconds. The nodes can: it is the time that a chunk waits for its majority.
+
+| Added in this order | MB/s | Median |
+|---|---|---|
+| A node reports a backlog, and sites do not hedge next to it; with the narrower relay (one run) | 27.7 | |
+| A late copy does not count if its own majority was late; **rejected**, 5 to 7 of 16 sets still had a slow node | 30.1, 33.0, 32.7, 32.3 | 32.5 |
+| Instead, **no report of a backlogged node counts** | 33.3, 37.3, 35.8, 33.0, 35.4, 34.8 | 35.1 |
+
+That rule corrects itself. If a slow node is the bottleneck, its partners run out of work, their backlog ends, and they report it.
+
+**The relay**, with those two in place:
+
+| | MB/s | Slowest begin |
+|---|---|---|
+| As before: from 16 KiB, ten children, 500 ms timeout | 30.0, 32.2, 31.1 | 3.8 to 4.8 s |
+| From 2 KiB, four children | 32.6, 33.7, 34.5 | 2.3 to 2.7 s |
+| The same with a 1.5 s timeout, and a retry after 1 s instead of 5 s | the six runs above | 2.1 to 3.1 s |
+| The same with ten children | 34.3, 32.2, 32.2 | 2.7 to 3.1 s |
+| Four children, **the voters as roots, and a parent even for a learner that does not respond** | 34.7, 36.2, 36.8, 31.5 | 1.7 to 2.1 s |
+
+The worst runs showed a feedback loop. A relay that timed out, or a learner whose heartbeat was late, put its entries back on the
+leader's link, which delayed further heartbeats, until 30 learners had lost the leader. The last row has no such run, although its
+median is no better. The retry interval made no difference and stays at 5 s. The longer timeout is the cost: a paused parent delays its
+descendants by 1.5 s instead of 0.5 s. With ten learners or fewer nothing is relayed, as before.
+
+**Uploads no longer wait for other sites' entries.** A site sent its highest log index with each chunk, and a node that lagged then
+waited for a read barrier, which covers every entry. Now the upload has no index, and the node waits for the begin or the barrier,
+whichever comes first. That halved the barriers. Its effect on the rate is unresolved: 35.5 against 33.7 MB/s in four runs each, but
+35.1 against 35.7 with the earlier relay.
+
+**Without a gain that I could resolve**, and not applied:
+
+| | MB/s |
+|---|---|
+| At least six transfers a site instead of three | 32.1, 35.2 |
+| Repair waits 3 s for a copy that may be in flight (with the 500 ms timeout) | 30.4, 34.5, 35.1, 35.1 |
+| Three times later ordinary hedges | 35.0, 37.0, 32.1, 33.8 |
+| A send window of 1 MB for each peer instead of 12 MiB | 37.6, 33.7, 34.4, 37.3 |
+
+The last may gain 2%, but it would be tuning for this network: 12 MiB is 4 s here, and 60 ms on a real link.
+
+### Result
+
+New seeds 11 to 13, with the two builds alternating and the four cluster sizes at the same time.
+
+| Encoded MB/s, and the median's share of linear | 3 nodes | 12 | 24 | 48 |
+|---|---|---|---|---|
+| Equal links, f49f37e | 2.66, 2.56, 2.66 | 8.6, 9.6, 9.3: 88% | 18.1, 16.1, 16.1: 76% | 27.0, 26.2, 23.6: 61% |
+| Equal links, 72fee98 | 2.73, 2.82, 2.41 | 10.1, 10.4, 10.0: 92% | 18.6, 20.0, 19.3: 88% | 33.0, 34.2, 35.7: 78% |
+| The same with 12 MB/s and 4 MB experts | 10.7, 10.9, 10.9 | | | 131, 151, 144: 83% |
+| Uneven links, f49f37e | | 8.4, 9.2, 7.7 | | 20.0, 21.8, 26.0 |
+| Uneven links, 72fee98 | 2.44, 3.00, 2.78 | 10.1, 9.8, 9.7: 88% | | 27.8, 30.6, 27.0: 63% |
+| The same with capacities | | | | 35.3, 38.1, 34.5: 79% |
+
+Six nodes reached 5.1, 5.3 and 5.5 on equal links, and 4.3, 4.7 and 5.3 on uneven ones. On 48 equal links sites now send 1.02 to 1.04
+times their chunks, instead of 1.11 to 1.26, and the mean inbound link is about 90% busy until the first sets finish; TCP's limit
+here is 96%. The rest is the tail of the busiest set.
+
+One slow node costs what it did (slow-nodes.md, the leader limited, three alternating runs). The p99 overhead of round 1 was 1.5, 1.6
+and 1.7 s before, and 1.8, 1.4 and 1.6 s after. That of round 2 was 0.72, 0.51 and 0.61 s, and then 0.67, 0.75 and 0.79 s.
