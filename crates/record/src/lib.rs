@@ -25,8 +25,12 @@ pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordEr
 }
 
 pub fn encode_record<T: Serialize + ?Sized>(format_version: u32, value: &T) -> Vec<u8> {
-    let body = [&format_version.to_le_bytes()[..], &encode_message(value)].concat();
-    [blake3::hash(&body).as_bytes(), &body[..]].concat()
+    // Encoded in place, because a snapshot of the ledger takes megabytes.
+    let mut record = [&[0; blake3::OUT_LEN][..], &format_version.to_le_bytes()].concat();
+    rmp_serde::encode::write_named(&mut record, value).expect("serialization into a vector cannot fail");
+    let (checksum, body) = record.split_at_mut(blake3::OUT_LEN);
+    checksum.copy_from_slice(blake3::hash(body).as_bytes());
+    record
 }
 
 pub fn decode_record<T: DeserializeOwned>(format_version: u32, encoded: &[u8]) -> Result<T, RecordError> {

@@ -100,10 +100,12 @@ pub(crate) struct Reservation {
     size_bytes: u64,
 }
 
-/// Returns the delay after the refusal of a request whose body has `body_bytes`.
-fn choose_retry_hint_ms(body_bytes: u64) -> u64 {
-    let min_hint_ms = MIN_RETRY_AFTER_MS.max(body_bytes / RETRY_BYTES_PER_MS);
-    min_hint_ms + generate_random_u64() % (2 * min_hint_ms)
+/// The retry hint grows with `body_bytes`, the size of the refused request's body.
+fn create_refusal(account: &str, limit_name: &str, body_bytes: usize) -> ApiError {
+    let message = format!("account {account} has exhausted its share of this node's {limit_name}");
+    let min_hint_ms = MIN_RETRY_AFTER_MS.max(body_bytes as u64 / RETRY_BYTES_PER_MS);
+    let hint_ms = min_hint_ms + generate_random_u64() % (2 * min_hint_ms);
+    ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(hint_ms)
 }
 
 impl ByteBudget {
@@ -131,8 +133,9 @@ impl ByteBudget {
         (self.capacity_bytes - usage.total_bytes, self.name).min((shared_bytes, "buffer_memory_bytes"))
     }
 
-    /// An account's first reservation may exceed its share, so that every site progresses while any memory is free.
-    pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, ApiError> {
+    /// Returns the name of the exhausted limit as its error. An account's first reservation may exceed its share, so that
+    /// every site progresses while any memory is free.
+    fn take_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, &'static str> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
         let mut usage = self.usage.lock();
         let (free_bytes, limit_name) = self.get_free_bytes(&usage);
@@ -143,14 +146,15 @@ impl ByteBudget {
             None => free_bytes,
         };
         if size_bytes > limit_bytes {
-            let message = format!("account {account} has exhausted its share of this node's {limit_name}");
-            return Err(
-                ApiError::new(ErrorCode::Overloaded, message).with_retry_after_ms(choose_retry_hint_ms(size_bytes))
-            );
+            return Err(limit_name);
         }
         usage.total_bytes += size_bytes;
         *usage.account_bytes.entry(account.clone()).or_default() += size_bytes;
         Ok(Reservation { budget: self.clone(), account: account.clone(), size_bytes })
+    }
+
+    pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, body_bytes: usize) -> Result<Reservation, ApiError> {
+        self.take_bytes(account, body_bytes).map_err(|limit_name| create_refusal(account, limit_name, body_bytes))
     }
 
     /// Waits briefly for capacity. Only for requests without a body: the connection would buffer a body meanwhile.
@@ -162,9 +166,9 @@ impl ByteBudget {
         let deadline = Instant::now() + RESERVE_TIMEOUT;
         let waiter_permit = self.waiter_permits.try_acquire();
         loop {
-            match self.try_reserve_bytes(account, size_bytes) {
+            match self.take_bytes(account, size_bytes) {
                 Err(_) if waiter_permit.is_ok() && Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
-                result => return result.map_err(|error| error.with_retry_after_ms(choose_retry_hint_ms(0))),
+                result => return result.map_err(|limit_name| create_refusal(account, limit_name, 0)),
             }
         }
     }

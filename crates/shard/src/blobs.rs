@@ -70,6 +70,7 @@ pub(crate) struct Blobs {
     pub cache: Cache,
     pub decoding_limit: WorkLimit,
     pub encoding_limit: WorkLimit,
+    fetching_limit: WorkLimit,
     pub arriving_chunks: ArrivingChunks,
     pub repaired_count: AtomicU64,
 }
@@ -84,6 +85,7 @@ impl Blobs {
             cache,
             decoding_limit: WorkLimit::default(),
             encoding_limit: WorkLimit::default(),
+            fetching_limit: WorkLimit::default(),
             arriving_chunks: ArrivingChunks::default(),
             repaired_count: AtomicU64::new(0),
         }
@@ -152,8 +154,23 @@ impl Blobs {
     }
 
     pub async fn load_version_weights(&self, stripe: StripeIndex, version: Version) -> Result<Weights, ApiError> {
+        self.load_weights(stripe, self.find_weights_hash(stripe, version)?).await
+    }
+
+    pub fn find_weights_hash(&self, stripe: StripeIndex, version: Version) -> Result<Hash, ApiError> {
         let hash = self.ledger.read(|ledger| ledger.get_version(version).map(|hashes| hashes[stripe.to_usize()]));
-        let hash = hash.ok_or_else(|| ApiError::unavailable(format!("version {version} has been released")))?;
-        self.load_weights(stripe, hash).await
+        hash.ok_or_else(|| ApiError::unavailable(format!("version {version} has been released")))
+    }
+
+    /// Returns `local_limit` if the store has all the weights `hashes`. Work that may wait for a peer has a separate limit,
+    /// so that it cannot block the work on other stripes.
+    pub fn select_work_limit<'a>(
+        &'a self,
+        local_limit: &'a WorkLimit,
+        stripe: StripeIndex,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> &'a WorkLimit {
+        let is_local = hashes.into_iter().all(|hash| self.store.contains(&BlobKey::Weights { stripe, hash }));
+        if is_local { local_limit } else { &self.fetching_limit }
     }
 }

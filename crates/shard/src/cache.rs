@@ -179,6 +179,12 @@ impl Cache {
         state.pinned_bytes + state.evictable_bytes
     }
 
+    /// Returns the bytes of all entries and reservations.
+    pub fn get_used_bytes(&self) -> usize {
+        let state = self.0.lock();
+        state.pinned_bytes + state.evictable_bytes + state.reserved_bytes
+    }
+
     /// Returns the bytes that further requests of sites may pin or reserve.
     pub fn get_admissible_bytes(&self) -> usize {
         let state = self.0.lock();

@@ -61,10 +61,12 @@ impl Chunk {
         let stripe = self.get_info().stripe;
         let (group, parameter_count) = (layout.get_stripe(stripe).group, layout.get_stripe(stripe).parameter_count);
         let size_bytes = layout.get_stripe(stripe).get_f32_bytes();
-        let _permit = blobs.decoding_limit.acquire_bytes(size_bytes).await;
-        let base = match moefed_codec::requires_base(&encoded) {
-            true => Some(blobs.load_version_weights(stripe, self.manifest.base_version).await?),
-            false => None,
+        let find_base_hash = || blobs.find_weights_hash(stripe, self.manifest.base_version);
+        let base_hash = moefed_codec::requires_base(&encoded).then(find_base_hash).transpose()?;
+        let _permit = blobs.select_work_limit(&blobs.decoding_limit, stripe, base_hash).acquire_bytes(size_bytes).await;
+        let base = match base_hash {
+            Some(hash) => Some(blobs.load_weights(stripe, hash).await?),
+            None => None,
         };
         let decode = move |buffer: &mut Vec<f32>| {
             if buffer.len() < parameter_count {

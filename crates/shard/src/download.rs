@@ -124,8 +124,10 @@ impl Shard {
         size_bytes: usize,
     ) -> Result<(Bytes, Option<Hash>), ApiError> {
         let DownloadRequest { stripe, hash, format, .. } = request;
+        let limit =
+            self.blobs.select_work_limit(&self.blobs.encoding_limit, stripe, request.held.into_iter().chain([hash]));
         // For the weights and the held weights.
-        let _permit = self.blobs.encoding_limit.acquire_bytes(2 * size_bytes).await;
+        let _permit = limit.acquire_bytes(2 * size_bytes).await;
         // A cache that has lost the weights will lose their encoding too.
         let should_store = !self.blobs.cache.contains_key(&BlobKey::Weights { stripe, hash });
         let weights = self.blobs.load_weights(stripe, hash).await?;

@@ -25,6 +25,7 @@ mod release;
 mod repair;
 mod repair_rate;
 mod report;
+mod resident_limit;
 mod scrub;
 mod sum_reconciliation;
 mod sums;
@@ -89,6 +90,7 @@ impl Shard {
             ledger,
             peers,
         };
+        spawn_essential(shard.clone().run_resident_limit(resources.buffer_memory_bytes as usize));
         spawn_essential(shard.clone().run_background_tasks(resources));
         shard
     }
@@ -97,7 +99,7 @@ impl Shard {
         // A restarted node's ledger may lack entries that its store already reflects.
         self.ledger.wait_until_current().await;
         spawn_essential(self.clone().run_publisher());
-        spawn_essential(self.clone().run_release(resources.buffer_memory_bytes as usize));
+        spawn_essential(self.clone().run_release());
         spawn_essential(scrub::run_scrubber(self.store.clone(), resources.scrub_bytes_per_second));
         self.run_repair(resources).await;
     }

@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::Shard;
 use crate::blobs::BlobId;
 use crate::sum_reconciliation::RoundPlan;
-use crate::sums::{ChunkSet, RunningSum, SharedSum, SumRound};
+use crate::sums::{ChunkSet, SharedSum, SumRound};
 use crate::weights::Weights;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -149,7 +149,7 @@ impl Shard {
             let (shard, layout) = (self.clone(), layout.clone());
             tasks.push(spawn(async move {
                 let sum = shard.sums.get_or_create(&layout, stripe, round.round);
-                let sum = sum.unwrap_or_else(|| RunningSum::create(&layout, stripe, round));
+                let sum = sum.unwrap_or_else(|| shard.sums.create_sum(&layout, stripe, round));
                 let (hash, weights) = shard.merge_stripe(&layout, stripe, round.round, sum, target).await?;
                 drop(merge_slot);
                 shard.demote_replaced_weights(stripe, round.round);
@@ -207,7 +207,7 @@ impl Shard {
         let create_error = || ApiError::unavailable(format!("cannot recompute {blob} from round {version}"));
         let mut plan = self.plan_round(version).ok_or_else(create_error)?;
         let target = plan.targets.remove(&blob.stripe).ok_or_else(create_error)?;
-        let sum = RunningSum::create(&plan.layout, blob.stripe, plan.round);
+        let sum = self.sums.create_sum(&plan.layout, blob.stripe, plan.round);
         match self.merge_stripe(&plan.layout, blob.stripe, version, sum, target).await? {
             (hash, weights) if hash == blob.hash => self.blobs.put_weights(blob.stripe, hash, weights).await,
             _ => Err(create_error()),

@@ -11,7 +11,6 @@ use moefed_store::BlobKey;
 
 use crate::Shard;
 use crate::ledger_view::find_retained_weights;
-use crate::memory::compute_cache_capacity;
 
 /// Releases that publish no version, such as a superseded submission, are noticed within this time.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
@@ -20,7 +19,7 @@ const RELEASE_DELAY: Duration = Duration::from_millis(200);
 const KEYS_PER_LEDGER_READ: usize = 512;
 
 impl Shard {
-    pub(crate) async fn run_release(self, buffer_memory_bytes: usize) {
+    pub(crate) async fn run_release(self) {
         let get_progress = |ledger: &Ledger| (ledger.get_latest_version(), ledger.get_placement().epoch);
         let mut settled_revisions = None;
         loop {
@@ -31,7 +30,6 @@ impl Shard {
             self.ledger.read(|ledger| {
                 self.magnitudes.remove_released(ledger);
                 self.blobs.cache.retain_keys(|key| self.is_expected(ledger, key));
-                self.blobs.cache.set_capacity(compute_cache_capacity(buffer_memory_bytes, ledger));
             });
             self.store.reclaim().await;
             let wait_for_change = self.ledger.wait_for(|ledger| (get_progress(ledger) != progress).then_some(()));

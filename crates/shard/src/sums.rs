@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use moefed_merge::StripeSum;
 use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex, SubmissionId, Version};
@@ -34,13 +34,21 @@ pub(crate) struct RunningSum {
     /// Allocated by the first addition, and cleared by the first addition of each round.
     sum: Option<StripeSum>,
     chunks: ChunkSet,
+    /// Includes the size of `sum`.
+    total_allocated_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for RunningSum {
+    fn drop(&mut self) {
+        self.total_allocated_bytes.fetch_sub(self.get_allocated_bytes(), Ordering::Relaxed);
+    }
 }
 
 pub(crate) type SharedSum = Arc<Mutex<RunningSum>>;
 
 impl RunningSum {
-    pub fn create(layout: &Arc<ModelLayout>, stripe: StripeIndex, round: SumRound) -> SharedSum {
-        Arc::new(Mutex::new(Self { layout: layout.clone(), stripe, round, sum: None, chunks: ChunkSet::new() }))
+    fn get_allocated_bytes(&self) -> usize {
+        self.sum.as_ref().map_or(0, StripeSum::get_allocated_bytes)
     }
 
     /// Does nothing if the sum has moved to another round, or if the operation has been applied already.
@@ -48,6 +56,7 @@ impl RunningSum {
         if round != self.round.round || self.chunks.contains_key(&chunk.submission) == (operation == Operation::Add) {
             return;
         }
+        let previous_bytes = self.get_allocated_bytes();
         let sum = match &mut self.sum {
             Some(sum) if self.chunks.is_empty() => {
                 sum.reset(self.round.policy);
@@ -65,6 +74,8 @@ impl RunningSum {
                 self.chunks.remove(&chunk.submission);
             }
         }
+        // The addition wraps too, so this also subtracts when a sum becomes narrow again.
+        self.total_allocated_bytes.fetch_add(sum.get_allocated_bytes().wrapping_sub(previous_bytes), Ordering::Relaxed);
     }
 
     pub fn clear(&mut self) {
@@ -109,16 +120,41 @@ pub(crate) struct Sums {
     budget_bytes: u64,
     table: Mutex<Table>,
     memory_bytes: AtomicU64,
+    allocated_bytes: Arc<AtomicUsize>,
     needs_catch_up: AtomicBool,
 }
 
 impl Sums {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes, table: Mutex::default(), memory_bytes: 0.into(), needs_catch_up: false.into() }
+        Self {
+            budget_bytes,
+            table: Mutex::default(),
+            memory_bytes: 0.into(),
+            allocated_bytes: Arc::default(),
+            needs_catch_up: false.into(),
+        }
     }
 
+    /// Returns the used part of the budget, in which each sum counts at its widest.
     pub fn get_memory_bytes(&self) -> u64 {
         self.memory_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the current size of all sums, including temporary ones.
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.allocated_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns an empty sum that is not kept and does not count against the budget.
+    pub fn create_sum(&self, layout: &Arc<ModelLayout>, stripe: StripeIndex, round: SumRound) -> SharedSum {
+        Arc::new(Mutex::new(RunningSum {
+            layout: layout.clone(),
+            stripe,
+            round,
+            sum: None,
+            chunks: ChunkSet::new(),
+            total_allocated_bytes: self.allocated_bytes.clone(),
+        }))
     }
 
     /// Notes that a sum may lack a stored chunk, or contain a released one.
@@ -162,7 +198,7 @@ impl Sums {
             return None;
         }
         self.memory_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        let sum = RunningSum::create(layout, stripe, table.round);
+        let sum = self.create_sum(layout, stripe, table.round);
         table.sums.insert(stripe, (size_bytes, sum.clone()));
         Some(sum)
     }
@@ -183,5 +219,53 @@ impl Sums {
     pub fn add_on_arrival(&self, layout: &Arc<ModelLayout>, round: Version, chunk: Chunk, deltas: &[f32]) -> bool {
         let sum = self.get_or_create(layout, chunk.get_info().stripe, round);
         sum.map(|sum| sum.lock().apply_operation(round, Operation::Add, chunk, deltas)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moefed_protocol::layout::Striping;
+    use moefed_protocol::{ChunkInfo, Dtype, ExpertIndex, Hash, Manifest, TensorInfo, TensorRole, TokenCounts};
+
+    use super::*;
+
+    const PARAMETER_COUNT: usize = 100;
+    const STRIPE: StripeIndex = StripeIndex(0);
+
+    fn create_layout() -> Arc<ModelLayout> {
+        let roles =
+            [("gate.norm", TensorRole::Shared), ("experts.0.weight", TensorRole::Expert { expert: ExpertIndex(0) })];
+        let create_tensor = |(name, role): (&str, _)| TensorInfo {
+            name: name.into(),
+            dtype: Dtype::F32,
+            shape: vec![PARAMETER_COUNT as u64],
+            role,
+        };
+        Arc::new(ModelLayout::new(1, roles.map(create_tensor).into(), Striping::default()).unwrap())
+    }
+
+    fn create_chunk(token_count: u32) -> Chunk {
+        let manifest = Manifest {
+            cluster_id: "test".into(),
+            site: "site".into(),
+            base_version: Version(0),
+            tokens: TokenCounts([(ExpertIndex(0), token_count)].into()),
+            chunks: vec![ChunkInfo { stripe: STRIPE, hash: Hash::default(), length: 1 }],
+            nonce: 0,
+        };
+        Chunk::find(manifest.compute_id(), Arc::new(manifest), STRIPE).unwrap()
+    }
+
+    #[test]
+    fn allocated_bytes_follow_the_width_of_a_sum_until_it_is_freed() {
+        let (sums, layout) = (Sums::new(u64::MAX), create_layout());
+        let begin_round = |round| sums.begin_round(SumRound { round: Version(round), ..SumRound::default() });
+        for (round, token_count, expected_bytes_per_parameter) in [(1, 1, 8), (1, u32::MAX, 16), (2, 1, 8)] {
+            begin_round(round);
+            assert!(sums.add_on_arrival(&layout, Version(round), create_chunk(token_count), &[1.0; PARAMETER_COUNT]));
+            assert_eq!(sums.get_allocated_bytes(), expected_bytes_per_parameter * PARAMETER_COUNT);
+        }
+        (3..=4).for_each(begin_round);
+        assert_eq!(sums.get_allocated_bytes(), 0);
     }
 }

@@ -22,7 +22,10 @@ use tower_service::Service;
 use super::request_body::{PROGRESS_FRAME_BYTES, RequestBody};
 use super::socket::ByteStream;
 use super::tls::{ALPN_HTTP2, ReloadingConfig, SEND_BUFFER_BYTES, load_client_config};
-use super::{HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES, describe_error};
+use super::{
+    HEADER_TABLE_BYTES, HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES,
+    describe_error,
+};
 use crate::TransportError;
 use crate::scheduler::MovableExecutor;
 
@@ -105,6 +108,7 @@ impl Connector {
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .header_table_size(HEADER_TABLE_BYTES)
             .max_frame_size(LARGE_FRAME_BYTES)
             .max_send_buf_size(PROGRESS_FRAME_BYTES)
             .keep_alive_interval(self.timeout)

@@ -23,6 +23,10 @@ const STREAM_WINDOW_BYTES: u32 = 5 << 20;
 /// Largest HTTP/2 frame on connections whose number is small. The receiver buffers a whole frame per connection.
 const LARGE_FRAME_BYTES: u32 = 256 << 10;
 
+/// Disables HPACK's dynamic tables. The log index changes with every message, so they fill with values that never recur,
+/// and take about 15 KB on each of a node's connections.
+const HEADER_TABLE_BYTES: u32 = 0;
+
 #[derive(Debug, thiserror::Error)]
 pub enum HttpsSetupError {
     #[error("cannot load {path}: {cause}")]

@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::Socket;
 use super::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES, load_server_config};
-use super::{HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
+use super::{HEADER_TABLE_BYTES, HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
 use crate::scheduler::{MovableExecutor, spawn_movable};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -155,6 +155,7 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(limits.connection_window_bytes)
+        .header_table_size(HEADER_TABLE_BYTES)
         .max_frame_size(limits.frame_bytes)
         .max_concurrent_streams(limits.stream_count)
         // After a pause, the server finds every request that its client has cancelled meanwhile.

@@ -80,7 +80,7 @@ fn stalled_readers_that_fill_the_buffer_memory_block_no_upload_or_publication() 
 }
 
 #[test]
-fn stalled_uploads_stop_at_the_buffer_memory_that_the_sites_leave_and_block_no_download() {
+fn stalled_uploads_stop_at_the_buffer_memory_and_block_no_download() {
     const BUFFER_BYTES: u64 = 32 << 20;
     run_with_cluster(create_options(BUFFER_BYTES), async |cluster| {
         let (node, endpoints) = (cluster.get_node(0), list_download_endpoints(&cluster).await);
@@ -92,7 +92,7 @@ fn stalled_uploads_stop_at_the_buffer_memory_that_the_sites_leave_and_block_no_d
             spawn(async move { node.call(&submission.manifest.site, &endpoint, body).await });
         }
         sleep(Duration::from_secs(1)).await;
-        let limit_bytes = (BUFFER_BYTES - SITE_COUNT as u64 * (128 << 10)) / 8 * 7;
+        let limit_bytes = BUFFER_BYTES / 8 * 7;
         let upload_bytes = read_metric(&node, "moefed_upload_memory_bytes").await as u64;
         assert!((limit_bytes - 2 * STRIPE_BYTES..=limit_bytes).contains(&upload_bytes), "{upload_bytes}");
         for endpoint in &endpoints {

@@ -106,12 +106,12 @@ impl Transport for Endpoint {
     }
 }
 
-/// A submission for expert 0, whose deltas all have one value.
+/// A submission for expert 0, with the same deltas for the gate and the expert.
 pub struct Submission {
     pub id: SubmissionId,
     pub chunks: BTreeMap<StripeIndex, Bytes>,
     manifest: Arc<Manifest>,
-    delta: f32,
+    deltas: Vec<f32>,
 }
 
 pub struct Cluster {
@@ -265,9 +265,14 @@ impl Cluster {
     }
 
     pub fn begin_submission(&self, site: &str, token_count: u32, delta: f32) -> Submission {
+        self.begin_with_deltas(site, token_count, |_| delta)
+    }
+
+    pub fn begin_with_deltas(&self, site: &str, token_count: u32, get_delta: impl Fn(usize) -> f32) -> Submission {
+        let deltas: Vec<_> = (0..PARAMETER_COUNT).map(get_delta).collect();
         let encode = |stripe: StripeIndex| {
             let base = &self.weights[stripe.to_usize()];
-            (stripe, Bytes::from(moefed_codec::encode_delta(&[delta; PARAMETER_COUNT], Some(base), Encoding::Lossless)))
+            (stripe, Bytes::from(moefed_codec::encode_delta(&deltas, Some(base), Encoding::Lossless)))
         };
         let chunks = BTreeMap::from([GATE_STRIPE, EXPERT_STRIPE].map(encode));
         let describe = |(stripe, data): (&StripeIndex, &Bytes)| ChunkInfo {
@@ -284,7 +289,7 @@ impl Cluster {
             nonce: 0,
         });
         self.apply_operation(Operation::BeginSubmission(manifest.clone()));
-        Submission { id: manifest.compute_id(), chunks, manifest, delta }
+        Submission { id: manifest.compute_id(), chunks, manifest, deltas }
     }
 
     pub async fn upload_submission(&self, site: &str, token_count: u32, delta: f32) -> Submission {
@@ -318,7 +323,7 @@ impl Cluster {
         for stripe in [GATE_STRIPE, EXPERT_STRIPE] {
             let mut sum = AuditSum::new(&self.layout, stripe, MergePolicy::default());
             for submission in expected_submissions {
-                sum.add(&submission.manifest.tokens, &[submission.delta; PARAMETER_COUNT]);
+                sum.add(&submission.manifest.tokens, &submission.deltas);
             }
             self.weights[stripe.to_usize()] = sum.compute_weights(&self.weights[stripe.to_usize()]);
         }

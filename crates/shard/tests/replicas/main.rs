@@ -231,6 +231,28 @@ async fn straggler_whose_write_is_in_progress_is_subtracted_without_a_fetch() {
 }
 
 #[tokio::test]
+async fn chunks_that_wait_for_a_base_from_a_peer_block_no_other_stripe() {
+    const WORK_LIMIT_BYTES: u64 = 32 << 20;
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.begin_with_deltas("a", 1, |index| index as f32 * f32::EPSILON);
+    assert!(moefed_codec::requires_base(&submission.chunks[&EXPERT_STRIPE]));
+    cluster.set_stalled_reader(Some(2));
+    cluster.stores[2].remove(&BlobKey::Weights { stripe: EXPERT_STRIPE, hash: cluster.get_expert_hash() });
+    let restarted = cluster.start_shard(2, cluster.copy_ledger());
+    let store_chunk = async |stripe| {
+        let data = submission.chunks[&stripe].clone();
+        restarted.handle_peer_request(&format!("store/{stripe}/{}/{}", Hash::compute(&data), submission.id), data).await
+    };
+    let mut stalled_requests = Vec::new();
+    for _ in 0..2 * WORK_LIMIT_BYTES / STRIPE_BYTES {
+        let mut request = Box::pin(tokio::task::unconstrained(store_chunk(EXPERT_STRIPE)));
+        assert!(futures::poll!(&mut request).is_pending());
+        stalled_requests.push(request);
+    }
+    tokio::time::timeout(Duration::from_secs(120), store_chunk(GATE_STRIPE)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn download_is_stored_only_if_its_weights_were_not_cached() {
     let mut cluster = Cluster::start(NodeResources::default()).await;
     cluster.run_round().await;
