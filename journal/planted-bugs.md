@@ -7,18 +7,52 @@ each, with a sentence that describes it. The script applies each to a temporary 
 
     tests/planted_bugs/run_planted_bugs.py [PATCH...]    # --check only tests that the patches still apply
 
-## Method
+## The full run on f49f37e
+
+The simulation had begun to draw two more settings, so its 400 fixed seeds gave other scenarios than in the first run below. The
+script ran on all 18 patches, once, in 53 minutes on 6 cores that other builds shared. **All 18 were caught, each by a directed test.**
+
+| Bug | Failing seeds, first run | Now | Other failing tests, by crate |
+|---|---|---|---|
+| `store-acknowledges-before-fsync` | 400 | 400 | server 1, store 1 |
+| `store-skips-directory-fsync` | 20 of 20 | 400 | server 1, store 1 |
+| `store-recovers-without-fsync` | 0 | 0 | store 1 |
+| `log-acknowledges-before-fsync` | 25 | 18 | consensus 19 |
+| `old-disk-is-trusted` | 0 | 1 | consensus 6 |
+| `upload-acknowledged-by-minority` | 0 | 0 | client 1, shard 1 |
+| `commit-acknowledged-by-minority` | 6 | 8 | server 1, shard 2 |
+| `commit-without-durability-check` | 0 | 28 | client 1, server 2 |
+| `begin-without-duplicate-check` | 94 | 100 | client 2, ledger 2 |
+| `commit-without-duplicate-check` | 0 | 0 | ledger 2 |
+| `commit-without-epoch-check` | 0 | 0 | ledger 1 |
+| `publish-without-epoch-check` | 0 | 0 | ledger 1 |
+| `replica-confirms-under-old-epoch` | 0 | 0 | shard 1 |
+| `publish-on-one-hash` | 116 | 167 | server 1 |
+| `straggler-is-not-subtracted` | 76 | 72 | shard 2 |
+| `move-completes-without-data` | 0 | 0 | shard 1 |
+| `move-ignores-new-majority` | 1 | 3 | ledger 1 |
+| `release-before-ledger-is-current` | 2 | 0 | shard 1 |
+
+The seeds now catch 10 of the 18, two of those in at most 3 seeds. They gained `old-disk-is-trusted` and
+`commit-without-durability-check`, and lost `release-before-ledger-is-current`, which has had a direct test for this reason. I did not
+search for seeds that catch it, because the next change of the scenario would lose them again.
+
+**One test hung instead of failing.** With `store-acknowledges-before-fsync`, the server's power loss test waited forever for a
+publication, and I ended it after 12 minutes. The server's simulated tests now have a timeout of one simulated hour. With it that test
+fails, and the suite ends in 20 s. The last four bugs of the run had this timeout.
+
+## Method of the first run
 
 One rebuild for each bug took minutes on the shared machine (load about 200). For the table, the same 18 edits were
 therefore compiled once, each behind an environment variable, and the unchanged test binaries were run once for each.
 The consensus and store tests were run only for bugs in their own crates, which depend on no other mutated code.
-The script itself has been run on one patch, `commit-without-durability-check`, at bebf1e8. The same two server tests
+The script itself was then run on one patch, `commit-without-durability-check`, at bebf1e8. The same two server tests
 failed, and so did the simulation, which had passed in the table's run: the counts of seeds change with the code.
 
 "Seeds" is how many of the deterministic simulation's 400 fixed seeds reported a violation, on the code of 184daaf. "Other
 tests" names one for each crate, with the number of further ones. New tests are in bold.
 
-## Results
+## Results of the first run
 
 | Bug | Seeds | Other tests |
 |---|---|---|
@@ -64,7 +98,7 @@ Two more were caught only by the simulation.
 
 ## What this says about the simulation
 
-Its fixed seeds caught 9 of the 18, and three of those in at most 6 seeds. It finds bugs that every run passes through.
+In the first run its fixed seeds caught 9 of the 18, and three of those in at most 6 seeds. It finds bugs that every run passes through.
 It misses those that need a second coincidence, such as a move that completes between a durability check and its commit,
 or a client that commits before its upload is complete. The directed tests are what guard these rules, so they cannot be
 dropped in the simulation's favour. No fault was added to the simulation for them.
