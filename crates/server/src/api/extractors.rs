@@ -69,7 +69,7 @@ fn reserve_body_bytes(
     Ok((budget_share, context.shard.reserve_cache_bytes(size_bytes + UPLOAD_REQUEST_BYTES)))
 }
 
-/// Reserves the memory of a request that waits for the ledger before its handler runs. The connection buffers its body
+/// Reserves the memory of a request that waits for the ledger before it reads its body. The connection buffers that
 /// meanwhile, up to about the size of a stripe.
 pub(super) fn reserve_ledger_wait(
     context: &NodeContext,

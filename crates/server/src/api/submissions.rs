@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
@@ -22,7 +22,7 @@ use utoipa::IntoParams;
 
 use super::authentication::{Caller, Site};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, attach_reservation, read_body, read_json};
+use super::extractors::{Binary, Path, Query, attach_reservation, read_body, read_json, reserve_ledger_wait};
 use crate::node::NodeContext;
 
 /// Attempts at a commit while the placement keeps changing under it.
@@ -208,13 +208,20 @@ pub(super) async fn upload_chunk(
     caller: Caller<Site>,
     State(context): State<NodeContext>,
     Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
-    body: Body,
+    request: Request,
 ) -> HttpResult<StatusCode> {
+    let (parts, body) = request.into_parts();
     let find_chunk = |ledger: &Ledger| {
         let record = ledger.get_submission(&id).filter(|record| record.manifest.site == *caller.name);
         Ok(record.ok_or_else(|| create_unknown_error(&caller.name, id))?.manifest.find_chunk(stripe).copied())
     };
-    let chunk = context.ledger.read_or_catch_up(find_chunk).await?;
+    let chunk = match context.ledger.read(find_chunk) {
+        Ok(chunk) => chunk,
+        Err(_) => {
+            let _reservation = reserve_ledger_wait(&context, &caller.name, &parts)?;
+            context.ledger.read_or_catch_up(find_chunk).await?
+        }
+    };
     let chunk =
         chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
     let (data, reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
