@@ -22,12 +22,12 @@ const FAN_OUT: usize = 4;
 /// Covers a parent that is behind on a saturated link. A relay that fails puts its bytes back on the leader's link.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Returns the parent's address for each learner that has one: its nearest ancestor in `current_ids`, which respond and
-/// have caught up. A learner has a parent even if it is not current itself, because the cause may be the leader's link.
+/// Returns the parent's address for each learner that has one: its nearest ancestor in `candidate_ids`, which respond,
+/// have caught up and are not slow. A learner that is no candidate has a parent too, because the cause may be the leader's link.
 pub(crate) fn assign_parents(
     membership: &Membership,
     leader_id: u32,
-    current_ids: &BTreeSet<u32>,
+    candidate_ids: &BTreeSet<u32>,
 ) -> BTreeMap<u32, String> {
     let (mut nodes, learners): (Vec<_>, Vec<_>) =
         membership.nodes().filter(|(node_id, _)| **node_id != leader_id).partition(|(_, peer)| peer.is_electable);
@@ -39,7 +39,7 @@ pub(crate) fn assign_parents(
     let get_parent = |index: &usize| Some(index.checked_sub(root_count)? / FAN_OUT);
     let find_parent = |index| {
         let mut ancestors = std::iter::successors(get_parent(&index), get_parent).map(|ancestor| nodes[ancestor]);
-        let (_, parent) = ancestors.find(|(node_id, _)| current_ids.contains(node_id))?;
+        let (_, parent) = ancestors.find(|(node_id, _)| candidate_ids.contains(node_id))?;
         Some((*nodes[index].0, parent.address.clone()))
     };
     (0..nodes.len()).filter_map(find_parent).collect()
@@ -73,8 +73,8 @@ mod tests {
         let create_peer = |id: u32| (id, Peer { address: id.to_string(), is_electable: id < 3 });
         let nodes: BTreeMap<_, _> = (0..node_count).map(create_peer).collect();
         let membership = Membership::new(vec![(0..3).collect()], nodes).unwrap();
-        let current_ids = (0..node_count).filter(|id| !lagging_ids.contains(id)).collect();
-        let parents = assign_parents(&membership, 1, &current_ids);
+        let candidate_ids = (0..node_count).filter(|id| !lagging_ids.contains(id)).collect();
+        let parents = assign_parents(&membership, 1, &candidate_ids);
         parents.into_iter().map(|(child, address)| (child, address.parse().unwrap())).collect()
     }
 

@@ -104,6 +104,26 @@ fn a_dead_voter_is_replaced_once_the_spare_has_caught_up() {
 }
 
 #[test]
+fn slow_voters_relay_no_entries() {
+    run_seeds(2, async |simulation| {
+        let mut cluster = Cluster::new(simulation, 18).create(3).await;
+        cluster.padding_bytes = 20_000;
+        let leader_id = cluster.get_leader();
+        let follower_ids: BTreeSet<u32> = (0..3).filter(|node_id| *node_id != leader_id as u32).collect();
+        // Node 3, the first learner, is the child of a voter.
+        for (slow_ids, expects_relay) in [(BTreeSet::new(), true), (follower_ids, false)] {
+            cluster.get_node(leader_id).unwrap().consensus.set_slow_nodes(slow_ids);
+            sleep(Duration::from_secs(1)).await;
+            cluster.received_bytes.lock().clear();
+            cluster.add_values(leader_id, 1).await;
+            assert!(cluster.try_check_node(3).await);
+            let direct_bytes = cluster.received_bytes.lock()[&(3, "append".to_owned())];
+            assert_eq!(direct_bytes < cluster.padding_bytes, expects_relay, "{direct_bytes}");
+        }
+    });
+}
+
+#[test]
 fn learners_relay_entries_and_outlive_their_parent() {
     run_seeds(2, async |simulation| {
         let mut cluster = Cluster::new(simulation, 18).create(3).await;
