@@ -135,7 +135,11 @@ impl ByteBudget {
 
     /// Returns the name of the exhausted limit as its error. An account's first reservation may exceed its share, so that
     /// every site progresses while any memory is free.
-    fn take_bytes(self: &Arc<Self>, account: &Arc<str>, size_bytes: usize) -> Result<Reservation, &'static str> {
+    fn try_create_reservation(
+        self: &Arc<Self>,
+        account: &Arc<str>,
+        size_bytes: usize,
+    ) -> Result<Reservation, &'static str> {
         let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
         let mut usage = self.usage.lock();
         let (free_bytes, limit_name) = self.get_free_bytes(&usage);
@@ -154,7 +158,8 @@ impl ByteBudget {
     }
 
     pub fn try_reserve_bytes(self: &Arc<Self>, account: &Arc<str>, body_bytes: usize) -> Result<Reservation, ApiError> {
-        self.take_bytes(account, body_bytes).map_err(|limit_name| create_refusal(account, limit_name, body_bytes))
+        self.try_create_reservation(account, body_bytes)
+            .map_err(|limit_name| create_refusal(account, limit_name, body_bytes))
     }
 
     /// Waits briefly for capacity. Only for requests without a body: the connection would buffer a body meanwhile.
@@ -166,7 +171,7 @@ impl ByteBudget {
         let deadline = Instant::now() + RESERVE_TIMEOUT;
         let waiter_permit = self.waiter_permits.try_acquire();
         loop {
-            match self.take_bytes(account, size_bytes) {
+            match self.try_create_reservation(account, size_bytes) {
                 Err(_) if waiter_permit.is_ok() && Instant::now() < deadline => sleep(RESERVE_POLL_INTERVAL).await,
                 result => return result.map_err(|limit_name| create_refusal(account, limit_name, 0)),
             }

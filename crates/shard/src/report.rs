@@ -8,7 +8,7 @@ use moefed_protocol::{StripeIndex, Version};
 use parking_lot::Mutex;
 
 use crate::Shard;
-use crate::lateness::Lateness;
+use crate::replication_delays::ReplicationDelays;
 
 /// The result of comparing the store with the ledger.
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub(crate) struct Inventory {
 pub(crate) struct Reporter {
     /// Absent until the first scan.
     pub inventory: Mutex<Option<Inventory>>,
-    pub lateness: Lateness,
+    pub delays: ReplicationDelays,
     pub received_chunk_bytes: AtomicU64,
     pub served_weights_bytes: AtomicU64,
     pub hash_mismatch_count: AtomicU64,
@@ -50,8 +50,8 @@ impl Shard {
             missing_blob_count: inventory.missing_blob_count,
             lost_chunks: inventory.lost_chunks,
             completed_moves: inventory.completed_moves,
-            late_replicas: self.reporter.lateness.list_late_replicas(),
-            is_backlogged: self.reporter.lateness.is_backlogged(),
+            late_replicas: self.reporter.delays.list_late_replicas(),
+            is_backlogged: self.reporter.delays.is_backlogged(),
             unreserved_bytes: available_bytes
                 .saturating_sub_unsigned(inventory.reserved_bytes + inventory.expected_bytes),
             available_bytes: usage.available_bytes,

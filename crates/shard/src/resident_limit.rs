@@ -7,6 +7,7 @@
 //! - The overhead is measured only just after the heap's free pages were released. An evicted entry would otherwise count
 //!   as overhead and cause further evictions.
 //! - The capacity is between a quarter of `buffer_memory_bytes` and all of it. No result depends on it.
+//! - The process runs one node and nothing else, whose memory would count as overhead.
 
 use std::time::Duration;
 

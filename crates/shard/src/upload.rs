@@ -127,8 +127,8 @@ impl Shard {
             let Err(error) = result else {
                 stored.insert(node);
                 if placement.has_majority(|node| stored.contains(&node)) {
-                    self.reporter.lateness.record_majority(started_at.elapsed() > MAX_MAJORITY_DURATION);
-                    stored.iter().for_each(|node| self.reporter.lateness.record_copy(*node, false));
+                    self.reporter.delays.record_majority(started_at.elapsed() > MAX_MAJORITY_DURATION);
+                    stored.iter().for_each(|node| self.reporter.delays.record_copy(*node, false));
                     let is_outstanding = |node: &NodeId| !stored.contains(node) && !failed.contains(node);
                     let outstanding = placement.iterate_holders().filter(is_outstanding).collect();
                     spawn(self.clone().wait_for_minority(outstanding, results));
@@ -159,9 +159,9 @@ impl Shard {
             && let Ok(Some((node, _))) = timeout_at(deadline, results.recv()).await
         {
             outstanding.remove(&node);
-            self.reporter.lateness.record_copy(node, false);
+            self.reporter.delays.record_copy(node, false);
         }
-        outstanding.into_iter().for_each(|node| self.reporter.lateness.record_copy(node, true));
+        outstanding.into_iter().for_each(|node| self.reporter.delays.record_copy(node, true));
     }
 
     /// Sends nothing if `results` closes while the send window of `node` is full. Repair then restores the copy.

@@ -72,7 +72,7 @@ impl Request {
         Self { server_wait, ..self }
     }
 
-    pub fn without_log_index(self) -> Self {
+    pub fn with_zero_log_index(self) -> Self {
         Self { sends_log_index: false, ..self }
     }
 

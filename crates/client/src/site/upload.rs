@@ -219,7 +219,7 @@ impl Site {
             let encoded_bytes = encoded.len() as u64;
             let request = Request::put(format!("/v1/submissions/{id}/chunks/{stripe}"), encoded).with_stripe(stripe);
             // The node waits for the begin by itself, and the later entries of other sites would only delay it.
-            self.connection.send_request(&request.without_log_index()).await?;
+            self.connection.send_request(&request.with_zero_log_index()).await?;
             self.connection.emit_event(Event::ChunkUploaded { stripe, encoded_bytes });
             Ok(encoded_bytes)
         };

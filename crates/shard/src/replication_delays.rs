@@ -33,12 +33,12 @@ impl LateFraction {
 }
 
 #[derive(Default)]
-pub(crate) struct Lateness {
+pub(crate) struct ReplicationDelays {
     copies: Mutex<BTreeMap<NodeId, LateFraction>>,
     majorities: Mutex<LateFraction>,
 }
 
-impl Lateness {
+impl ReplicationDelays {
     pub fn record_copy(&self, node: NodeId, is_late: bool) {
         self.copies.lock().entry(node).or_default().record_sample(is_late);
     }
@@ -64,25 +64,25 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn replica_is_late_only_while_most_of_its_recent_copies_are() {
-        let lateness = Lateness::default();
+        let delays = ReplicationDelays::default();
         for index in 0..30 {
-            lateness.record_copy(NodeId(0), index % 3 == 0);
-            lateness.record_copy(NodeId(1), index % 10 != 0);
+            delays.record_copy(NodeId(0), index % 3 == 0);
+            delays.record_copy(NodeId(1), index % 10 != 0);
         }
-        assert_eq!(lateness.list_late_replicas(), [NodeId(1)].into());
+        assert_eq!(delays.list_late_replicas(), [NodeId(1)].into());
         tokio::time::sleep(SAMPLE_LIFETIME).await;
-        assert!(lateness.list_late_replicas().is_empty());
+        assert!(delays.list_late_replicas().is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn node_is_backlogged_only_while_most_of_its_recent_majorities_are_late() {
-        let lateness = Lateness::default();
+        let delays = ReplicationDelays::default();
         let backlog_states = [true, true, true, false, true].map(|is_late| {
-            lateness.record_majority(is_late);
-            lateness.is_backlogged()
+            delays.record_majority(is_late);
+            delays.is_backlogged()
         });
         assert_eq!(backlog_states, [false, false, true, false, true]);
         tokio::time::sleep(SAMPLE_LIFETIME).await;
-        assert!(!lateness.is_backlogged());
+        assert!(!delays.is_backlogged());
     }
 }
