@@ -7,6 +7,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use bytes::Bytes;
 use futures::StreamExt;
+use http::Method;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use moefed_platform::process::run_compute;
@@ -70,14 +71,14 @@ fn reserve_body_bytes(
 }
 
 /// Reserves the memory of a request that waits for the ledger before it reads its body. The connection buffers that
-/// meanwhile, up to about the size of a stripe.
+/// meanwhile, up to about the size of a stripe, which an upload without a declared length is assumed to have.
 pub(super) fn reserve_ledger_wait(
     context: &NodeContext,
     account: &Arc<str>,
     parts: &Parts,
 ) -> Result<BodyReservation, ApiError> {
     let body_bytes = parts.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
-    match body_bytes {
+    match body_bytes.or((parts.method == Method::PUT).then_some(usize::MAX)) {
         Some(body_bytes @ 1..) => reserve_body_bytes(context, account, body_bytes.min(MAX_STRIPE_BYTES as usize)),
         // A commit must not be refused because the uploads of other sites fill their budget.
         _ => {

@@ -102,12 +102,11 @@ fn stalled_uploads_stop_at_the_buffer_memory_and_block_no_download() {
 }
 
 /// Sends 1,000 requests at once, and returns how many were not refused for memory.
-async fn count_admitted_requests(node: &TestNode, endpoint: &str, log_index: u64, content_length: u64) -> usize {
+async fn count_admitted_requests(node: &TestNode, endpoint: &str, log_index: u64, body_bytes: Option<u64>) -> usize {
     let send_request = |_| {
         let mut request = build_request("site-0", endpoint, Body::empty());
-        request
-            .headers_mut()
-            .extend([(LOG_INDEX_HEADER.parse().unwrap(), log_index.into()), (CONTENT_LENGTH, content_length.into())]);
+        request.headers_mut().insert(LOG_INDEX_HEADER, log_index.into());
+        request.headers_mut().extend(body_bytes.map(|body_bytes| (CONTENT_LENGTH, body_bytes.into())));
         node.send_request(request)
     };
     let responses = join_all((0..1000).map(send_request)).await;
@@ -117,13 +116,14 @@ async fn count_admitted_requests(node: &TestNode, endpoint: &str, log_index: u64
 #[test]
 fn requests_that_wait_for_the_ledger_hold_only_the_share_of_their_site() {
     run_with_cluster(create_options(1 << 30), async |cluster| {
-        let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 0, 0, &[1]));
+        let (node, endpoint) =
+            (cluster.get_node(0), RawSubmission::new(&cluster, 0, 0, &[1]).format_upload_endpoint(0));
         // An account's requests may take a ninth of a budget: of 192 MiB for bodies, and of 2,048 requests without one.
-        assert_eq!(count_admitted_requests(&node, "GET /v1/weights/99/invalid", u64::MAX, 0).await, 227);
+        assert_eq!(count_admitted_requests(&node, "GET /v1/weights/99/invalid", u64::MAX, Some(0)).await, 227);
         // An upload waits for a log index that no node has applied, or for the begin of its submission.
         for log_index in [u64::MAX, 0] {
-            let endpoint = submission.format_upload_endpoint(0);
-            assert_eq!(count_admitted_requests(&node, &endpoint, log_index, STRIPE_BYTES).await, 21, "{log_index}");
+            assert_eq!(count_admitted_requests(&node, &endpoint, log_index, Some(STRIPE_BYTES)).await, 21);
+            assert_eq!(count_admitted_requests(&node, &endpoint, log_index, None).await, 5);
         }
     });
 }
