@@ -99,10 +99,15 @@ impl<M: StateMachine> Consensus<M> {
         self.node.leader.leader_id.subscribe()
     }
 
-    /// A leader that is in `node_ids` transfers its leadership to a voter that is not, and no node in it relays entries.
-    /// It affects timing only. A node that does not lead forgets the set, which would be out of date in a later term.
+    /// A leader that is in `node_ids` transfers its leadership to a voter that is not. It affects timing only.
+    /// A node that does not lead forgets the set, which would be out of date in a later term.
     pub fn set_slow_nodes(&self, node_ids: BTreeSet<u32>) {
         *self.node.slow_node_ids.lock() = node_ids;
+    }
+
+    /// While this node leads, `node_ids` relay no entries to other nodes. It affects timing only.
+    pub fn set_excluded_parents(&self, node_ids: BTreeSet<u32>) {
+        *self.node.excluded_parent_ids.lock() = node_ids;
     }
 
     pub fn get_status(&self) -> ConsensusStatus {

@@ -65,7 +65,7 @@ impl<M: StateMachine> Node<M> {
             }
             let metrics = raft.metrics().borrow_watched().clone();
             let current_ids = self.list_current_nodes(&metrics);
-            let candidate_ids = &current_ids - &*self.slow_node_ids.lock();
+            let candidate_ids = &current_ids - &*self.excluded_parent_ids.lock();
             *self.network.control.parent_addresses.lock() =
                 assign_parents(metrics.membership_config.membership(), self.config.node_id, &candidate_ids);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };

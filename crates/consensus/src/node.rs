@@ -37,6 +37,7 @@ pub(crate) struct Node<M: StateMachine> {
     /// Whether this process has reached its floor durably and has passed a read barrier.
     pub has_caught_up: AtomicBool,
     pub slow_node_ids: Mutex<BTreeSet<u32>>,
+    pub excluded_parent_ids: Mutex<BTreeSet<u32>>,
     pub barrier_batcher: ReadIndexBatcher,
     pub quorum_check_batcher: ReadIndexBatcher,
     /// The pages received so far of the snapshot that the leader with this vote is sending.
@@ -72,6 +73,7 @@ impl<M: StateMachine> Node<M> {
             raft: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),
             slow_node_ids: Mutex::default(),
+            excluded_parent_ids: Mutex::default(),
             barrier_batcher: ReadIndexBatcher::default(),
             quorum_check_batcher: ReadIndexBatcher::default(),
             partial_snapshot: Mutex::default(),

@@ -23,7 +23,7 @@ const FAN_OUT: usize = 4;
 const RELAY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Returns the parent's address for each learner that has one: its nearest ancestor in `candidate_ids`, which respond,
-/// have caught up and are not slow. A learner that is no candidate has a parent too, because the cause may be the leader's link.
+/// have caught up and are not excluded. A learner that is no candidate has a parent too, because the cause may be the leader's link.
 pub(crate) fn assign_parents(
     membership: &Membership,
     leader_id: u32,

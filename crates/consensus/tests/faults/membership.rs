@@ -104,22 +104,28 @@ fn a_dead_voter_is_replaced_once_the_spare_has_caught_up() {
 }
 
 #[test]
-fn slow_voters_relay_no_entries() {
+fn voter_relays_entries_unless_it_is_excluded_or_unreachable() {
     run_seeds(2, async |simulation| {
         let mut cluster = Cluster::new(simulation, 18).create(3).await;
         cluster.padding_bytes = 20_000;
+        // Node 3, the first learner, is the child of the first voter that does not lead.
         let leader_id = cluster.get_leader();
-        let follower_ids: BTreeSet<u32> = (0..3).filter(|node_id| *node_id != leader_id as u32).collect();
-        // Node 3, the first learner, is the child of a voter.
-        for (slow_ids, expects_relay) in [(BTreeSet::new(), true), (follower_ids, false)] {
-            cluster.get_node(leader_id).unwrap().consensus.set_slow_nodes(slow_ids);
+        let parent_id = usize::from(leader_id == 0);
+        let is_relayed = async |excluded_ids: &[u32]| {
+            cluster.get_node(leader_id).unwrap().consensus.set_excluded_parents(excluded_ids.iter().copied().collect());
             sleep(Duration::from_secs(1)).await;
             cluster.received_bytes.lock().clear();
             cluster.add_values(leader_id, 1).await;
             assert!(cluster.try_check_node(3).await);
-            let direct_bytes = cluster.received_bytes.lock()[&(3, "append".to_owned())];
-            assert_eq!(direct_bytes < cluster.padding_bytes, expects_relay, "{direct_bytes}");
-        }
+            cluster.received_bytes.lock()[&(3, "append".to_owned())] < cluster.padding_bytes
+        };
+        assert!(!is_relayed(&[parent_id as u32]).await);
+        assert!(is_relayed(&[]).await);
+        cluster.network.partition_hosts(&get_host(parent_id), &get_host(3));
+        assert!(!is_relayed(&[]).await);
+        cluster.crash_node(parent_id);
+        cluster.add_values(leader_id, 10).await;
+        cluster.check_running_nodes().await;
     });
 }
 

@@ -134,6 +134,7 @@ impl Controller {
         }
         // No reported node is a successor, so the leadership does not alternate when all nodes are overloaded.
         self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.iterate_reported().map(|node| node.0).collect());
+        self.context.ledger.consensus.set_excluded_parents(view.slow_nodes.nodes.iter().map(|node| node.0).collect());
         let view = Arc::new(view);
         for node in recipients {
             spawn(self.clone().send_heartbeat(node, view.clone()));
