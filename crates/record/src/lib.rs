@@ -16,8 +16,13 @@ pub enum RecordError {
 }
 
 /// Encodes `value` with field names, so that a later release can add fields that have defaults.
+fn append_message<T: Serialize + ?Sized>(mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
+    rmp_serde::encode::write_named(&mut prefix, value).expect("serialization into a vector cannot fail");
+    prefix
+}
+
 pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    rmp_serde::to_vec_named(value).expect("serialization into a vector cannot fail")
+    append_message(Vec::new(), value)
 }
 
 pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {
@@ -26,8 +31,7 @@ pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordEr
 
 pub fn encode_record<T: Serialize + ?Sized>(format_version: u32, value: &T) -> Vec<u8> {
     // Encoded in place, because a snapshot of the ledger takes megabytes.
-    let mut record = [&[0; blake3::OUT_LEN][..], &format_version.to_le_bytes()].concat();
-    rmp_serde::encode::write_named(&mut record, value).expect("serialization into a vector cannot fail");
+    let mut record = append_message([&[0; blake3::OUT_LEN][..], &format_version.to_le_bytes()].concat(), value);
     let (checksum, body) = record.split_at_mut(blake3::OUT_LEN);
     checksum.copy_from_slice(blake3::hash(body).as_bytes());
     record

@@ -145,7 +145,7 @@ impl Sums {
         self.allocated_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns an empty sum that is not kept and does not count against the budget.
+    /// Returns an empty sum, without a check of the budget.
     pub fn create_sum(&self, layout: &Arc<ModelLayout>, stripe: StripeIndex, round: SumRound) -> SharedSum {
         Arc::new(Mutex::new(RunningSum {
             layout: layout.clone(),
