@@ -236,3 +236,40 @@ planted defect hid this, because it overwrote the exit status with `killed`.
 The point now also fires below 30 MB once the spool is complete, which only adds kills. Two new fixed cases submit `lossless` and `bf16`
 inputs until one of each is killed there, and the planted defects start from those real kills. In one pytest run with a release binary of
 288d04d, all three cases were killed at the first attempt, after 93 to 100% of their bytes, and there was no violation.
+
+Another model, which did not write that change (5c5c6fb), read it and found it at least as strict. The new predicate holds whenever the old
+one did, `checks.py` is unchanged, and the retry loop repeats only a missed kill, while every attempt is still checked.
+
+## The runs on 5d29798
+
+Six new seeds ran once each for 120 s with a release binary, three at a time, on 16 cores of a shared machine with `$TMPDIR` on tmpfs.
+Each cell gives the small cluster's count, then the large one's.
+
+| Seed | Versions | Submit commands | Faults | Result |
+|---|---|---|---|---|
+| 401 | 55 + 20 | 2,093 + 82 | 28 + 6 | No violation |
+| 402 | 61 + 20 | 2,188 + 83 | 32 + 7 | No violation |
+| 403 | 64 + 20 | 2,085 + 81 | 28 + 6 | No violation |
+| 404 | 57 + 22 | 2,219 + 91 | 31 + 6 | No violation |
+| 405 | 58 + 22 | 2,154 + 93 | 28 + 6 | No violation |
+| 406 | 58 + 22 | 2,107 + 86 | 33 + 6 | No violation |
+
+A model that wrote none of the product compared the promises with the tests, and read the Rust changes since f49f37e. It found no test that
+asserts these:
+
+| Promise | What is tested |
+|---|---|
+| A client that sends `moefed-log-index` gets no answer from an older ledger | An index that does not exist is accepted. Versions are checked, but their reads are linearizable anyway |
+| An upload with log index 0 waits only for its begin | Every run sends such uploads, and their memory is bounded. No test holds back the later entries |
+| A node is backlogged for 3 s, and its reports of late replicas then count again | The moving average; an overloaded cluster gets each chunk once and names no slow node |
+| A slow node is no relay parent; a paused one costs 1.5 s; 2 KiB batches; 2,000 appends a second | Excluded, unreachable and crashed parents, in the consensus crate alone. Every random fault test has too few nodes to relay |
+| A loaded node's resident set beyond its sums stays near 445 MB | The control loop, and a shard's capacity after an allocation in its process |
+
+For the ledger relay, `moefed simulate` ran once with 18 nodes, 40 sites and 12 faults of 3 s, which included every action, the leader and all
+nodes at once. It found no violation in 480 submissions and 13 versions. The run did not count the relayed appends.
+
+**Finding 6: the simulator's `isolate` also blocks healthy links.** In that run and in a second one, isolating one node that did not lead made
+the leader mark all 17 others down, and 30 of 40 submissions were deferred. In the second, a TLS handshake with a healthy node took 3.1 s through
+the simulator's TCP relay, and at most 46 ms directly. That relay suspends every peer connection until it has read `/proc/PID/net/tcp` for it,
+which resembles the defect of this check's first relay. Neither run had a violation, but such a partition is wider than intended, and its times
+do not measure the nodes. It is not fixed.
