@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use moefed_protocol::NodeId;
@@ -16,41 +18,56 @@ use tokio::task::JoinSet;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-#[derive(Clone)]
 struct IsolatedNode {
     pid: u32,
     config: NodeConfig,
+    /// The process's connections, and when their listing began. All relays share it, because a listing takes long and
+    /// suspends each connection that waits for it.
+    connections: Mutex<Option<(Instant, BTreeSet<PortPair>)>>,
 }
 
-type IsolatedNodes = BTreeMap<NodeId, IsolatedNode>;
+type IsolatedNodes = BTreeMap<NodeId, Arc<IsolatedNode>>;
+
+/// A connection's local and remote port.
+type PortPair = (u16, u16);
 
 #[derive(Clone, Copy)]
 struct Route {
     source: SocketAddr,
     relay: SocketAddr,
     destination: SocketAddr,
+    accepted_at: Instant,
 }
 
 impl IsolatedNode {
     fn is_endpoint_of(&self, route: Route) -> bool {
         let is_peer_route = self.config.nodes.iter().any(|node| node.peer_address == route.relay.to_string());
         [self.config.api_listen_address, self.config.peer_listen_address].contains(&route.destination)
-            || (is_peer_route && is_socket_owner(self.pid, route).unwrap_or(false))
+            || (is_peer_route && self.is_source_of(route))
+    }
+
+    fn is_source_of(&self, route: Route) -> bool {
+        let mut connections = self.connections.lock();
+        connections.take_if(|(listed_at, _)| *listed_at <= route.accepted_at);
+        let (_, port_pairs) =
+            connections.get_or_insert_with(|| (Instant::now(), list_connections(self.pid).unwrap_or_default()));
+        port_pairs.contains(&(route.source.port(), route.relay.port()))
     }
 }
 
-/// Returns whether process `pid` has the socket that connects the route's source to its relay. It fails if the process
-/// has ended.
-fn is_socket_owner(pid: u32, route: Route) -> io::Result<bool> {
+/// Returns the TCP connections of process `pid`. It fails if the process has ended.
+fn list_connections(pid: u32) -> io::Result<BTreeSet<PortPair>> {
     let links = fs::read_dir(format!("/proc/{pid}/fd"))?.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
     let links: BTreeSet<String> = links.map(|link| link.to_string_lossy().into_owned()).collect();
-    let [source_suffix, relay_suffix] = [route.source, route.relay].map(|address| format!(":{:04X}", address.port()));
-    Ok(fs::read_to_string(format!("/proc/{pid}/net/tcp"))?.lines().any(|line| {
-        // The columns are documented in proc_net(5): 1 and 2 are the addresses, and 9 is the inode.
-        matches!(line.split_whitespace().collect::<Vec<_>>()[..], [_, local, remote, _, _, _, _, _, _, inode, ..]
-            if local.ends_with(&source_suffix) && remote.ends_with(&relay_suffix)
-                && links.contains(&format!("socket:[{inode}]")))
-    }))
+    let parse_port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
+    // The columns are documented in proc_net(5): 1 and 2 are the addresses, and 9 is the inode.
+    let parse_line = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, local, remote, _, _, _, _, _, _, inode, ..] if links.contains(&format!("socket:[{inode}]")) => {
+            parse_port(local).zip(parse_port(remote))
+        }
+        _ => None,
+    };
+    Ok(fs::read_to_string(format!("/proc/{pid}/net/tcp"))?.lines().filter_map(parse_line).collect())
 }
 
 /// Dropping it closes the relays and their connections.
@@ -72,7 +89,7 @@ impl Relays {
     }
 
     pub fn isolate_node(&self, pid: u32, config: &NodeConfig) {
-        let node = IsolatedNode { pid, config: config.clone() };
+        let node = Arc::new(IsolatedNode { pid, config: config.clone(), connections: Mutex::default() });
         self.isolated_nodes.send_modify(|nodes| drop(nodes.insert(config.node_id, node)));
     }
 
@@ -89,7 +106,7 @@ async fn accept_connections(
     let mut connections = JoinSet::new();
     loop {
         let (stream, source) = listener.accept().await?;
-        let route = Route { source, relay: listener.local_addr()?, destination };
+        let route = Route { source, relay: listener.local_addr()?, destination, accepted_at: Instant::now() };
         connections.spawn(relay_connection(stream, route, isolated_nodes.clone()));
         while connections.try_join_next().is_some() {}
     }
