@@ -102,7 +102,11 @@ impl FaultInjector<'_> {
 }
 
 async fn run_random_faults(simulation: Simulation, node_count: usize, voter_count: usize) {
-    let cluster = Cluster::new(simulation.clone(), node_count).create(voter_count).await;
+    let mut cluster = Cluster::new(simulation.clone(), node_count).create(voter_count).await;
+    // Only a cluster with more than ten learners relays entries, and only those of at least 2 KiB.
+    if node_count - voter_count > 10 {
+        cluster.padding_bytes = 3000;
+    }
     let images = cluster.disks.iter().map(|disk| disk.take_snapshot()).enumerate().collect();
     let mut injector = FaultInjector { cluster: &cluster, voter_count, damaged_ids: BTreeSet::new(), images };
     let is_done = Cell::new(false);
@@ -143,6 +147,11 @@ fn three_changing_voters_survive_random_faults() {
 #[test]
 fn five_changing_voters_survive_random_faults() {
     run_seeds(30, async |simulation| run_random_faults(simulation, 7, 5).await);
+}
+
+#[test]
+fn relaying_nodes_survive_random_faults() {
+    run_seeds(10, async |simulation| run_random_faults(simulation, 16, 3).await);
 }
 
 #[test]
