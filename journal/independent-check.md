@@ -272,4 +272,7 @@ nodes at once. It found no violation in 480 submissions and 13 versions. The run
 the leader mark all 17 others down, and 30 of 40 submissions were deferred. In the second, a TLS handshake with a healthy node took 3.1 s through
 the simulator's TCP relay, and at most 46 ms directly. That relay suspends every peer connection until it has read `/proc/PID/net/tcp` for it,
 which resembles the defect of this check's first relay. Neither run had a violation, but such a partition is wider than intended, and its times
-do not measure the nodes. It is not fixed.
+do not measure the nodes.
+
+The relays now share one listing. In two alternating pairs on 18 nodes, one isolation caused 4 and 6 down marks before, and 1 after. The first two
+promises of the table now have a test (`log_index.rs`), and the consensus crate runs random faults on 16 nodes that relay. The other gaps remain.

@@ -1,7 +1,7 @@
 # Why ingest did not scale to 48 nodes
 
 The target is 80% of linear. **On equal links on one machine it is now met up to 24 nodes, and 48 nodes reach 78 to 83%.** The last
-section has those changes. They were not measured on separate machines, where 24 and 48 nodes had missed it.
+two sections have those changes. They were not measured on separate machines, where 24 and 48 nodes had missed it.
 
 ## The problem
 
@@ -218,3 +218,30 @@ here is 96%. The rest is the tail of the busiest set.
 
 One slow node costs what it did (slow-nodes.md, the leader limited, three alternating runs). The p99 overhead of round 1 was 1.5, 1.6
 and 1.7 s before, and 1.8, 1.4 and 1.6 s after. That of round 2 was 0.72, 0.51 and 0.61 s, and then 0.67, 0.75 and 0.79 s.
+
+## After the review, and the cost on 100 nodes
+
+A slow node is no longer a relay parent, and an upload that waits for its begin counts against the upload memory. My first fix excluded every
+*reported* node, which a second review caught: under overload that can be all of them, and the entries would return to the leader's link.
+
+| Encoded MB/s on equal links; seeds 21 to 23, on a faster processor | 3 nodes | 12 | 24 | 48 |
+|---|---|---|---|---|
+| 5d29798 | 2.61, 2.72, 2.72 | 10.1, 10.0, 10.1: 92% | 20.6, 17.9, 19.4: 89% | 35.9, **30.5**, 36.1: 83% |
+
+The worst run on 48 nodes is 70% of linear. Its workload gave the busiest node 1.11 times the mean, against 1.03 and 1.06.
+
+**The deeper relay costs latency where the leader's link is not the limit.** These runs had 100 nodes and 400 sites on one machine of 32 cores,
+with 1,024 experts of 32 KB. Each cell is the p99 overhead of rounds 1 and 2 in seconds.
+
+| 6 s rounds | Seed 2 | Seed 3 |
+|---|---|---|
+| f49f37e | 1.23, 0.72 | 1.14, 0.65 |
+| e7efc0f | 1.39, 0.74 | 1.19, 0.72 |
+| With `FAN_OUT` 10 | 1.28, 0.79 | 1.23, 0.71 |
+| With `MIN_RELAYED_BYTES` 16 KiB | 1.44, 0.79 | 1.19, 0.66 |
+| With HPACK tables | 1.34, 0.69 | 1.39, 0.75 |
+| With all three | 1.10, 0.65 | 1.17, 0.63 |
+
+The three together cost about 0.1 s, and I could not resolve any one of them. Rounds of 3.6 s saturate the cores and amplify it. In three alternating
+pairs, round 1 took 1.2, 2.2 and 2.0 s before, and 1.3, 2.6 and 3.0 s after, with 100, 86 and 95% on time against 100, 81 and 76%. I kept the relay:
+it removes a collapse on saturated links, and a cluster of up to 15 nodes with five voters does not use it.

@@ -2,10 +2,10 @@
 
 The target is the sums plus 512 MB, at any number of sites. At 400 sites a node took 495 to 613 MB, for no known reason.
 
-**Buffers and requests are now bounded by construction. Connections and the records of chunks are not:** they grow with
-the sites, and 2,000 sites on five nodes miss the target in their third round.
+**Buffers and requests are bounded by construction, and they yield to the rest. Connections are not bounded:** the target is met
+with 2,000 sites, and missed with 4,000. The sections are in the order of the work, and "A limit on the resident set" is the present design.
 
-All runs shared 10 cores between nodes and sites, on a 32-core machine with a load average of 40 to 110. Node data was on
+The first runs shared 10 cores between nodes and sites, on a 32-core machine with a load average of 40 to 110. Node data was on
 tmpfs, builds had no LTO, and every run was verified. Times are therefore noisy, and most rows overload the cores.
 "Before" is 151a29d with the fix of the node load, and "after" is d72f4a6 or a few unrelated commits earlier.
 
@@ -124,17 +124,60 @@ Three runs of that commit (288d04d) on another benchmark machine took 21.8 to 21
 misses the target**. That machine's disk appears to be slower: its third unthrottled rounds took 6 to 10 s instead of under 4.3, and the old code's
 613 MB came with rounds of 31 s too. So the machine and the change are confounded, as they were in the 22.1 bits that I compared with. A slow
 disk fills the peers' windows and the write queues, which may exceed the buffer memory. About 30 MB less of it for small stripes should meet the target,
-at the price of more refusals. I did not try that.
+at the price of more refusals. That guess was wrong; see the next section.
 
 Three transfers may always run, and fill a 20 Mbps link with production's chunks. With small chunks and a long round trip, one refusal may
 leave the link partly idle for seconds. I did not measure that.
+
+## A limit on the resident set
+
+`experiments/node_memory/slow_disk.c` limits a node's writes to 130 MB/s, which reproduced the miss on tmpfs. The buffers stayed within their
+capacity. The excess was about 100 MB of gaps in glibc's heap and 55 MB that mimalloc retained. With 2,000 sites it was connections, of which at
+least 38 MB were HPACK tables, and 40 MB of buffers for the ledger's snapshot. No constant fits all of those, so the node now measures its
+overhead and gives the buffers what is left (`shard/src/resident_limit.rs`). That replaced both the deduction for each site and the smaller
+capacity for small stripes. The same commit turned the HPACK tables off and encodes a record in one buffer; neither was measured alone for memory.
+
+| Peak MB beyond the sums; shared machine, tmpfs, no LTO | f49f37e | aef7801 |
+|---|---|---|
+| 400 sites with slow writes | 519 to 525 | 462; 489 with a limit 16 MiB higher |
+| 2,000 sites | 579 | 465, 497 with that higher limit |
+| 2 MB stripes | 433 | 463, at the same speed |
+| `deadline-burst` | 380 | 445 to 451 |
+| Its p99 overhead, s | 1.04, 0.76, 1.32 | 0.70, 0.85, 0.99 |
+
+Small runs now take more memory, because they use the whole capacity. On a benchmark machine, three runs of 400 sites took
+466 to 486 MB instead of 525 to 539, with 21.4 to 21.6 bits a parameter, and rounds of 24 to 34 s as before.
+
+A review then found that uploads with log index 0 waited for their begin outside of any budget, as did waiting uploads without a
+`Content-Length`. Both now count.
+
+## 4,000 sites
+
+Unpaced rounds with experts of 32 KB overload the machine completely: they take 35 to 100 s. One run each, on 32 cores, all verified:
+
+| | Peak MB beyond the sums |
+|---|---|
+| 2,000 sites on five nodes, three rounds | 473 |
+| 4,000 sites on five nodes, two rounds | **628**; 630 without LTO |
+| The same with probes on the connection of the chunks | 643 |
+| The same with every request on that connection | 485 |
+| 4,000 sites and 1,024 experts on twelve nodes | **692** |
+
+The heap profile of five nodes had 8,013 connections on a node, two for each site. They took about 370 MB, or 46 KB each: 16 KB is h2's fixed
+write buffer, 11 KB its read buffers, and the rest the task, TLS and the tables of streams. The buffers were already at their minimum of 72 MiB.
+
+**So the floor is linear in the sites.** With these libraries, 11,000 connections alone take 512 MB, and a site that
+uploads to a node needs one. I guessed that the second connection came from the probes. It does not alone: under overload, begins, commits and polls
+also fail over to every node. One connection for everything meets the target at 4,000 sites, with 27 MB to spare. But
+a probe or a commit would then queue behind megabytes of chunks on a 20 Mbps link, and the probes exist to tell a slow link from a paused node within a
+second. I kept both connections, and did not measure that delay. The two variants are one line each: `Lane::Bulk` in `probe.rs`, and in
+`send_to_address`.
 
 ## Not done
 
 - **Streaming responses from the store** when memory is short. A slow reader would hold about 90 KB instead of a stripe. It
   needs unverified range reads, and a thread wake-up for each frame.
-- **A constant bound on connections.** Each takes about 55 KB, mostly fixed buffers of h2 and rustls, and under overload
-  a site opens two to every node. Closing idle ones does not lower the peak, when all are in use, and leaving sites in the
+- **A constant bound on connections.** Closing idle ones does not lower the peak, when all are in use, and leaving sites in the
   accept queue would make them declare the node down.
 - The limits of merges, repair and the peers' windows are fixed, but their sum with a full buffer memory exceeds the
   target. No run reached them all at once.
