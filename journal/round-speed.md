@@ -116,3 +116,41 @@ gave 0.68, 1.28, 1.52, 0.85 and 1.30 s; and rounds at 40 sites took 13.47, 12.91
 
 Node load was 1.01 to 1.17 in those bursts. A node counts its chunks in a repair pass every 250 ms, and a burst commits
 everything in the last 2 s, so a stale count is the likely cause. I did not confirm it.
+
+## The final runs
+
+**The outliers returned, and this time the disk was measured during one.** On e7efc0f, one of three `deadline-burst` runs had a p99 overhead of 4.0 s,
+and two of three `failover` runs had rounds of 3.0 to 6.3 s. I suspected the resident limit, whose `malloc_trim` locks the heap. So `failover` ran three
+more times on a fresh machine, cut to four rounds, under `experiments/slow-nodes/disk_rate.py`:
+
+| Round's p99 overhead, and the disk's rate while busy | No fault | Shard leader killed | Shard leader paused | Ledger leader killed |
+|---|---|---|---|---|
+| Run 1 | 0.74 s, 1,420 MB/s | 2.37 s, 1,579 | **4.03 s, 463** | **4.36 s, 601** |
+| Run 2 | 0.69 s, 1,532 | 1.22 s, 1,333 | 1.18 s, 1,182 | 0.68 s, 1,363 |
+| Run 3 | 0.71 s, 1,459 | 1.23 s, 1,462 | 1.56 s, 1,138 | 0.84 s, 1,268 |
+
+**The roofline.** A round writes 5.7 to 6.5 GB in about 8 s. At 463 MB/s that takes 12.5 s, and no site may be acknowledged before two copies are
+durable. All five nodes share that disk, so there is no faster replica to use. Deferring the third copy would lower the peak by a third, but would leave
+acknowledged data on two nodes during the busiest part of a round; I did not build it. The disk does not explain the 2.37 s of run 1.
+
+**The resident limit is not the main cause, though a small cost is not excluded.** On a host with 30 to 60% of steal time, f49f37e and e7efc0f ran at
+the same time on 16 cores each, with data on tmpfs. A run made 82 calls of `malloc_trim` on five nodes, with a median of 46 ms and a maximum of 0.5 s.
+
+| p99 overhead by round, s | f49f37e | e7efc0f |
+|---|---|---|
+| `deadline-burst`, each node's writes limited to 110 MB/s | 11.8, 14.5, 23.4 | 12.3, 14.3, 23.0 |
+| `failover` | 11.6, 11.9, 14.4, 7.1, 3.7 | 10.4, 5.8, 22.4, 20.6, 13.4 |
+| `failover`, with the cores exchanged | 5.2, 8.1, 6.9, 4.3, 8.4 | 5.4, 10.2, 8.1, 4.2, 7.7 |
+
+**The whole comparison on that host** (EPYC family 26) was meant to replace the documented table. Its first pass alternated e7efc0f with Flower:
+
+| Median round, s | moefed | bf16 | Flower |
+|---|---|---|---|
+| 40 sites | 12.9 | 7.9 | 26.3 |
+| 100 sites | 13.4 | 8.2 | 44.7 |
+| 100 sites, unthrottled | 3.4 | | 45.4 |
+
+Then the runs degraded. The p99 overhead was 7.6 s for `meridale`, 3.0 s for `deadline-burst`, and 8.7 s in the round of `failover` that has no fault;
+its faults cost 1.3 to 1.9 s. 400 sites took 87 and 48 s a round and 462 MB, and `hot-experts` had a load ratio of 1.000. The `baseline` tag took 1.7 times its
+usual CPU at 40 sites, and FLARE did not finish its unthrottled run in 20 minutes. The second pass began with first rounds of 25 and 36 s at 40 sites, at
+over 30% of steal time, and I stopped it. Steal time was not recorded during the first pass. None of these runs is in `results.jsonl`.
