@@ -133,7 +133,7 @@ more times on a fresh machine, cut to four rounds, under `experiments/slow-nodes
 durable. All five nodes share that disk, so there is no faster replica to use. Deferring the third copy would lower the peak by a third, but would leave
 acknowledged data on two nodes during the busiest part of a round; I did not build it. The disk does not explain the 2.37 s of run 1.
 
-**The resident limit is not the main cause, though a small cost is not excluded.** On a host with 30 to 60% of steal time, f49f37e and e7efc0f ran at
+**The resident limit is not the cause.** On a host with 30 to 60% of steal time, f49f37e and e7efc0f ran at
 the same time on 16 cores each, with data on tmpfs. A run made 82 calls of `malloc_trim` on five nodes, with a median of 46 ms and a maximum of 0.5 s.
 
 | p99 overhead by round, s | f49f37e | e7efc0f |
@@ -142,7 +142,26 @@ the same time on 16 cores each, with data on tmpfs. A run made 82 calls of `mall
 | `failover` | 11.6, 11.9, 14.4, 7.1, 3.7 | 10.4, 5.8, 22.4, 20.6, 13.4 |
 | `failover`, with the cores exchanged | 5.2, 8.1, 6.9, 4.3, 8.4 | 5.4, 10.2, 8.1, 4.2, 7.7 |
 
-**The whole comparison on that host** (EPYC family 26) was meant to replace the documented table. Its first pass alternated e7efc0f with Flower:
+Those runs were too noisy to show a small cost. So the two builds ran `failover` five times each on a quieter machine (EPYC family 26), in the order
+old, new, new, old and so on. Steal time was under 2% of all cores in seven runs, and 4 to 8% in the last three, of which two were the old build's.
+The disk wrote 610 to 1,220 MB/s, and every submission was on time.
+
+| p99 overhead in s, median and range | f49f37e | e7efc0f |
+|---|---|---|
+| No fault | 1.22 (0.79 to 2.12) | 0.92 (0.86 to 1.82) |
+| Shard leader killed | 1.38 (0.85 to 2.14) | 1.17 (0.92 to 2.59) |
+| Shard leader paused | 1.44 (1.23 to 2.14) | 1.57 (1.33 to 1.76) |
+| Ledger leader killed | 1.79 (1.55 to 2.65) | 1.57 (1.05 to 1.90) |
+| Ledger leader paused | 1.40 (1.23 to 1.43) | 1.35 (1.28 to 1.47) |
+
+The builds differ by less than their runs do. Each exceeded 2.5 s in one of 20 faults, with the disk at about 900 MB/s, and 1 s in two or three of the five rounds
+without a fault. So a slow disk explains the large outliers, but not every miss. In the first three pairs the new build took 5 to 10% more CPU: 19.7 to 20.7 s/GB
+against 17.9 to 19.2. I did not isolate the change that costs it.
+
+With 16 experts of 40 MB and eight unthrottled sites, in three alternating runs, the builds do not differ either. The old one took 445 to 450 MB beyond
+its sums and 4.2 to 5.2 s a round, and the new one 444 to 452 MB and 4.2 to 4.8 s.
+
+**The whole comparison on the contended host** (EPYC family 26) was meant to replace the documented table. Its first pass alternated e7efc0f with Flower:
 
 | Median round, s | moefed | bf16 | Flower |
 |---|---|---|---|
