@@ -133,7 +133,7 @@ more times on a fresh machine, cut to four rounds, under `experiments/slow-nodes
 durable. All five nodes share that disk, so there is no faster replica to use. Deferring the third copy would lower the peak by a third, but would leave
 acknowledged data on two nodes during the busiest part of a round; I did not build it. The disk does not explain the 2.37 s of run 1.
 
-**The resident limit is not the cause.** On a host with 30 to 60% of steal time, f49f37e and e7efc0f ran at
+**The resident limit shows no cost in overhead.** On a host with 30 to 60% of steal time, f49f37e and e7efc0f ran at
 the same time on 16 cores each, with data on tmpfs. A run made 82 calls of `malloc_trim` on five nodes, with a median of 46 ms and a maximum of 0.5 s.
 
 | p99 overhead by round, s | f49f37e | e7efc0f |
