@@ -98,6 +98,29 @@ class ModelBinding:
                     f"the model's parameter {name} is missing from the cluster's layout, or larger"
                 )
 
+    def list_expert_locations(self, expert: int) -> list[Location]:
+        """Return no locations for an expert that the model lacks."""
+        return [self.locations[part.name] for part in self.layout.experts[expert].parts if part.name in self.locations]
+
+    def is_trainable(self, location: Location) -> bool:
+        return location.get_tensor().requires_grad
+
+    def freeze_parameters(self) -> list[str]:
+        """Turn off the gradients of the frozen parameters, and return the names of the frozen buffers."""
+        buffer_names = []
+        for part in self.layout.frozen.parts:
+            tensor = self.locations[part.name].get_tensor()
+            if part.role == "frozen" and isinstance(tensor, torch.nn.Parameter):
+                tensor.requires_grad_(False)
+                tensor.grad = None
+            elif part.role == "frozen":
+                buffer_names.append(part.name)
+        return buffer_names
+
+    def read_parts(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
+        """Return the parts on the CPU, in the model's dtype. They may share memory with the model."""
+        return {name: self.locations[name].get_view().cpu() for name in names}
+
     def load_arrays(self, arrays: Mapping[str, NDArray[Any]]) -> None:
         for name, array in arrays.items():
             self.locations[name].get_view().copy_(torch.from_numpy(array))
