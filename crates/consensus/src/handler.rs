@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use moefed_platform::process;
-use moefed_record::{decode_message, encode_message};
+use moefed_record::{decode_exact, decode_message, encode_message};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use tokio::time::Instant;
 
@@ -56,7 +56,7 @@ impl<M: StateMachine> Node<M> {
             Propose::OPERATION => {
                 let handle_proposal = |Propose(command), _| async move {
                     // A committed command that cannot be decoded would stop every node.
-                    decode_message::<M::Command>(&command.0).map_err(ConsensusError::from_cause)?;
+                    decode_exact::<M::Command>(&command.0).map_err(ConsensusError::from_cause)?;
                     self.write_command(command).await
                 };
                 self.serve_request(body, handle_proposal).await
@@ -138,7 +138,7 @@ impl<M: StateMachine> Node<M> {
             }
         };
         let record_bytes = encoded.clone();
-        let record = process::run_blocking(move || SnapshotRecord::decode(&record_bytes)).await;
+        let record = process::run_blocking(move || SnapshotRecord::decode::<M>(&record_bytes)).await;
         let record = record.map_err(ConsensusError::from_cause)?;
         // The archive comes first, so that the leader does not promote a node that lacks it.
         self.fetch_archive_records(self.storage.archive.find_absent(record.archive_index.values())).await;

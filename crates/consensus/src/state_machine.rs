@@ -13,10 +13,20 @@ pub struct Member {
 }
 
 /// A deterministic state machine. Its serialized form is the snapshot.
+///
+/// A node stops at a command or a snapshot that it cannot decode and encode again to the same bytes.
 pub trait StateMachine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Must be idempotent: a proposal that is retried across a leader change can be applied twice.
     type Command: Clone + Debug + Serialize + DeserializeOwned + Send + Sync;
     type Response: Clone + Debug + Serialize + DeserializeOwned + Send + Sync;
+
+    /// The highest snapshot format that this release reads.
+    const LATEST_FORMAT_VERSION: u32 = 1;
+
+    /// Returns the format of this state's snapshot. A release that does not read that format refuses the snapshot.
+    fn get_format_version(&self) -> u32 {
+        Self::LATEST_FORMAT_VERSION
+    }
 
     /// Applies `command`. Each `(key, value)` pushed to `archive` is stored permanently, outside the state.
     fn apply(&mut self, log_index: u64, command: Self::Command, archive: &mut Vec<(String, Vec<u8>)>)

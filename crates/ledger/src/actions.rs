@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Role};
-use moefed_protocol::{ApiError, Hash, Version};
+use moefed_protocol::{ApiError, Hash, Settings, Version};
 use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value, format_action_key};
+use crate::state::create_conflict;
 use crate::{Ledger, NodeState, Outcome, Response};
 
 /// The number of actions whose retries are recognized.
@@ -33,6 +34,13 @@ impl Ledger {
         self.actions.action_count
     }
 
+    pub fn check_expected_settings(&self, expected: Option<&Settings>) -> Result<(), ApiError> {
+        if expected.is_some_and(|expected| expected.convert_to(self.feature_level, &self.settings) != self.settings) {
+            return Err(create_conflict("the settings differ from expected_settings: read them again"));
+        }
+        Ok(())
+    }
+
     pub(crate) fn execute_action(
         &mut self,
         operator: String,
@@ -41,12 +49,13 @@ impl Ledger {
         archive: &mut ArchiveRecords,
     ) -> Response {
         let request_hash = Hash::compute(&encode_message(&(&operator, &request)));
-        let ActionRequest { request_id, action } = request;
+        let ActionRequest { request_id, action, expected_settings } = request;
         if let Some(first) = self.actions.recent_actions.iter().find(|recent| recent.request_hash == request_hash) {
             let (time_ms, version) = (first.time_ms, first.version);
             return Ok(Outcome::Action(ActionRecord { request_id, operator, time_ms, action, version }));
         }
         self.accounts.check_role(&operator, Role::Operator)?;
+        self.check_expected_settings(expected_settings.as_deref())?;
         let version = self.perform_action(&action, time_ms, archive)?;
         let record = ActionRecord { request_id, operator, time_ms, action, version };
         archive.push((format_action_key(self.actions.action_count), encode_value(&record)));
@@ -78,7 +87,7 @@ impl Ledger {
             }
             AdminAction::UpdateSettings { settings } => {
                 settings.validate()?;
-                self.settings = settings.clone();
+                self.settings = settings.convert_to(self.feature_level, &self.settings);
                 self.release_expired_data();
             }
             AdminAction::PinVersion { version } => self.pin_version(*version)?,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use moefed_protocol::admin::{AccountSpec, Genesis, Role};
 use moefed_protocol::backup::{Backup, Restore};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
-use moefed_protocol::{ApiError, Hash, Receipt, RefusalReason, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, Receipt, RefusalReason, Version};
 use moefed_record::encode_message;
 
 use crate::archive::{
@@ -69,7 +69,7 @@ impl Ledger {
         self.restores.last_key_value().map(|(version, _)| *version)
     }
 
-    fn from_restore(restore: &Restore) -> Result<Self, ApiError> {
+    fn from_restore(restore: &Restore, feature_level: FeatureLevel) -> Result<Self, ApiError> {
         let (backup, version) = (&restore.backup, restore.version);
         if version <= backup.version || version > MAX_RESTORED_VERSION {
             return Err(ApiError::invalid_input(format!(
@@ -86,14 +86,15 @@ impl Ledger {
         if !accounts.iter().any(|account| account.token_hash == token_hash) {
             accounts.push(AccountSpec { name: format!("restore-{version}"), role: Role::Operator, token_hash });
         }
-        let mut ledger = Self::from_genesis(&Genesis {
+        let genesis = Genesis {
             cluster_id: backup.cluster_id.clone(),
             layout: backup.layout.clone(),
             stripe_hashes: get_hashes(&backup.version)?.to_vec(),
             nodes: restore.nodes.clone(),
             accounts,
             settings: backup.settings.clone(),
-        })?;
+        };
+        let mut ledger = Self::from_genesis(&genesis, feature_level)?;
         for account in &backup.accounts {
             ledger.accounts.set_state(&account.spec.name, account.state)?;
         }
@@ -122,10 +123,11 @@ impl Ledger {
     pub(crate) fn restore_cluster(
         &mut self,
         restore: &Restore,
+        feature_level: FeatureLevel,
         time_ms: u64,
         archive: &mut ArchiveRecords,
     ) -> Response {
-        if self.adopt_first_state(Self::from_restore(restore)?)? {
+        if self.adopt_first_state(Self::from_restore(restore, feature_level)?)? {
             let record = RoundRecord {
                 round: restore.version,
                 policy: self.settings.policy,

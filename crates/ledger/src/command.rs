@@ -1,11 +1,13 @@
 //! The entries of the replicated log and their results.
+//!
+//! A released operation never changes its encoding, nor its effect at a released feature level.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
+use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
 use moefed_protocol::backup::Restore;
-use moefed_protocol::{ApiError, Hash, Manifest, NodeId, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, Manifest, NodeId, StripeIndex, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::SubmissionLookup;
@@ -29,6 +31,7 @@ pub enum Operation {
     },
     /// Ends the import of the model and starts the first round.
     OpenCluster,
+    /// The form of `RegisterSubmission` at feature level 1, for which each node computes the id.
     BeginSubmission(Arc<Manifest>),
     /// The proposer found every chunk durable under the placement of `placement_epoch`.
     CommitSubmission {
@@ -69,14 +72,74 @@ pub enum Operation {
     ApplyMovePlan(MovePlan),
     /// Each stripe comes with the epoch that began its move.
     CompleteMoves(Vec<(StripeIndex, u64)>),
+    /// Applies a `CreateCluster` or a `RestoreCluster` at `feature_level`. Without this wrapper they start at level 1.
+    Initialize {
+        feature_level: FeatureLevel,
+        operation: Box<Operation>,
+    },
+    /// The proposer found that every node supports `feature_level`.
+    RaiseFeatureLevel {
+        feature_level: FeatureLevel,
+    },
+    /// Begins a submission under the id that the proposer computed.
+    RegisterSubmission {
+        id: SubmissionId,
+        manifest: Arc<Manifest>,
+    },
 }
 
 impl Operation {
+    /// Returns the lowest feature level that has this operation and every field that is set in it.
+    pub fn get_required_level(&self) -> FeatureLevel {
+        match self {
+            Self::CreateCluster(genesis) => genesis.settings.get_required_level(),
+            Self::RestoreCluster(restore) => restore.backup.settings.get_required_level(),
+            Self::ExecuteAction { request, .. } => get_action_level(request),
+            Self::ImportArchiveRecord { .. }
+            | Self::OpenCluster
+            | Self::BeginSubmission(_)
+            | Self::CommitSubmission { .. }
+            | Self::RecordStaleRefusal { .. }
+            | Self::CheckDeadline { .. }
+            | Self::ReleaseRound { .. }
+            | Self::PublishRound { .. }
+            | Self::SetNodeFailed { .. }
+            | Self::ApplyMovePlan(_)
+            | Self::CompleteMoves(_) => FeatureLevel::V1,
+            // This entry stops a node that lacks the new level, which is its purpose.
+            Self::RaiseFeatureLevel { .. } => FeatureLevel::V1,
+            Self::Initialize { .. } | Self::RegisterSubmission { .. } => FeatureLevel::V2,
+        }
+    }
+
     pub(crate) fn requires_open_cluster(&self) -> bool {
         !matches!(
             self,
-            Self::CreateCluster(_) | Self::RestoreCluster(_) | Self::ImportArchiveRecord { .. } | Self::OpenCluster
+            Self::Initialize { .. }
+                | Self::CreateCluster(_)
+                | Self::RestoreCluster(_)
+                | Self::ImportArchiveRecord { .. }
+                | Self::OpenCluster
         )
+    }
+}
+
+fn get_action_level(request: &ActionRequest) -> FeatureLevel {
+    match &request.action {
+        _ if request.expected_settings.is_some() => FeatureLevel::V2,
+        AdminAction::UpdateSettings { settings } => settings.get_required_level(),
+        AdminAction::CloseRound { .. }
+        | AdminAction::PauseRounds
+        | AdminAction::ResumeRounds
+        | AdminAction::PinVersion { .. }
+        | AdminAction::UnpinVersion { .. }
+        | AdminAction::RevertModel { .. }
+        | AdminAction::AddAccounts { .. }
+        | AdminAction::SetAccountState { .. }
+        | AdminAction::RotateToken { .. }
+        | AdminAction::AddNode { .. }
+        | AdminAction::DrainNode { .. }
+        | AdminAction::RemoveNode { .. } => FeatureLevel::V1,
     }
 }
 

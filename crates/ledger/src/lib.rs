@@ -9,6 +9,7 @@ mod actions;
 pub mod archive;
 mod backup;
 mod command;
+mod feature_level;
 mod nodes;
 pub mod placement;
 pub mod planner;

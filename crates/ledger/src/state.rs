@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use moefed_protocol::admin::{Genesis, Role};
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode, Hash, ModelLayout, NodeId, Placement, Settings, SubmissionId, Version};
+use moefed_protocol::{
+    ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, NodeId, Placement, Settings, SubmissionId, Version,
+    is_default,
+};
 use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +50,8 @@ pub struct Ledger {
     pub(crate) restores: BTreeMap<Version, Version>,
     /// The records that a restore has yet to import.
     pub(crate) missing_archive_keys: BTreeSet<String>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) feature_level: FeatureLevel,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -57,17 +62,23 @@ impl Ledger {
     /// Applies one log entry, and appends the records that it makes permanent to `archive`.
     pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
         let Command { time_ms, operation } = command;
+        self.check_feature_level(&operation)?;
+        let (initial_level, operation) = match operation {
+            Operation::Initialize { feature_level, operation } => (feature_level, *operation),
+            operation => (FeatureLevel::V1, operation),
+        };
         if operation.requires_open_cluster() {
             self.check_open()?;
         }
         match operation {
             Operation::CreateCluster(genesis) => {
-                self.adopt_first_state(Self::from_genesis(&genesis)?).map(|_| Outcome::Applied)
+                self.adopt_first_state(Self::from_genesis(&genesis, initial_level)?).map(|_| Outcome::Applied)
             }
-            Operation::RestoreCluster(restore) => self.restore_cluster(&restore, time_ms, archive),
+            Operation::RestoreCluster(restore) => self.restore_cluster(&restore, initial_level, time_ms, archive),
             Operation::ImportArchiveRecord { key, value } => self.import_archive_record(key, &value, archive),
             Operation::OpenCluster => self.open_cluster(time_ms, archive),
-            Operation::BeginSubmission(manifest) => self.begin_submission(manifest),
+            Operation::BeginSubmission(manifest) => self.begin_submission(manifest.compute_id(), manifest),
+            Operation::RegisterSubmission { id, manifest } => self.begin_submission(id, manifest),
             Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, time_ms)
             }
@@ -83,11 +94,13 @@ impl Ledger {
             Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
             Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),
             Operation::CompleteMoves(moves) => self.complete_moves(&moves),
+            Operation::Initialize { .. } => Err(ApiError::invalid_input("an Initialize operation contains another")),
+            Operation::RaiseFeatureLevel { feature_level } => self.raise_feature_level(feature_level),
         }
     }
 
     /// Returns the ledger that `genesis` creates, or the reason why it is invalid.
-    pub fn from_genesis(genesis: &Genesis) -> Result<Self, ApiError> {
+    pub fn from_genesis(genesis: &Genesis, feature_level: FeatureLevel) -> Result<Self, ApiError> {
         validate_name("cluster", &genesis.cluster_id)?;
         genesis.settings.validate()?;
         let stripe_count = genesis.layout.get_stripe_count();
@@ -102,7 +115,8 @@ impl Ledger {
             cluster_id: genesis.cluster_id.clone(),
             genesis_hash: Some(Hash::compute(&encode_message(genesis))),
             layout: Some(Arc::new(genesis.layout.clone())),
-            settings: genesis.settings.clone(),
+            settings: genesis.settings.convert_to(feature_level, &Settings::default()),
+            feature_level,
             open_round: Version(1),
             versions: BTreeMap::from([(Version(0), genesis.stripe_hashes.as_slice().into())]),
             ..Self::default()

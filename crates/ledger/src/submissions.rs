@@ -63,8 +63,8 @@ impl Ledger {
             && self.get_history(site, base_version).is_none_or(|history| history.acknowledged.is_none())
     }
 
-    pub(crate) fn begin_submission(&mut self, manifest: Arc<Manifest>) -> Response {
-        let (site, base_version, id) = (manifest.site.as_str(), manifest.base_version, manifest.compute_id());
+    pub(crate) fn begin_submission(&mut self, id: SubmissionId, manifest: Arc<Manifest>) -> Response {
+        let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.accounts.check_role(site, Role::Site)?;
         let lookup = self.look_up_submission(site, id, base_version);
         if lookup != SubmissionLookup::Unknown {

@@ -86,6 +86,7 @@ pub struct Genesis {
     pub stripe_hashes: Vec<Hash>,
     pub nodes: Vec<NodeSpec>,
     pub accounts: Vec<AccountSpec>,
+    #[serde(deserialize_with = "Settings::deserialize_strictly")]
     pub settings: Settings,
 }
 
@@ -100,6 +101,7 @@ pub enum AdminAction {
     ResumeRounds,
     /// The round duration and the policy apply from the next round on.
     UpdateSettings {
+        #[serde(deserialize_with = "Settings::deserialize_strictly")]
         settings: Settings,
     },
     PinVersion {
@@ -141,6 +143,9 @@ pub struct ActionRequest {
     /// Chosen at random by the client. A retry with the same id returns the first result.
     pub request_id: u64,
     pub action: AdminAction,
+    /// The action fails with `conflict` unless these are the current settings.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_settings: Option<Box<Settings>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -25,6 +25,8 @@ use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 /// Request header: the node applies the ledger up to this index before it handles the request.
 /// Response header: the index that the node had applied. A client sends the highest that it has seen.
 pub const LOG_INDEX_HEADER: &str = "moefed-log-index";
+/// Request header: the highest [`crate::FeatureLevel`] whose settings and enum values the client can parse; 1 if absent.
+pub const FEATURE_LEVEL_HEADER: &str = "moefed-feature-level";
 /// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
 pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
 /// Response header: the comma-separated ids of the nodes at which uploads queue. It is absent if there are none.

@@ -5,6 +5,7 @@ pub mod api;
 pub mod backup;
 pub mod config;
 pub mod error;
+pub mod feature_level;
 pub mod identifiers;
 pub mod layout;
 pub mod limits;
@@ -16,6 +17,7 @@ pub mod submission;
 pub mod tensor;
 
 pub use error::{ApiError, ErrorCode, quote_excerpt};
+pub use feature_level::{FeatureLevel, is_default};
 pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, Version};
 pub use layout::{Group, ModelLayout};
 pub use placement::{Capacity, NodeSpec, Placement, StripePlacement};

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::ApiError;
 use crate::limits::MAX_ABS_DELTA;
+use crate::{ApiError, FeatureLevel};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -20,7 +21,7 @@ pub enum GateWeighting {
 
 /// The options of the merge rule. A round keeps the policy that it opened with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct MergePolicy {
     pub gate_weighting: GateWeighting,
     /// Scales the counts of a submission whose total exceeds this value. It lets small sites teach classes that share
@@ -29,8 +30,9 @@ pub struct MergePolicy {
     pub site_token_cap: Option<u64>,
 }
 
+/// A setting that a later feature level added is absent below that level, and where a request leaves it unchanged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schema(value_type = String, example = "15m")]
@@ -48,6 +50,12 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schema(value_type = String, example = "5m")]
     pub replace_node_after: Duration,
+    /// A submission is refused if its total count exceeds the largest recent one by more than this factor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outlier_count_factor: Option<f64>,
+    /// A submission is refused if its RMS exceeds the largest recent one by more than this factor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outlier_rms_factor: Option<f64>,
 }
 
 impl Default for Settings {
@@ -60,11 +68,39 @@ impl Default for Settings {
             max_token_count: u32::MAX,
             max_abs_delta: MAX_ABS_DELTA,
             replace_node_after: Duration::from_secs(5 * 60),
+            outlier_count_factor: Some(10_000.0),
+            outlier_rms_factor: Some(300.0),
         }
     }
 }
 
 impl Settings {
+    /// Returns exactly the settings that exist at `level`. Those that are absent get their value in `fallback`.
+    pub fn convert_to(&self, level: FeatureLevel, fallback: &Self) -> Self {
+        let has_v2 = level >= FeatureLevel::V2;
+        Self {
+            outlier_count_factor: self.outlier_count_factor.or(fallback.outlier_count_factor).filter(|_| has_v2),
+            outlier_rms_factor: self.outlier_rms_factor.or(fallback.outlier_rms_factor).filter(|_| has_v2),
+            ..self.clone()
+        }
+    }
+
+    /// Omits the settings that a client at `level` would reject.
+    pub fn restrict_to(&self, level: FeatureLevel) -> Self {
+        self.convert_to(level, self)
+    }
+
+    pub fn get_required_level(&self) -> FeatureLevel {
+        if self.restrict_to(FeatureLevel::V1) == *self { FeatureLevel::V1 } else { FeatureLevel::V2 }
+    }
+
+    /// For settings that an operator wrote, where an ignored field would be a change that silently has no effect.
+    pub fn deserialize_strictly<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut unknown_field = None;
+        let settings = serde_ignored::deserialize(deserializer, |path| unknown_field = Some(path.to_string()))?;
+        unknown_field.map_or(Ok(settings), |name| Err(D::Error::custom(format!("unknown field `{name}` in settings"))))
+    }
+
     pub fn validate(&self) -> Result<(), ApiError> {
         let durations = Duration::from_millis(100)..=Duration::from_secs(366 * 86_400);
         check_range("round_duration", self.round_duration, durations.clone())?;

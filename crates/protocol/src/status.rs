@@ -58,6 +58,8 @@ pub struct NodeStatus {
     pub stripe_count: usize,
     /// Absent if the node did not answer.
     pub capacity: Option<Capacity>,
+    /// The highest feature level that the node supports.
+    pub feature_level: Option<u32>,
     pub shard: Option<ShardReport>,
 }
 
@@ -87,6 +89,8 @@ pub struct ClusterStatus {
     pub retained_versions: Vec<Version>,
     pub pinned_versions: Vec<Version>,
     pub settings: Settings,
+    /// It rises once every node supports a higher one. Absent if a node of release 0.1.0 answers.
+    pub feature_level: Option<u32>,
     /// Absent without a quorum.
     pub ledger_leader: Option<String>,
     pub nodes: Vec<NodeStatus>,

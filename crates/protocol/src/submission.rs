@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::get_max_chunk_bytes;
-use crate::{ApiError, ExpertIndex, Hash, ModelLayout, StripeIndex, SubmissionId, Version};
+use crate::{ApiError, ExpertIndex, FeatureLevel, Hash, ModelLayout, StripeIndex, SubmissionId, Version};
 
 /// How a site encodes its deltas. The merge is exact over the decoded values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -154,6 +154,17 @@ pub enum RefusalReason {
     Superseded,
     /// The base became too stale before the commit.
     Expired,
+}
+
+impl RefusalReason {
+    /// Returns the lowest level whose clients can parse this reason.
+    pub fn get_required_level(self) -> FeatureLevel {
+        match self {
+            Self::Duplicate | Self::UnknownBase | Self::StaleBase | Self::Superseded | Self::Expired => {
+                FeatureLevel::V1
+            }
+        }
+    }
 }
 
 /// The final decision on a submission.

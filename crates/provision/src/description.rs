@@ -30,7 +30,7 @@ pub struct Description {
     pub assume_no_disk_rollback: bool,
     /// Replaces the API certificates that the cluster's own authority would issue.
     pub api_certificate: Option<ExternalCertificate>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "Settings::deserialize_strictly")]
     pub settings: Settings,
     #[serde(default)]
     pub resources: NodeResources,

@@ -1,6 +1,7 @@
 //! Binary serialization: MessagePack for messages, with a format version and a checksum for stored records.
 //!
-//! A record is `BLAKE3 of the remainder (32 bytes) | format version (u32, little-endian) | MessagePack`.
+//! A record is `BLAKE3 of the remainder (32 bytes) | format version (u32, little-endian) | MessagePack`. Versions start
+//! at 1, and a release reads every version up to the one that it writes.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -9,10 +10,12 @@ use serde::de::DeserializeOwned;
 pub enum RecordError {
     #[error("record is truncated or its checksum does not match")]
     Corrupt,
-    #[error("record has format version {actual}, but this release reads version {expected}")]
+    #[error("record has format version {actual}, but this release reads up to version {expected}: upgrade moefed")]
     UnsupportedFormat { actual: u32, expected: u32 },
     #[error("cannot decode message: {0}")]
     Malformed(#[from] rmp_serde::decode::Error),
+    #[error("the message has other fields than this release writes (unknown: {unknown_fields:?})")]
+    Inexact { unknown_fields: Vec<String> },
 }
 
 /// Encodes `value` with field names, so that a later release can add fields that have defaults.
@@ -29,6 +32,20 @@ pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordEr
     Ok(rmp_serde::from_slice(encoded)?)
 }
 
+/// Decodes a message only if the value encodes to the same bytes, so that no field was dropped, added or reinterpreted.
+pub fn decode_exact<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {
+    let value = decode_message(encoded)?;
+    let reencoded = append_message(Vec::with_capacity(encoded.len()), &value);
+    if reencoded == encoded {
+        return Ok(value);
+    }
+    let mut unknown_fields = Vec::new();
+    let deserializer = &mut rmp_serde::Deserializer::from_read_ref(encoded);
+    let _: T = serde_ignored::deserialize(deserializer, |path| unknown_fields.push(path.to_string()))?;
+    unknown_fields.truncate(3);
+    Err(RecordError::Inexact { unknown_fields })
+}
+
 pub fn encode_record<T: Serialize + ?Sized>(format_version: u32, value: &T) -> Vec<u8> {
     // Encoded in place, because a snapshot of the ledger takes megabytes.
     let mut record = append_message([&[0; blake3::OUT_LEN][..], &format_version.to_le_bytes()].concat(), value);
@@ -37,15 +54,21 @@ pub fn encode_record<T: Serialize + ?Sized>(format_version: u32, value: &T) -> V
     record
 }
 
-pub fn decode_record<T: DeserializeOwned>(format_version: u32, encoded: &[u8]) -> Result<T, RecordError> {
+/// Verifies a record, and returns its format version and its message. A migration decodes each version as its own type.
+pub fn split_record(encoded: &[u8]) -> Result<(u32, &[u8]), RecordError> {
     let (checksum, body) = encoded.split_first_chunk::<32>().ok_or(RecordError::Corrupt)?;
     if blake3::hash(body) != *checksum {
         return Err(RecordError::Corrupt);
     }
     let (version_bytes, message) = body.split_first_chunk::<4>().ok_or(RecordError::Corrupt)?;
-    match u32::from_le_bytes(*version_bytes) {
-        actual if actual == format_version => decode_message(message),
-        actual => Err(RecordError::UnsupportedFormat { actual, expected: format_version }),
+    Ok((u32::from_le_bytes(*version_bytes), message))
+}
+
+/// Decodes versions 1 to `latest_version`, which must differ only by added fields that have defaults.
+pub fn decode_record<T: DeserializeOwned>(latest_version: u32, encoded: &[u8]) -> Result<T, RecordError> {
+    match split_record(encoded)? {
+        (actual, message) if (1..=latest_version).contains(&actual) => decode_message(message),
+        (actual, _) => Err(RecordError::UnsupportedFormat { actual, expected: latest_version }),
     }
 }
 
@@ -71,5 +94,24 @@ mod tests {
     fn intact_record_of_another_format_is_not_reported_as_corruption() {
         let result = decode_record::<u32>(1, &encode_record(2, &7));
         assert!(matches!(result, Err(RecordError::UnsupportedFormat { actual: 2, expected: 1 })));
+        assert_eq!(decode_record::<u32>(2, &encode_record(1, &7)).unwrap(), 7);
+    }
+
+    #[test]
+    fn exact_decoding_rejects_a_dropped_field_and_an_added_one() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct Previous {
+            round: u32,
+        }
+        #[derive(Debug, Serialize, serde::Deserialize)]
+        struct Next {
+            round: u32,
+            metric: Option<u32>,
+        }
+        let (previous, next) =
+            (encode_message(&Previous { round: 7 }), encode_message(&Next { round: 7, metric: None }));
+        assert_eq!(decode_exact::<Previous>(&previous).unwrap(), decode_message(&next).unwrap());
+        assert!(decode_exact::<Previous>(&next).unwrap_err().to_string().contains("metric"));
+        assert!(matches!(decode_exact::<Next>(&previous), Err(RecordError::Inexact { .. })));
     }
 }

@@ -10,7 +10,7 @@ use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
 use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key};
 use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
-use moefed_protocol::{ApiError, ErrorCode, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Version};
 use moefed_shard::LedgerView;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -31,6 +31,12 @@ pub(crate) struct LedgerMachine(Ledger);
 impl StateMachine for LedgerMachine {
     type Command = Command;
     type Response = Response;
+
+    const LATEST_FORMAT_VERSION: u32 = FeatureLevel::LATEST as u32;
+
+    fn get_format_version(&self) -> u32 {
+        self.0.get_feature_level().into()
+    }
 
     fn apply(&mut self, _log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
         self.0.apply(command, archive)
@@ -169,13 +175,20 @@ impl ReplicatedLedger {
 
     /// After an error with a retryable code the operation may still take effect.
     pub async fn propose(&self, operation: Operation) -> Result<Outcome, ApiError> {
+        self.read_or_catch_up(|ledger| ledger.check_feature_level(&operation)).await?;
         self.finish_proposal(self.consensus.propose(create_command(operation)).boxed().await).await
     }
 
     /// Proposes the first entry of a new cluster, or repeats it in an existing one.
     pub async fn propose_first(&self, operation: Operation) -> Result<Outcome, ApiError> {
-        match self.consensus.create_cluster(create_command(operation.clone())).boxed().await {
-            Err(ConsensusError::AlreadyCreated) => self.propose(operation).await,
+        let first =
+            Operation::Initialize { feature_level: FeatureLevel::LATEST, operation: Box::new(operation.clone()) };
+        match self.consensus.create_cluster(create_command(first.clone())).boxed().await {
+            Err(ConsensusError::AlreadyCreated) => {
+                self.wait_for_barrier().await?;
+                let is_supported = self.read(|ledger| ledger.check_feature_level(&first).is_ok());
+                self.propose(if is_supported { first } else { operation }).await
+            }
             result => self.finish_proposal(result).await,
         }
     }

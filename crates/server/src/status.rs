@@ -8,7 +8,7 @@ use moefed_consensus::ConsensusStatus;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, ShardReport, StripeStatus};
-use moefed_protocol::{Capacity, Group, NodeId, NodeSpec, StripePlacement};
+use moefed_protocol::{Capacity, FeatureLevel, Group, NodeId, NodeSpec, StripePlacement};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -29,6 +29,9 @@ pub(crate) struct NodeReport {
     pub has_refused_for_space: bool,
     #[serde(default)]
     pub capacity: Capacity,
+    /// The highest feature level that the node supports. Release 0.1.0 reports none.
+    #[serde(default)]
+    pub feature_level: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +96,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         consensus: context.ledger.consensus.get_status(),
         has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
         capacity: context.config.capacity.unwrap_or_default(),
+        feature_level: FeatureLevel::LATEST.into(),
     }
 }
 
@@ -146,6 +150,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
         pinned_versions: ledger.get_pinned_versions().iter().copied().collect(),
         settings: ledger.get_settings().clone(),
+        feature_level: Some(ledger.get_feature_level().into()),
         ledger_leader: probes.find_leader().map(|node| probes.get_name(node)),
         nodes: list_node_statuses(ledger, probes),
         gate: list_stripes(Group::Gate),
@@ -171,6 +176,7 @@ fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes) -> Vec<NodeStatus> {
             is_draining: record.is_some_and(|record| record.state != moefed_ledger::NodeState::Active),
             stripe_count: stripe_counts.get(&spec.id).copied().unwrap_or(0),
             capacity: probe.map(|probe| probe.report.capacity),
+            feature_level: probe.map(|probe| probe.report.feature_level.max(1)),
             shard: probe.map(|probe| probe.report.shard.clone()),
         }
     });

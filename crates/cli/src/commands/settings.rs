@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{GateWeighting, MergePolicy, Settings};
 
 use crate::admin_options::AdminOptions;
@@ -83,6 +82,7 @@ impl SettingsOptions {
             max_token_count: self.max_token_count.unwrap_or(current.max_token_count),
             max_abs_delta: self.max_abs_delta.unwrap_or(current.max_abs_delta),
             replace_node_after: self.replace_node_after.unwrap_or(current.replace_node_after),
+            ..current
         };
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         Ok(settings)
@@ -101,9 +101,7 @@ impl SettingsCommand {
             }
             Self::Set { admin, changes } => {
                 let client = admin.connect(context)?;
-                let settings = changes.apply_to(client.get_round().await?.settings)?;
-                client.execute(AdminAction::UpdateSettings { settings: settings.clone() }).await?;
-                settings
+                client.update_settings(|current| changes.apply_to(current)).await?
             }
         };
         context.print_result(&settings, || format_table(["SETTING", "VALUE"], list_settings(&settings)))?;

@@ -17,7 +17,7 @@ use moefed_protocol::config::{AdminConfig, Token};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::status::ClusterStatus;
-use moefed_protocol::{ModelLayout, Receipt, Version};
+use moefed_protocol::{ErrorCode, ModelLayout, Receipt, Settings, Version};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -115,7 +115,32 @@ impl Admin {
 
     /// Executes `action` once, however often the request is retried.
     pub async fn execute(&self, action: AdminAction) -> Result<ActionRecord> {
-        let request = ActionRequest { request_id: generate_random_u64(), action };
+        self.send_action(action, None).await
+    }
+
+    /// Replaces the settings by the result of `update`, which is called again if another operator changes them first.
+    pub async fn update_settings<E: From<ClientError>>(
+        &self,
+        update: impl Fn(Settings) -> Result<Settings, E>,
+    ) -> Result<Settings, E> {
+        let mut current = self.get_round().await?.settings;
+        loop {
+            let settings = update(current.clone())?;
+            let action = AdminAction::UpdateSettings { settings: settings.clone() };
+            match self.send_action(action, Some(current.clone().into())).await {
+                Err(error) if error.get_api_code() == Some(ErrorCode::Conflict) => {
+                    let expected = std::mem::replace(&mut current, self.get_round().await?.settings);
+                    if current == expected {
+                        return Err(error.into());
+                    }
+                }
+                result => return Ok(result.map(|_| settings)?),
+            }
+        }
+    }
+
+    async fn send_action(&self, action: AdminAction, expected_settings: Option<Box<Settings>>) -> Result<ActionRecord> {
+        let request = ActionRequest { request_id: generate_random_u64(), action, expected_settings };
         self.get_operator()?.request_json(Request::post_json("/v1/actions".into(), &request)).await
     }
 

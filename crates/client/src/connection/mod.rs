@@ -20,9 +20,11 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
-use moefed_protocol::api::{BACKLOGGED_NODES_HEADER, ClusterInfo, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER};
+use moefed_protocol::api::{
+    BACKLOGGED_NODES_HEADER, ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER,
+};
 use moefed_protocol::config::{ConnectionConfig, Token};
-use moefed_protocol::{Hash, Version};
+use moefed_protocol::{FeatureLevel, Hash, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -166,6 +168,7 @@ impl Connection {
             .uri(format!("https://{address}{}", request.path))
             .header(AUTHORIZATION, self.authorization.clone())
             .header(LOG_INDEX_HEADER, sent_index)
+            .header(FEATURE_LEVEL_HEADER, u32::from(FeatureLevel::LATEST))
             .extension(request.lane)
             .extension(progress);
         if !request.body.is_empty() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use moefed_platform::process;
-use moefed_record::{RecordError, decode_message, decode_record, encode_message, encode_record};
+use moefed_record::{RecordError, decode_exact, decode_record, encode_message, encode_record};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::disk::Directory;
-use super::{Archive, FORMAT_VERSION, LogStore, RecordHash};
+use super::{Archive, LogStore, RecordHash};
 use crate::raft_types::{Entry, LogId, Snapshot, SnapshotMeta, Types, get_entry_bytes};
 use crate::{ConsensusError, StateMachine, Tuning};
 
@@ -33,8 +33,8 @@ pub(crate) struct SnapshotRecord {
 }
 
 impl SnapshotRecord {
-    pub fn decode(encoded: &[u8]) -> Result<Self, RecordError> {
-        decode_record(FORMAT_VERSION, encoded)
+    pub fn decode<M: StateMachine>(encoded: &[u8]) -> Result<Self, RecordError> {
+        decode_record(M::LATEST_FORMAT_VERSION, encoded)
     }
 }
 
@@ -60,8 +60,8 @@ impl<M: StateMachine> LoadedSnapshot<M> {
     }
 
     fn decode(encoded: Bytes) -> Result<Self, RecordError> {
-        let SnapshotRecord { meta, archive_index, machine } = SnapshotRecord::decode(&encoded)?;
-        Ok(Self { state: AppliedState { machine: decode_message(&machine)?, meta, archive_index }, encoded })
+        let SnapshotRecord { meta, archive_index, machine } = SnapshotRecord::decode::<M>(&encoded)?;
+        Ok(Self { state: AppliedState { machine: decode_exact(&machine)?, meta, archive_index }, encoded })
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -167,7 +167,7 @@ impl<M: StateMachine> StateStore<M> {
             growth.entry_bytes += get_entry_bytes(&entry) as u64;
         }
         let command = match &entry.payload {
-            EntryPayload::Normal(command) => Some(decode_message(&command.0)?),
+            EntryPayload::Normal(command) => Some(decode_exact(&command.0)?),
             _ => None,
         };
         let mut records = Vec::new();
@@ -184,13 +184,15 @@ impl<M: StateMachine> StateStore<M> {
     }
 
     fn encode_snapshot(&self) -> Snapshot {
-        let record = {
+        let (format_version, record) = {
             let state = self.0.state.read();
             let machine = encode_message(&state.machine).into();
-            SnapshotRecord { meta: state.meta.clone(), archive_index: state.archive_index.clone(), machine }
+            let record =
+                SnapshotRecord { meta: state.meta.clone(), archive_index: state.archive_index.clone(), machine };
+            (state.machine.get_format_version(), record)
         };
         *self.0.growth.lock() = LogGrowth::default();
-        Snapshot { snapshot: encode_record(FORMAT_VERSION, &record).into(), meta: record.meta }
+        Snapshot { snapshot: encode_record(format_version, &record).into(), meta: record.meta }
     }
 
     /// Makes `snapshot` durable, unless a later one already is.

@@ -35,7 +35,7 @@ fn invalid_genesis_names_its_cause() {
     for (corrupt, expected_text) in cases {
         let mut genesis = create_genesis(3, 0, 2);
         corrupt(&mut genesis);
-        let message = Ledger::from_genesis(&genesis).unwrap_err().message;
+        let message = Ledger::from_genesis(&genesis, moefed_protocol::FeatureLevel::LATEST).unwrap_err().message;
         assert!(message.contains(expected_text), "{message}");
     }
 }
@@ -79,7 +79,7 @@ fn last_active_operator_cannot_be_suspended() {
 #[test]
 fn retried_action_returns_its_first_record_and_does_not_undo_a_later_one() {
     let mut harness = Harness::new();
-    let request = ActionRequest { request_id: 777, action: AdminAction::PauseRounds };
+    let request = ActionRequest { request_id: 777, expected_settings: None, action: AdminAction::PauseRounds };
     let create_pause =
         |operator: &str| Operation::ExecuteAction { operator: operator.into(), request: request.clone() };
     assert_error(harness.apply(create_pause("site-0")), ErrorCode::Forbidden, "lacks the role");

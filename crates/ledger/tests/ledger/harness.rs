@@ -11,7 +11,7 @@ use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, R
 use moefed_protocol::layout::Striping;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::*;
-use moefed_record::{decode_message, encode_message};
+use moefed_record::{decode_exact, decode_message, encode_message};
 
 pub const PERIOD_MS: u64 = 10_000;
 pub const STRIPES_PER_EXPERT: u64 = 4;
@@ -72,14 +72,15 @@ impl Harness {
 
     pub fn from_genesis(genesis: Genesis) -> Self {
         let mut harness = Self::default();
-        harness.apply(Operation::CreateCluster(Arc::new(genesis))).unwrap();
+        let operation = Box::new(Operation::CreateCluster(Arc::new(genesis)));
+        harness.apply(Operation::Initialize { feature_level: FeatureLevel::LATEST, operation }).unwrap();
         harness.apply(Operation::OpenCluster).unwrap();
         harness
     }
 
     /// The command passes through its log encoding. An error must leave the state unchanged.
     pub fn apply(&mut self, operation: Operation) -> Response {
-        let command: Command = decode_message(&encode_message(&Command { time_ms: self.time_ms, operation })).unwrap();
+        let command: Command = decode_exact(&encode_message(&Command { time_ms: self.time_ms, operation })).unwrap();
         let (previous_ledger, mut records) = (self.ledger.clone(), Vec::new());
         let response = self.ledger.apply(command.clone(), &mut records);
         assert!(
@@ -97,7 +98,7 @@ impl Harness {
 
     pub fn execute(&mut self, action: AdminAction) -> Result<Option<Version>, ApiError> {
         self.counter += 1;
-        let request = ActionRequest { request_id: self.counter, action };
+        let request = ActionRequest { request_id: self.counter, expected_settings: None, action };
         match self.apply(Operation::ExecuteAction { operator: "operator".into(), request })? {
             Outcome::Action(record) => Ok(record.version),
             outcome => panic!("unexpected {outcome:?}"),

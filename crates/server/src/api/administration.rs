@@ -10,7 +10,7 @@ use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
-use moefed_protocol::{ApiError, Hash, NodeSpec, StripeIndex, quote_excerpt};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use tokio::time::{Instant, sleep};
 
 use super::authentication::{Caller, Operator, WithoutQuorum};
@@ -101,7 +101,16 @@ pub(super) async fn execute_action(
     State(context): State<NodeContext>,
     body: Body,
 ) -> HttpResult<Json<ActionRecord>> {
-    let (request, _reservation) = read_json::<ActionRequest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    let (mut request, _reservation) =
+        read_json::<ActionRequest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    if request.expected_settings.is_some() {
+        context.ledger.wait_for_barrier().await?;
+        // An entry at level 1 cannot carry the condition, so there it is checked before the proposal.
+        context.ledger.read(|ledger| {
+            let expected = request.expected_settings.take_if(|_| ledger.get_feature_level() == FeatureLevel::V1);
+            ledger.check_expected_settings(expected.as_deref())
+        })?;
+    }
     let operation = Operation::ExecuteAction { operator: caller.name.to_string(), request };
     let Outcome::Action(record) = context.ledger.propose(operation).await? else {
         unreachable!("the ledger answers an action with its record");

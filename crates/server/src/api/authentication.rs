@@ -11,8 +11,8 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use moefed_ledger::Ledger;
 use moefed_protocol::admin::Role;
-use moefed_protocol::api::LOG_INDEX_HEADER;
-use moefed_protocol::{ApiError, ErrorCode, Hash};
+use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 
 use super::HttpError;
 use super::extractors::reserve_ledger_wait;
@@ -60,6 +60,8 @@ impl<A: Access> Access for WithoutQuorum<A> {
 /// An active account with one of the roles of `A`.
 pub(crate) struct Caller<A> {
     pub name: Arc<str>,
+    /// The response must hold no setting or enum value of a higher level.
+    pub feature_level: FeatureLevel,
     role: Role,
     access: PhantomData<fn() -> A>,
 }
@@ -70,10 +72,20 @@ impl<A: Access> Caller<A> {
         if self.role == Role::Site { limiter.admit_request(&self.name) } else { Ok(()) }
     }
 
-    fn identify_caller(context: &NodeContext, ledger: &Ledger, token_hash: Hash) -> Result<Self, ApiError> {
+    fn identify_caller(
+        context: &NodeContext,
+        ledger: &Ledger,
+        token_hash: Hash,
+        feature_level: FeatureLevel,
+    ) -> Result<Self, ApiError> {
         if ledger.get_layout().is_none() {
             if !A::REQUIRES_CURRENT_LEDGER && token_hash == context.config.bootstrap_token_hash {
-                return Ok(Self { name: BOOTSTRAP_NAME.into(), role: Role::Operator, access: PhantomData });
+                return Ok(Self {
+                    name: BOOTSTRAP_NAME.into(),
+                    feature_level,
+                    role: Role::Operator,
+                    access: PhantomData,
+                });
             }
             return Err(ApiError::unavailable("the cluster has not been created, so it knows no accounts yet"));
         }
@@ -82,7 +94,12 @@ impl<A: Access> Caller<A> {
             ApiError::new(ErrorCode::Unauthenticated, message)
         })?;
         account.check_active()?;
-        Ok(Self { name: account.spec.name.as_str().into(), role: account.spec.role, access: PhantomData })
+        Ok(Self {
+            name: account.spec.name.as_str().into(),
+            feature_level,
+            role: account.spec.role,
+            access: PhantomData,
+        })
     }
 }
 
@@ -91,8 +108,10 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
 
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
         let token_hash = compute_token_hash(parts)?;
-        let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash);
-        let client_index = if A::REQUIRES_CURRENT_LEDGER { Some(parse_log_index(parts)?) } else { None };
+        let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
+        let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level);
+        let client_index =
+            if A::REQUIRES_CURRENT_LEDGER { Some(parse_integer_header(parts, LOG_INDEX_HEADER)?) } else { None };
         let is_current = client_index.is_none_or(|index| context.ledger.has_applied(index));
         let caller = match context.ledger.read(identify_caller) {
             Ok(caller) if is_current => caller,
@@ -122,8 +141,9 @@ fn compute_token_hash(parts: &Parts) -> Result<Hash, ApiError> {
     }
 }
 
-fn parse_log_index(parts: &Parts) -> Result<u64, ApiError> {
-    let Some(value) = parts.headers.get(LOG_INDEX_HEADER) else { return Ok(0) };
-    let index = value.to_str().ok().and_then(|text| text.parse().ok());
-    index.ok_or_else(|| ApiError::invalid_input(format!("header {LOG_INDEX_HEADER} is not an unsigned integer")))
+/// Returns zero if the header is absent.
+fn parse_integer_header<T: Default + std::str::FromStr>(parts: &Parts, name: &str) -> Result<T, ApiError> {
+    let Some(value) = parts.headers.get(name) else { return Ok(T::default()) };
+    let number = value.to_str().ok().and_then(|text| text.parse().ok());
+    number.ok_or_else(|| ApiError::invalid_input(format!("header {name} is not an unsigned integer")))
 }

@@ -114,7 +114,7 @@ impl WaitQuery {
     }
 }
 
-fn build_round_info(context: &NodeContext, ledger: &Ledger) -> Result<RoundInfo, ApiError> {
+fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyRole>) -> Result<RoundInfo, ApiError> {
     ledger.check_open()?;
     let server_time_ms = get_unix_millis();
     Ok(RoundInfo {
@@ -124,7 +124,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger) -> Result<RoundInfo,
         server_time_ms,
         acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),
-        settings: ledger.get_settings().clone(),
+        settings: ledger.get_settings().restrict_to(caller.feature_level),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: context.view.get_current().down_nodes.clone(),
     })
@@ -139,7 +139,7 @@ pub(super) async fn get_round(
 ) -> HttpResult<Json<RoundInfo>> {
     caller.check_rate(&context.admission.metadata_requests)?;
     query.wait_for_version(&context, None).await?;
-    Ok(Json(context.ledger.read(|ledger| build_round_info(&context, ledger))?))
+    Ok(Json(context.ledger.read(|ledger| build_round_info(&context, ledger, &caller))?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -165,10 +165,11 @@ impl ExpertsQuery {
 fn build_manifest(
     context: &NodeContext,
     ledger: &Ledger,
+    caller: &Caller<AnyRole>,
     requested: Option<Version>,
     experts: &BTreeSet<ExpertIndex>,
 ) -> Result<VersionManifest, ApiError> {
-    let (layout, round) = (get_layout_of(ledger)?, build_round_info(context, ledger)?);
+    let (layout, round) = (get_layout_of(ledger)?, build_round_info(context, ledger, caller)?);
     let version = requested.unwrap_or(round.version);
     let hashes = ledger.get_retained_version(version)?;
     let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
@@ -209,7 +210,7 @@ pub(super) async fn get_version(
     wait_query.wait_for_version(&context, requested).await?;
     // Its size is proportional to the model, and a client may leave any number of responses unread.
     let encode = async || {
-        let manifest = context.ledger.read(|ledger| build_manifest(&context, ledger, requested, &experts))?;
+        let manifest = context.ledger.read(|ledger| build_manifest(&context, ledger, &caller, requested, &experts))?;
         Ok(context.shard.attach_cache_reservation(encode_json(&manifest)))
     };
     Ok(create_json_response(load_response(&context, &caller.name, stripe_count * JSON_HASH_BYTES, encode).await?))

@@ -20,10 +20,11 @@ static DESCRIPTION: LazyLock<OpenApi> = LazyLock::new(super::build_openapi);
 /// Get the cluster's status, from fresh probes of all nodes
 #[utoipa::path(get, path = "/v1/status", tag = "operator", responses((status = 200, body = ClusterStatus)))]
 pub(super) async fn get_status(
-    _: Caller<WithoutQuorum<Operator>>,
+    caller: Caller<WithoutQuorum<Operator>>,
     State(context): State<NodeContext>,
 ) -> Json<ClusterStatus> {
-    Json(status::build_status(&context).await)
+    let status = status::build_status(&context).await;
+    Json(ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), ..status })
 }
 
 /// Get this node's Prometheus metrics

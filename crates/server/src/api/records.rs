@@ -7,7 +7,7 @@ use axum::extract::State;
 use bytes::Bytes;
 use moefed_ledger::archive::{format_action_key, format_round_key};
 use moefed_ledger::{BaseHistory, Ledger};
-use moefed_protocol::admin::{AccountInfo, ActionRecord};
+use moefed_protocol::admin::{AccountInfo, ActionRecord, AdminAction};
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, StripeIndex, SubmissionId, Version};
 use serde::Deserialize;
@@ -35,7 +35,7 @@ pub(super) struct ActionsQuery {
     responses((status = 200, body = Vec<ActionRecord>))
 )]
 pub(super) async fn list_actions(
-    _: Caller<OperatorOrAuditor>,
+    caller: Caller<OperatorOrAuditor>,
     State(context): State<NodeContext>,
     Query(query): Query<ActionsQuery>,
 ) -> HttpResult<Json<Vec<ActionRecord>>> {
@@ -45,6 +45,11 @@ pub(super) async fn list_actions(
     let mut records = Vec::new();
     for index in (first_index..action_count).take(PAGE_LENGTH) {
         records.extend(context.ledger.read_archive::<ActionRecord>(&format_action_key(index)).await?);
+    }
+    for record in &mut records {
+        if let AdminAction::UpdateSettings { settings } = &mut record.action {
+            *settings = settings.restrict_to(caller.feature_level);
+        }
     }
     Ok(Json(records))
 }

@@ -13,7 +13,8 @@ use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::limits::MAX_REQUEST_BYTES;
 use moefed_protocol::{
-    ApiError, ErrorCode, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version, quote_excerpt,
+    ApiError, ErrorCode, FeatureLevel, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version,
+    quote_excerpt,
 };
 use moefed_shard::Durability;
 use serde::Deserialize;
@@ -39,6 +40,7 @@ pub(super) struct BaseQuery {
 struct Submission<'a> {
     context: &'a NodeContext,
     site: &'a str,
+    client_level: FeatureLevel,
     id: SubmissionId,
     base_version: Version,
 }
@@ -52,7 +54,11 @@ fn create_unknown_error(site: &str, id: SubmissionId) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("site {site} has no pending or recorded submission {id}"))
 }
 
-impl Submission<'_> {
+impl<'a> Submission<'a> {
+    fn new(context: &'a NodeContext, caller: &'a Caller<Site>, id: SubmissionId, base_version: Version) -> Self {
+        Self { context, site: &caller.name, client_level: caller.feature_level, id, base_version }
+    }
+
     fn look_up_state(&self) -> SubmissionLookup {
         self.context.ledger.read(|ledger| ledger.look_up_submission(self.site, self.id, self.base_version))
     }
@@ -85,7 +91,10 @@ impl Submission<'_> {
         match progress {
             Progress::Pending(Durability { missing_stripes, .. }) => SubmissionState::Pending { missing_stripes },
             Progress::Decided(receipt) => SubmissionState::Decided {
-                receipt,
+                receipt: Receipt {
+                    reason: receipt.reason.filter(|reason| reason.get_required_level() <= self.client_level),
+                    ..receipt
+                },
                 lost_stripes: self.context.view.get_current().list_lost_stripes(self.id),
             },
         }
@@ -110,8 +119,11 @@ impl Submission<'_> {
         let mut lookup = self.look_up_state();
         if lookup == SubmissionLookup::Unknown {
             self.context.ledger.read_or_catch_up(|ledger| self.check_admission(ledger, &manifest)).await?;
-            let Some(ledger_lookup) = self.propose_operation(Operation::BeginSubmission(manifest.clone())).await?
-            else {
+            let operation = match self.context.ledger.read(Ledger::get_feature_level) {
+                FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone()),
+                _ => Operation::RegisterSubmission { id: self.id, manifest: manifest.clone() },
+            };
+            let Some(ledger_lookup) = self.propose_operation(operation).await? else {
                 let missing_stripes = manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
                 return Ok(SubmissionState::Pending { missing_stripes });
             };
@@ -190,11 +202,7 @@ pub(super) async fn begin_submission(
         return Err(ApiError::new(ErrorCode::Forbidden, message).into());
     }
     let (id, base_version) = (manifest.compute_id(), manifest.base_version);
-    Ok(Json(
-        Submission { context: &context, site: &caller.name, id, base_version }
-            .begin_submission(Arc::new(manifest))
-            .await?,
-    ))
+    Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(Arc::new(manifest)).await?))
 }
 
 /// Upload one chunk
@@ -244,7 +252,7 @@ pub(super) async fn commit_submission(
     Query(BaseQuery { base_version }): Query<BaseQuery>,
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
-    let submission = Submission { context: &context, site: &caller.name, id, base_version };
+    let submission = Submission::new(&context, &caller, id, base_version);
     Ok(Json(submission.build_state(submission.commit_submission().await?)))
 }
 
@@ -260,7 +268,7 @@ pub(super) async fn get_submission(
     Query(BaseQuery { base_version }): Query<BaseQuery>,
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
-    let submission = Submission { context: &context, site: &caller.name, id, base_version };
+    let submission = Submission::new(&context, &caller, id, base_version);
     if matches!(submission.look_up_state(), SubmissionLookup::Unknown | SubmissionLookup::Pending) {
         context.ledger.wait_for_barrier().await?;
     }

@@ -1,4 +1,5 @@
-//! Declares nodes failed or recovered, begins the moves that the planner chooses, and completes finished ones.
+//! Declares nodes failed or recovered, raises the feature level, begins the moves that the planner chooses, and
+//! completes finished ones.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
-use moefed_protocol::{ApiError, Capacity, NodeId};
+use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId};
 use tokio::time::sleep;
 
 use super::Controller;
@@ -97,6 +98,15 @@ impl Controller {
         }
         if !completed_moves.is_empty() {
             operations.push(Operation::CompleteMoves(completed_moves));
+        }
+        // A node that is down may return with any release.
+        let get_reported_level =
+            |node: &NodeRecord| Some(health_by_node.get(&node.spec.id)?.get_current_report()?.feature_level);
+        let lowest_level = ledger.iterate_nodes().map(get_reported_level).min().flatten();
+        let feature_level = FeatureLevel::negotiate_level(lowest_level.unwrap_or(0));
+        if feature_level > ledger.get_feature_level() {
+            tracing::info!(%feature_level, "every node supports a higher feature level");
+            operations.push(Operation::RaiseFeatureLevel { feature_level });
         }
         operations
     }

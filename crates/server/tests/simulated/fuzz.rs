@@ -157,7 +157,9 @@ fn mutated_operator_requests_are_refused_or_applied() {
         ];
         let mut requests = vec![("POST /v1/cluster", json!(genesis)); 3];
         requests.extend(vec![("POST /v1/cluster/restore", json!(restore)); 3]);
-        requests.extend(actions.map(|action| ("POST /v1/actions", json!(ActionRequest { request_id: 1, action }))));
+        requests.extend(actions.map(|action| {
+            ("POST /v1/actions", json!(ActionRequest { request_id: 1, expected_settings: None, action }))
+        }));
         let mut success_count = 0;
         for _ in 0..ITERATION_COUNT {
             let (endpoint, body) = requests[simulation.choose_index(requests.len())].clone();

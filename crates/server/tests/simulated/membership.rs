@@ -107,7 +107,11 @@ fn single_node_grows_into_a_cluster_that_survives_its_loss() {
         let node = cluster.get_node(1);
         let round: RoundInfo = node.call_json("site-0", "GET /v1/round", ()).await.unwrap();
         let receipt = RawSubmission::new(&cluster, 0, round.version.0, &[1]).submit(&node).await.unwrap();
-        let close = ActionRequest { request_id: 1, action: AdminAction::CloseRound { round: round.open_round } };
+        let close = ActionRequest {
+            request_id: 1,
+            expected_settings: None,
+            action: AdminAction::CloseRound { round: round.open_round },
+        };
         node.call("operator", "POST /v1/actions", serde_json::to_vec(&close).unwrap()).await.unwrap();
         let endpoint = format!("GET /v1/round?min_version={}&wait_ms=60000", round.open_round);
         assert_eq!(Some(node.call_json::<RoundInfo>("site-0", &endpoint, ()).await.unwrap().version), receipt.round);

@@ -184,7 +184,8 @@ impl Cluster {
         let weights: Vec<Vec<f32>> = (0..3).map(create_weights).collect();
         let (directory, ledger, network) =
             (tempfile::tempdir().unwrap(), Arc::<SharedLedger>::default(), Arc::<Network>::default());
-        *ledger.ledger.write() = Ledger::from_genesis(&create_genesis(&layout, &weights)).unwrap();
+        *ledger.ledger.write() =
+            Ledger::from_genesis(&create_genesis(&layout, &weights), moefed_protocol::FeatureLevel::LATEST).unwrap();
         let (shards, stores) = (Vec::new(), Vec::new());
         let mut cluster = Self { shards, stores, layout, ledger, network, weights, resources, directory };
         for _ in 0..3 {
@@ -222,7 +223,11 @@ impl Cluster {
 
     /// Adds node 3, which advances the placement epoch.
     pub async fn add_spare_node(&mut self) {
-        let request = ActionRequest { request_id: u64::MAX, action: AdminAction::AddNode { node: create_node(3) } };
+        let request = ActionRequest {
+            request_id: u64::MAX,
+            expected_settings: None,
+            action: AdminAction::AddNode { node: create_node(3) },
+        };
         self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
         self.start_next_node().await;
     }
@@ -313,7 +318,8 @@ impl Cluster {
 
     pub fn close_round(&self) -> Version {
         let round = self.ledger.ledger.read().get_open_round();
-        let request = ActionRequest { request_id: round.0, action: AdminAction::CloseRound { round } };
+        let request =
+            ActionRequest { request_id: round.0, expected_settings: None, action: AdminAction::CloseRound { round } };
         self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
         round
     }

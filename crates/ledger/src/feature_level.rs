@@ -1,0 +1,36 @@
+//! The ledger's feature level, and the migrations of its state.
+//!
+//! At each level, every release that supports it gives the same bytes for the state, the responses and the archive.
+//! The level never decreases, so a check against a local ledger of any age is safe.
+
+use moefed_protocol::{ApiError, FeatureLevel, Settings};
+
+use crate::state::create_conflict;
+use crate::{Ledger, Operation, Outcome, Response};
+
+impl Ledger {
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        self.feature_level
+    }
+
+    /// Fails if a node at the current level could not apply `operation`.
+    pub fn check_feature_level(&self, operation: &Operation) -> Result<(), ApiError> {
+        let required_level = operation.get_required_level();
+        let is_first_entry = self.layout.is_none() && !operation.requires_open_cluster();
+        if required_level <= self.feature_level || is_first_entry {
+            return Ok(());
+        }
+        Err(create_conflict(format!(
+            "the request needs feature level {required_level}, but the cluster has level {}: upgrade every node first",
+            self.feature_level
+        )))
+    }
+
+    pub(crate) fn raise_feature_level(&mut self, feature_level: FeatureLevel) -> Response {
+        if feature_level > self.feature_level {
+            self.feature_level = feature_level;
+            self.settings = self.settings.convert_to(feature_level, &Settings::default());
+        }
+        Ok(Outcome::Applied)
+    }
+}

@@ -1,0 +1,54 @@
+//! Feature levels: the sets of formats and rules that a release knows. docs/upgrading.md says how to add to them.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "u32", try_from = "u32")]
+pub enum FeatureLevel {
+    /// Release 0.1.0, which reports no level.
+    #[default]
+    V1 = 1,
+    /// Release 0.2.0.
+    V2 = 2,
+}
+
+impl FeatureLevel {
+    pub const LATEST: Self = Self::V2;
+
+    /// Returns the highest level that this release shares with a node or client that supports `reported_level`.
+    pub fn negotiate_level(reported_level: u32) -> Self {
+        Self::try_from(reported_level.max(1)).unwrap_or(Self::LATEST)
+    }
+}
+
+impl From<FeatureLevel> for u32 {
+    fn from(level: FeatureLevel) -> Self {
+        level as Self
+    }
+}
+
+impl TryFrom<u32> for FeatureLevel {
+    type Error = String;
+
+    fn try_from(number: u32) -> Result<Self, String> {
+        match number {
+            1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
+            _ => Err(format!(
+                "the cluster has feature level {number}, but this release supports 1 to {}: upgrade moefed",
+                Self::LATEST
+            )),
+        }
+    }
+}
+
+impl std::fmt::Display for FeatureLevel {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        u32::from(*self).fmt(formatter)
+    }
+}
+
+/// For `skip_serializing_if` on a field of a later level, so that a value without it keeps its earlier encoding.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
