@@ -22,6 +22,8 @@ class TensorPart:
     word_offset: int
     """The position in the group, in 32-bit words."""
     word_count: int
+    is_statistic: bool = False
+    """Whether the tensor, such as a running variance, is published as the mean of the sites' base plus delta."""
 
 
 @dataclass(frozen=True)

@@ -57,6 +57,7 @@ struct Assignment<'a> {
     role: RuleRole,
     captures: RuleMatch<'a>,
     reason: String,
+    is_statistic: bool,
 }
 
 impl Checkpoint {
@@ -89,6 +90,7 @@ impl Checkpoint {
             striping,
             tensors: assignments.iter().map(|assignment| assignment.to_tensor_info(&first_experts)).collect(),
             metadata: self.metadata.clone(),
+            statistics: assignments.iter().filter(|entry| entry.is_statistic).map(|entry| entry.name.into()).collect(),
         };
         let reasons = assignments.into_iter().map(|assignment| assignment.reason).collect();
         Ok(Inspection { layout: spec.try_into()?, layers, reasons })
@@ -142,7 +144,11 @@ fn assign_role<'a>(
     rules: &[Rule],
     backbone: Option<Backbone>,
 ) -> Result<Assignment<'a>> {
-    let matched = rules.iter().find_map(|rule| Some((rule, rule.match_name(name)?)));
+    let find_match = |is_statistic: bool| {
+        let mut rules = rules.iter().filter(|rule| (rule.role == RuleRole::Statistic) == is_statistic);
+        rules.find_map(|rule| Some((rule, rule.match_name(name)?)))
+    };
+    let matched = find_match(false).or_else(|| find_match(true));
     let (role, captures, reason) = match (matched, backbone) {
         (Some((rule, captures)), _)
             if !is_integer(tensor.dtype) || matches!(rule.role, RuleRole::Frozen | RuleRole::Local) =>
@@ -158,7 +164,8 @@ fn assign_role<'a>(
             return Err(CheckpointError::invalid_tensor(name, message));
         }
     };
-    Ok(Assignment { name, tensor, role, captures, reason })
+    let is_statistic = find_match(true).is_some() && !matches!(role, RuleRole::Frozen | RuleRole::Local);
+    Ok(Assignment { name, tensor, role, captures, reason, is_statistic })
 }
 
 impl Assignment<'_> {
@@ -170,7 +177,7 @@ impl Assignment<'_> {
             }
             RuleRole::FusedExperts => TensorRole::FusedExperts { first_expert: get_first_expert() },
             RuleRole::Router => TensorRole::Router { first_expert: get_first_expert() },
-            RuleRole::Shared => TensorRole::Shared,
+            RuleRole::Shared | RuleRole::Statistic => TensorRole::Shared,
             RuleRole::Frozen => TensorRole::Frozen,
             RuleRole::Local => TensorRole::Local,
         };

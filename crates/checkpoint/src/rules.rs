@@ -33,6 +33,8 @@ pub(crate) enum RuleRole {
     Shared,
     Frozen,
     Local,
+    /// Marks a merged tensor as a statistic. Its group comes from the other rules, and is the gate if none matches.
+    Statistic,
 }
 
 #[derive(Deserialize)]

@@ -3,6 +3,8 @@
 //! The checksum covers the decoded values, not the encoded bytes, so it also detects a wrong base. A body is never
 //! longer than the raw values.
 
+use std::ops::Range;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use crate::huffman::Code;
@@ -110,8 +112,8 @@ pub fn encode_smallest(
 }
 
 /// Encodes the scales of [`lossy::quantize_blocks`], then its levels as f32 values.
-pub fn encode_int8(instruction_set: InstructionSet, deltas: &[f32]) -> Vec<u8> {
-    let (scales, levels) = lossy::quantize_blocks(deltas);
+pub fn encode_int8(instruction_set: InstructionSet, deltas: &[f32], exact_ranges: &[Range<usize>]) -> Vec<u8> {
+    let (scales, levels) = lossy::quantize_blocks(deltas, exact_ranges);
     let mut values = levels.clone();
     lossy::scale_blocks(&mut values, &scales);
     let mut frame = create_frame(Method::Int8, &values);

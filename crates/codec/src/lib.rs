@@ -19,10 +19,12 @@ mod model;
 mod simd;
 mod stream;
 
+use std::ops::Range;
+
 use moefed_protocol::Encoding;
 
 pub use error::CodecError;
-pub use lossy::round_to_bf16;
+pub use lossy::{round_to_bf16, round_to_bf16_except};
 pub use simd::InstructionSet;
 
 use frame::Method;
@@ -36,6 +38,16 @@ use frame::Method;
 /// If `base` and `deltas` differ in length.
 pub fn encode_delta(deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
     InstructionSet::detect().encode_delta(deltas, base, encoding)
+}
+
+/// Like [`encode_delta`], but a lossy encoding does not round `exact_ranges`, which are disjoint and in order.
+pub fn encode_delta_with_exact_ranges(
+    deltas: &[f32],
+    base: Option<&[f32]>,
+    encoding: Encoding,
+    exact_ranges: &[Range<usize>],
+) -> Vec<u8> {
+    InstructionSet::detect().encode_delta_with_exact_ranges(deltas, base, encoding, exact_ranges)
 }
 
 /// Decodes a chunk into `output`, whose length is the stripe's parameter count. `base` is read only if
@@ -71,21 +83,30 @@ pub const fn get_max_encoded_bytes(parameter_count: usize) -> usize {
 impl InstructionSet {
     /// See [`encode_delta`].
     pub fn encode_delta(self, deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
+        self.encode_delta_with_exact_ranges(deltas, base, encoding, &[])
+    }
+
+    fn encode_delta_with_exact_ranges(
+        self,
+        deltas: &[f32],
+        base: Option<&[f32]>,
+        encoding: Encoding,
+        exact_ranges: &[Range<usize>],
+    ) -> Vec<u8> {
         match encoding {
             Encoding::Raw => frame::encode_smallest(self, deltas, None, &[]),
-            Encoding::Bf16 if lossy::can_round(deltas) => {
-                let mut rounded = deltas.to_vec();
-                round_to_bf16(&mut rounded);
+            Encoding::Bf16 if lossy::can_round(deltas, exact_ranges) => {
+                let rounded = round_to_bf16_except(deltas, exact_ranges);
                 frame::encode_smallest(self, &rounded, None, &[Method::TrailingZeros])
             }
-            Encoding::Int8 if lossy::can_round(deltas) => frame::encode_int8(self, deltas),
+            Encoding::Int8 if lossy::can_round(deltas, exact_ranges) => frame::encode_int8(self, deltas, exact_ranges),
             _ => frame::encode_smallest(self, deltas, base, &[Method::TrailingZeros, Method::BaseUlp]),
         }
     }
 
     /// See [`encode_weights`].
     pub fn encode_weights(self, weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
-        let is_bf16 = held.is_some_and(lossy::is_bf16) && lossy::is_bf16(weights);
+        let is_bf16 = held.is_some_and(lossy::is_mostly_bf16) && lossy::is_mostly_bf16(weights);
         let difference = if is_bf16 { Method::Bf16Difference } else { Method::F32Difference };
         frame::encode_smallest(self, weights, held, &[Method::TrailingZeros, difference])
     }

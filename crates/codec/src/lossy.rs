@@ -2,6 +2,8 @@
 //!
 //! Results do not depend on the processor's flush-to-zero mode, which training frameworks may enable.
 
+use std::ops::Range;
+
 pub const BLOCK_LENGTH: usize = 64;
 const MAX_LEVEL: f32 = 127.0;
 const SIGN_MASK: u32 = 1 << 31;
@@ -12,6 +14,7 @@ const MIN_BLOCK_MAGNITUDE: f32 = 256.0 * f32::MIN_POSITIVE;
 
 /// A little-endian bf16 value.
 pub type Scale = [u8; 2];
+const UNIT_SCALE: Scale = ((1f32.to_bits() >> 16) as u16).to_le_bytes();
 
 /// Rounds each value to the nearest bf16 value, ties to even. A NaN stays a NaN, and a bf16 value keeps its bits.
 pub fn round_to_bf16(values: &mut [f32]) {
@@ -25,13 +28,29 @@ pub fn round_to_bf16(values: &mut [f32]) {
     }
 }
 
-pub fn is_bf16(values: &[f32]) -> bool {
-    values.chunks(1024).all(|block| block.iter().fold(0, |union, value| union | value.to_bits()) & 0xffff == 0)
+/// Returns `values` after [`round_to_bf16`], with the original bits in `exact_ranges`.
+pub fn round_to_bf16_except(values: &[f32], exact_ranges: &[Range<usize>]) -> Vec<f32> {
+    let mut rounded = values.to_vec();
+    round_to_bf16(&mut rounded);
+    exact_ranges.iter().for_each(|range| rounded[range.clone()].copy_from_slice(&values[range.clone()]));
+    rounded
 }
 
-/// Returns whether all `deltas` are valid and remain so after either rounding.
-pub fn can_round(deltas: &[f32]) -> bool {
-    get_max_magnitude(deltas) < MAX_ROUNDABLE_MAGNITUDE
+/// Returns whether at least three quarters of `values` are bf16 values. A bf16 difference escapes the others.
+pub fn is_mostly_bf16(values: &[f32]) -> bool {
+    let mut other_count = 0;
+    values.chunks(1024).all(|block| {
+        other_count +=
+            block.iter().map(|value| u32::from(value.to_bits() & 0xffff != 0)).fold(0, u32::wrapping_add) as usize;
+        other_count <= values.len() / 4
+    })
+}
+
+/// Returns whether all `deltas` outside `exact_ranges` are valid and remain so after either rounding.
+pub fn can_round(deltas: &[f32], exact_ranges: &[Range<usize>]) -> bool {
+    let starts = std::iter::once(0).chain(exact_ranges.iter().map(|range| range.end));
+    let ends = exact_ranges.iter().map(|range| range.start).chain([deltas.len()]);
+    starts.zip(ends).all(|(start, end)| get_max_magnitude(&deltas[start..end]) < MAX_ROUNDABLE_MAGNITUDE)
 }
 
 /// Returns NaN if any value is NaN.
@@ -40,7 +59,8 @@ fn get_max_magnitude(values: &[f32]) -> f32 {
 }
 
 /// Returns one scale for each block, and for each delta the nearest multiple of that scale, an integer from -127 to 127.
-pub fn quantize_blocks(deltas: &[f32]) -> (Vec<Scale>, Vec<f32>) {
+/// A block that overlaps `exact_ranges` has the scale 1 and its deltas as levels, with subnormal ones as zero.
+pub fn quantize_blocks(deltas: &[f32], exact_ranges: &[Range<usize>]) -> (Vec<Scale>, Vec<f32>) {
     /// Adding this value to a small f32 rounds it to an integer, ties to even. Subtracting it again never gives -0.0.
     const ROUNDING_OFFSET: f32 = (3 << 22) as f32;
     let mut levels = vec![0.0; deltas.len()];
@@ -57,7 +77,15 @@ pub fn quantize_blocks(deltas: &[f32]) -> (Vec<Scale>, Vec<f32>) {
         }
         scale
     });
-    (scales.collect(), levels)
+    let mut scales: Vec<_> = scales.collect();
+    for range in exact_ranges {
+        let blocks = range.start / BLOCK_LENGTH..range.end.div_ceil(BLOCK_LENGTH);
+        for index in blocks.start * BLOCK_LENGTH..deltas.len().min(blocks.end * BLOCK_LENGTH) {
+            levels[index] = if deltas[index].is_subnormal() { 0.0 } else { deltas[index] };
+        }
+        scales[blocks].fill(UNIT_SCALE);
+    }
+    (scales, levels)
 }
 
 /// Multiplies each block of `levels` by its scale. The products are exact: they have at most 15 significant bits.

@@ -4,7 +4,7 @@
 //! split into stripes of nearly equal length. The mapping is a pure function of [`LayoutSpec`], which the ledger
 //! stores, so it must never change for a given `format`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_EXPERT_COUNT, MAX_STRIPE_BYTES, MAX_STRIPE_COUNT, MAX_TENSOR_COUNT};
+use crate::tensor::Statistic;
 use crate::{ApiError, ExpertIndex, StripeIndex, TensorInfo, TensorRole};
 
 pub const LAYOUT_FORMAT: u32 = 1;
@@ -53,6 +54,17 @@ pub struct LayoutSpec {
     /// The checkpoint's safetensors metadata, which exports repeat.
     #[serde(default)]
     pub metadata: BTreeMap<String, String>,
+    /// The names of merged tensors that are statistics. Standard names such as `*.running_var` need not be listed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub statistics: BTreeSet<String>,
+}
+
+impl LayoutSpec {
+    /// Returns the kind of `tensor` if it is a statistic.
+    pub fn find_statistic(&self, tensor: &TensorInfo) -> Option<Statistic> {
+        Statistic::classify_tensor(&tensor.name, self.statistics.contains(&tensor.name))
+            .filter(|_| tensor.role.is_merged())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -82,6 +94,7 @@ pub struct Slice {
     pub stripe_range: Range<usize>,
     /// The expert whose router row this slice is part of.
     pub router_row: Option<ExpertIndex>,
+    pub statistic: Option<Statistic>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +109,16 @@ impl Stripe {
     /// Returns the size of the stripe's weights, or of its deltas before they are encoded.
     pub fn get_f32_bytes(&self) -> usize {
         size_of::<f32>() * self.parameter_count
+    }
+
+    /// Splits the stripe into maximal ranges of statistics and of trained parameters. The flag is true for statistics.
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = (Range<usize>, bool)> {
+        let runs = self.slices.chunk_by(|left, right| left.statistic.is_some() == right.statistic.is_some());
+        runs.map(|run| (run[0].stripe_range.start..run[run.len() - 1].stripe_range.end, run[0].statistic.is_some()))
+    }
+
+    pub fn list_statistic_ranges(&self) -> Vec<Range<usize>> {
+        self.iterate_ranges().filter_map(|(range, is_statistic)| is_statistic.then_some(range)).collect()
     }
 }
 
@@ -118,6 +141,7 @@ struct Extent {
     tensor_index: usize,
     words: Range<u64>,
     router_row: Option<ExpertIndex>,
+    statistic: Option<Statistic>,
 }
 
 impl TryFrom<LayoutSpec> for ModelLayout {
@@ -192,6 +216,7 @@ fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, St
         if extent_count > MAX_EXTENT_COUNT {
             return Err(format!("tensors and per-expert rows exceed the limit of {MAX_EXTENT_COUNT}"));
         }
+        let statistic = spec.find_statistic(tensor);
         let row_length = tensor.get_word_count() / row_count;
         for row in 0..row_count {
             let expert = ExpertIndex(first_expert + row as u32);
@@ -202,7 +227,7 @@ fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, St
                 TensorRole::Frozen | TensorRole::Local => (Group::Frozen, None),
             };
             let words = row * row_length..(row + 1) * row_length;
-            extents.entry(group).or_default().push(Extent { tensor_index, words, router_row });
+            extents.entry(group).or_default().push(Extent { tensor_index, words, router_row, statistic });
         }
     }
     Ok(extents)
@@ -232,6 +257,7 @@ fn append_stripes(
                 tensor_offset: extent.words.start,
                 stripe_range: position..position + length as usize,
                 router_row: extent.router_row,
+                statistic: extent.statistic,
             });
             position += length as usize;
             extent.words.start += length;
@@ -244,7 +270,8 @@ fn append_stripes(
 
 impl ModelLayout {
     pub fn new(expert_count: u32, tensors: Vec<TensorInfo>, striping: Striping) -> Result<Self, LayoutError> {
-        LayoutSpec { format: LAYOUT_FORMAT, expert_count, striping, tensors, metadata: BTreeMap::new() }.try_into()
+        let (metadata, statistics) = Default::default();
+        LayoutSpec { format: LAYOUT_FORMAT, expert_count, striping, tensors, metadata, statistics }.try_into()
     }
 
     pub fn get_spec(&self) -> &LayoutSpec {

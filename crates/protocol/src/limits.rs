@@ -4,6 +4,8 @@ use crate::{ApiError, quote_excerpt};
 
 /// A delta's magnitude must be below this value.
 pub const MAX_ABS_DELTA: f32 = 1024.0;
+/// The same for a delta of a statistic. It exceeds the variance of unnormalized 16-bit inputs.
+pub const MAX_ABS_STATISTIC_DELTA: f32 = (1u64 << 36) as f32;
 pub const MAX_EXPERT_COUNT: u32 = 65_536;
 pub const MAX_TENSOR_COUNT: usize = 262_144;
 pub const MAX_STRIPE_COUNT: usize = 262_144;

@@ -63,6 +63,27 @@ impl TensorRole {
     }
 }
 
+/// The kind of a tensor that sites measure rather than train. It has the group and the counts of its [`TensorRole`],
+/// but is published as the mean of the sites' values, not of their deltas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Statistic {
+    Signed,
+    /// Never published with a negative value.
+    Variance,
+}
+
+impl Statistic {
+    /// Classifies the merged tensor `name`. The standard names need no declaration, so that they also apply to stored
+    /// layouts that have none. Published hashes depend on this function: a change requires a new feature level.
+    pub(crate) fn classify_tensor(name: &str, is_declared: bool) -> Option<Self> {
+        let last_component = name.rsplit(['.', '/']).next()?;
+        let is_standard = matches!(last_component, "running_mean" | "running_var" | "moving_mean" | "moving_variance");
+        let is_variance = last_component.split('_').any(|word| matches!(word, "var" | "variance"));
+        (is_standard || is_declared).then_some(if is_variance { Self::Variance } else { Self::Signed })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TensorInfo {
     pub name: String,

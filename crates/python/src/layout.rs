@@ -23,6 +23,7 @@ fn describe_group(layout: &ModelLayout, group: Group) -> Value {
             "shape": part.get_shape(),
             "dtype": part.tensor.dtype,
             "role": part.tensor.role,
+            "is_statistic": layout.get_spec().find_statistic(part.tensor).is_some(),
             "word_count": part.get_word_count(),
         })
     });

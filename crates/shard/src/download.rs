@@ -10,6 +10,7 @@ use moefed_ledger::Ledger;
 use moefed_platform::Lane;
 use moefed_platform::process::{run_sized_compute, spawn};
 use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::layout::Stripe;
 use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex};
 use moefed_record::encode_message;
 use moefed_store::BlobKey;
@@ -29,12 +30,9 @@ pub(crate) struct DownloadRequest {
     format: WeightsFormat,
 }
 
-fn encode_download(weights: &[f32], held: Option<&[f32]>, format: WeightsFormat) -> Vec<u8> {
-    let round_to_bf16 = |values: &[f32]| {
-        let mut rounded = values.to_vec();
-        moefed_codec::round_to_bf16(&mut rounded);
-        rounded
-    };
+fn encode_download(stripe: &Stripe, weights: &[f32], held: Option<&[f32]>, format: WeightsFormat) -> Vec<u8> {
+    // The merge adds a statistic's delta to the exact base, so a site must not subtract a rounded one.
+    let round_to_bf16 = |values: &[f32]| moefed_codec::round_to_bf16_except(values, &stripe.list_statistic_ranges());
     match format {
         WeightsFormat::F32 => moefed_codec::encode_weights(weights, held),
         WeightsFormat::Bf16 => {
@@ -136,8 +134,9 @@ impl Shard {
             Some(held) => self.blobs.load_weights(stripe, held).await.ok(),
             None => None,
         };
+        let layout = self.ledger.read(get_layout);
         let result = run_sized_compute(size_bytes, move || {
-            let encoded = encode_download(&weights, held.as_deref(), format);
+            let encoded = encode_download(layout.get_stripe(stripe), &weights, held.as_deref(), format);
             let checksum = should_store.then(|| Hash::compute(&encoded));
             (Bytes::from(encoded.into_boxed_slice()), checksum)
         })

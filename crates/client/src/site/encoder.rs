@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use moefed_protocol::api::WeightsFormat;
-use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
 use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex};
 
 use super::SubmissionInput;
@@ -33,10 +33,9 @@ impl StripeEncoder {
     pub fn validate_and_encode_stripe(&self, stripe: StripeIndex) -> Result<(Vec<u8>, StripeSummary)> {
         let base = self.read_base(stripe);
         let deltas = self.read_deltas(stripe, base.as_deref())?;
-        let largest_delta = LargestDelta::find_in_stripe(stripe, &deltas);
-        largest_delta.check_limit(&self.layout, MAX_ABS_DELTA)?;
+        let largest_delta = self.validate_deltas(stripe, &deltas)?;
         let raw_hash = compute_weights_hash(&deltas);
-        let encoded = moefed_codec::encode_delta(&deltas, base.as_deref(), self.input.encoding);
+        let encoded = self.encode_deltas(stripe, &deltas, base.as_deref());
         let chunk = ChunkInfo { stripe, hash: Hash::compute(&encoded), length: encoded.len() as u32 };
         Ok((encoded, StripeSummary { chunk, raw_hash, largest_delta }))
     }
@@ -45,12 +44,31 @@ impl StripeEncoder {
     pub fn reproduce_chunk(&self, chunk: ChunkInfo) -> Result<Option<Vec<u8>>> {
         let base = self.read_base(chunk.stripe);
         let deltas = self.read_deltas(chunk.stripe, base.as_deref())?;
-        let encoded = moefed_codec::encode_delta(&deltas, base.as_deref(), self.input.encoding);
+        let encoded = self.encode_deltas(chunk.stripe, &deltas, base.as_deref());
         Ok((Hash::compute(&encoded) == chunk.hash).then_some(encoded))
     }
 
     pub fn compute_raw_hash(&self, stripe: StripeIndex) -> Result<Hash> {
         Ok(compute_weights_hash(&self.read_deltas(stripe, None)?))
+    }
+
+    /// Returns the largest delta outside the statistics, to which the cluster's `max_abs_delta` does not apply.
+    fn validate_deltas(&self, stripe: StripeIndex, deltas: &[f32]) -> Result<LargestDelta> {
+        let mut largest = LargestDelta::find_in_range(stripe, deltas, 0..0);
+        for (range, is_statistic) in self.layout.get_stripe(stripe).iterate_ranges() {
+            let candidate = LargestDelta::find_in_range(stripe, deltas, range);
+            candidate.check_limit(&self.layout, if is_statistic { MAX_ABS_STATISTIC_DELTA } else { MAX_ABS_DELTA })?;
+            if !is_statistic && candidate.get_magnitude() > largest.get_magnitude() {
+                largest = candidate;
+            }
+        }
+        Ok(largest)
+    }
+
+    /// Statistics are not rounded: a variance that shrinks is far smaller than the rounding error of its delta.
+    fn encode_deltas(&self, stripe: StripeIndex, deltas: &[f32], base: Option<&[f32]>) -> Vec<u8> {
+        let exact_ranges = self.layout.get_stripe(stripe).list_statistic_ranges();
+        moefed_codec::encode_delta_with_exact_ranges(deltas, base, self.input.encoding, &exact_ranges)
     }
 
     /// Returns `None` if the encoding has no use for the base, or the cache lacks it. A bf16 site may still hold the f32

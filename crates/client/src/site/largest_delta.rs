@@ -1,5 +1,7 @@
 //! The delta with the largest magnitude, which is compared with the cluster's limit before an upload.
 
+use std::ops::Range;
+
 use moefed_protocol::{ModelLayout, StripeIndex};
 use serde::{Deserialize, Serialize};
 
@@ -20,10 +22,10 @@ fn get_magnitude(value: f32) -> i32 {
 }
 
 impl LargestDelta {
-    /// Returns the first of the largest `deltas`.
-    pub fn find_in_stripe(stripe: StripeIndex, deltas: &[f32]) -> Self {
+    /// Returns the first of the largest `deltas` in `range`.
+    pub fn find_in_range(stripe: StripeIndex, deltas: &[f32], range: Range<usize>) -> Self {
         let mut largest = Self { stripe, position: 0, value: 0.0 };
-        for (block, start) in deltas.chunks(BLOCK_LENGTH).zip((0..).step_by(BLOCK_LENGTH)) {
+        for (block, start) in deltas[range.clone()].chunks(BLOCK_LENGTH).zip(range.step_by(BLOCK_LENGTH)) {
             // Few blocks hold a new maximum. This test has no early exit, so the compiler vectorizes it.
             let magnitude = largest.get_magnitude();
             if block.iter().fold(0, |union, value| union | magnitude.wrapping_sub(get_magnitude(*value))) >= 0 {
@@ -66,7 +68,7 @@ mod tests {
                 let mut deltas: Vec<f32> = (0..LENGTH).map(|index| (index as f32).sin() / 2.0).collect();
                 deltas[LENGTH - 1] = -value;
                 deltas[position] = value;
-                let largest = LargestDelta::find_in_stripe(StripeIndex(0), &deltas);
+                let largest = LargestDelta::find_in_range(StripeIndex(0), &deltas, 0..LENGTH);
                 assert_eq!((largest.position, largest.value.to_bits()), (position, value.to_bits()));
             }
         }
