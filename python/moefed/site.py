@@ -33,8 +33,6 @@ from moefed.upload import Upload
 BYTES_PER_MEGABIT = 125_000
 
 _NATIVE_SITES: weakref.WeakSet[_native.Site] = weakref.WeakSet()
-# A forked child has none of the sites' threads, and closing a site would wait for them forever.
-os.register_at_fork(after_in_child=_NATIVE_SITES.clear)
 
 
 @atexit.register
@@ -42,6 +40,10 @@ def _close_native_sites() -> None:
     """Stop the sites' threads. One that began a TLS handshake during the C exit handlers would abort the process."""
     for native_site in list(_NATIVE_SITES):
         native_site.close()
+
+
+# A forked child would otherwise keep the state directories locked after its parent is killed.
+os.register_at_fork(after_in_child=_close_native_sites)
 
 
 class Site:

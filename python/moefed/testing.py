@@ -23,12 +23,14 @@ class LocalCluster:
     """Starts node processes in `directory` with `model_path` as version 0, and returns when they are ready.
 
     `options` are further arguments of `moefed cluster start`, such as ["--preset", "mixtral"].
+    A directory that holds a cluster resumes it, with its own sites and settings. `model_path` must then be the model
+    that it was created from, or None.
     """
 
     def __init__(
         self,
         directory: str | os.PathLike[str],
-        model_path: str | os.PathLike[str],
+        model_path: str | os.PathLike[str] | None = None,
         *,
         site_count: int = 2,
         node_count: int = 3,
@@ -38,7 +40,8 @@ class LocalCluster:
         self.binary = find_binary()
         self.directory = Path(directory).resolve()
         self.admin_config = self.directory / "admin.toml"
-        command = [self.binary, "cluster", "start", f"--data-dir={self.directory}", f"--model={os.fspath(model_path)}"]
+        command = [self.binary, "cluster", "start", f"--data-dir={self.directory}"]
+        command += [] if model_path is None else [f"--model={os.fspath(model_path)}"]
         command += [f"--nodes={node_count}", f"--sites={site_count}", f"--round-duration={round_duration}", *options]
         self._process = subprocess.Popen([*command, "--json"], stdout=subprocess.PIPE, text=True)
         assert self._process.stdout is not None

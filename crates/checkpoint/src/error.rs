@@ -28,6 +28,8 @@ pub enum CheckpointError {
     InvalidTokens(String),
     #[error("invalid export: {0}")]
     InvalidExport(String),
+    #[error("the read was cancelled")]
+    Cancelled,
 }
 
 impl CheckpointError {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use half::slice::HalfFloatSliceExt;
 use half::{bf16, f16};
-use moefed_protocol::{Dtype, ModelLayout, StripeIndex};
+use moefed_protocol::{Dtype, Hash, ModelLayout, StripeIndex};
 
 use crate::error::{CheckpointError, Result};
 use crate::parts::TensorPart;
@@ -58,6 +58,11 @@ impl StoredTensor {
     }
 }
 
+/// An unchanged infinity, as in an attention mask, has the delta zero rather than NaN.
+fn subtract_base(value: &mut f32, base: f32) {
+    *value = if *value == base { 0.0 } else { *value - base };
+}
+
 /// Named tensors whose data is read on demand: a model, or the deltas of a submission.
 #[derive(Clone, Debug, Default)]
 pub struct Checkpoint {
@@ -93,6 +98,17 @@ impl Checkpoint {
         Ok(())
     }
 
+    /// Returns a hash of the tensors' names, shapes, dtypes, roles and values.
+    pub fn compute_hash(&self, layout: &ModelLayout) -> Result<Hash> {
+        let mut summary = serde_json::to_vec(layout.get_tensors()).expect("tensors serialize as JSON");
+        for stripe in layout.iterate_stripes() {
+            let mut weights = vec![0.0; layout.get_stripe(stripe).parameter_count];
+            self.read_stripe(layout, stripe, &mut weights)?;
+            summary.extend(Hash::compute(bytemuck::cast_slice(&weights)).0);
+        }
+        Ok(Hash::compute(&summary))
+    }
+
     /// Fills `output` with these trained weights minus `base`, for a stripe of merged tensors. A half-precision tensor
     /// was trained from the base rounded to its dtype, so that is subtracted: the rounding error is not a delta.
     pub fn read_stripe_delta(
@@ -107,9 +123,9 @@ impl Checkpoint {
         for slice in &stripe.slices {
             let pairs = output[slice.stripe_range.clone()].iter_mut().zip(&base[slice.stripe_range.clone()]);
             match self.find_part(TensorPart::new(layout, slice.tensor_index, stripe.group))?.1.dtype {
-                Dtype::F16 => pairs.for_each(|(value, base)| *value -= f16::from_f32(*base).to_f32()),
-                Dtype::Bf16 => pairs.for_each(|(value, base)| *value -= bf16::from_f32(*base).to_f32()),
-                _ => pairs.for_each(|(value, base)| *value -= base),
+                Dtype::F16 => pairs.for_each(|(value, base)| subtract_base(value, f16::from_f32(*base).to_f32())),
+                Dtype::Bf16 => pairs.for_each(|(value, base)| subtract_base(value, bf16::from_f32(*base).to_f32())),
+                _ => pairs.for_each(|(value, base)| subtract_base(value, *base)),
             }
         }
         Ok(())

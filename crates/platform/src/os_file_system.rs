@@ -13,6 +13,20 @@ pub struct OsFileSystem;
 
 struct OsFile(fs::File);
 
+/// A forked child shares the lock through its copy of the descriptor, so closing the file would not release it.
+struct FileLock {
+    file: fs::File,
+    process_id: u32,
+}
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        if self.process_id == std::process::id() {
+            _ = self.file.unlock();
+        }
+    }
+}
+
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
@@ -100,6 +114,6 @@ impl FileSystem for OsFileSystem {
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>> {
         let file = build_open_options().create(true).open(path)?;
         file.try_lock()?;
-        Ok(Box::new(file))
+        Ok(Box::new(FileLock { file, process_id: std::process::id() }))
     }
 }

@@ -3,7 +3,10 @@
 //! The buffer export keeps the array alive and unresized. The Python layer guarantees the rest: an array that is
 //! written is not yet visible to the caller, and the caller does not modify an array while it is submitted.
 
+use std::sync::Arc;
+
 use moefed_checkpoint::{CheckpointError, Storage};
+use parking_lot::RwLock;
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 
@@ -37,12 +40,45 @@ impl ArrayBuffer {
     }
 }
 
-impl Storage for ArrayBuffer {
+/// Lets the client's threads read the caller's arrays until it is dropped. Cancelling a call does not stop its blocking
+/// tasks, which would otherwise read arrays that the caller is again free to modify.
+pub struct ReadScope<'py> {
+    py: Python<'py>,
+    is_open: Arc<RwLock<bool>>,
+}
+
+struct ScopedBuffer {
+    buffer: ArrayBuffer,
+    is_open: Arc<RwLock<bool>>,
+}
+
+impl<'py> ReadScope<'py> {
+    pub fn new(py: Python<'py>) -> Self {
+        Self { py, is_open: Arc::new(RwLock::new(true)) }
+    }
+
+    pub fn create_storage(&self, buffer: ArrayBuffer) -> Arc<dyn Storage> {
+        Arc::new(ScopedBuffer { buffer, is_open: self.is_open.clone() })
+    }
+}
+
+impl Drop for ReadScope<'_> {
+    /// Waits for the reads in progress, each of which copies at most one stripe.
+    fn drop(&mut self) {
+        let is_open = &self.is_open;
+        self.py.detach(|| *is_open.write() = false);
+    }
+}
+
+impl Storage for ScopedBuffer {
     fn read_bytes(&self, offset: u64, output: &mut [u8]) -> Result<(), CheckpointError> {
-        // SAFETY: the range lies within a buffer that nothing writes (see the module's comment).
-        unsafe {
-            self.get_pointer(offset as usize, output.len()).copy_to_nonoverlapping(output.as_mut_ptr(), output.len())
+        let is_open = self.is_open.read();
+        if !*is_open {
+            return Err(CheckpointError::Cancelled);
         }
+        let pointer = self.buffer.get_pointer(offset as usize, output.len());
+        // SAFETY: the range lies within a buffer that nothing writes while the scope is open.
+        unsafe { pointer.copy_to_nonoverlapping(output.as_mut_ptr(), output.len()) }
         Ok(())
     }
 }

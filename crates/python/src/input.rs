@@ -9,7 +9,7 @@ use moefed_client::{ClientError, Site, StripeSource, SubmissionInput};
 use moefed_protocol::{Dtype, Encoding, ExpertIndex, ModelLayout, StripeIndex, TokenCounts, Version};
 use pyo3::prelude::*;
 
-use crate::buffer::ArrayBuffer;
+use crate::buffer::{ArrayBuffer, ReadScope};
 use crate::error::{InvalidInputError, parse_variant};
 use crate::privacy::Privacy;
 
@@ -41,10 +41,14 @@ pub struct Input {
     privacy: Option<Privacy>,
 }
 
-fn export_tensor((name, dtype, shape, array): TensorArgument<'_>) -> PyResult<(String, StoredTensor)> {
+fn export_tensor(
+    (name, dtype, shape, array): TensorArgument<'_>,
+    scope: &ReadScope<'_>,
+) -> PyResult<(String, StoredTensor)> {
     let dtype: Dtype = parse_variant(&name, &dtype)?;
     let byte_count = shape.iter().fold(dtype.get_element_bytes(), |count, extent| count.saturating_mul(*extent));
-    Ok((name, StoredTensor { dtype, shape, storage: Arc::new(ArrayBuffer::export(&array, byte_count)?), offset: 0 }))
+    let storage = scope.create_storage(ArrayBuffer::export(&array, byte_count)?);
+    Ok((name, StoredTensor { dtype, shape, storage, offset: 0 }))
 }
 
 impl StripeSource for Input {
@@ -66,11 +70,16 @@ impl StripeSource for Input {
 }
 
 impl Input {
-    pub fn new(site: Site, layout: Arc<ModelLayout>, argument: InputArgument<'_>) -> PyResult<Arc<Self>> {
+    pub fn new(
+        site: Site,
+        layout: Arc<ModelLayout>,
+        argument: InputArgument<'_>,
+        scope: &ReadScope<'_>,
+    ) -> PyResult<Arc<Self>> {
         let tokens =
             TokenCounts(argument.tokens.into_iter().map(|(expert, count)| (ExpertIndex(expert), count)).collect());
-        let tensors =
-            Checkpoint::from_tensors(argument.tensors.into_iter().map(export_tensor).collect::<PyResult<_>>()?);
+        let tensors = argument.tensors.into_iter().map(|tensor| export_tensor(tensor, scope));
+        let tensors = Checkpoint::from_tensors(tensors.collect::<PyResult<_>>()?);
         tensors.check_deltas(&layout, &tokens).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
         Ok(Arc::new(Self {
             site,

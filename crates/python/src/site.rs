@@ -13,11 +13,11 @@ use pyo3::prelude::*;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
-use crate::buffer::ArrayBuffer;
+use crate::buffer::{ArrayBuffer, ReadScope};
 use crate::error::{InvalidInputError, create_closed_error, parse_variant};
 use crate::input::{Input, InputArgument};
 use crate::layout::describe_layout;
-use crate::task::{Call, RetryLog, Task};
+use crate::task::{Call, OwnerProcess, RetryLog, Task};
 
 /// The async workers only move bytes; encoding and file access run on the blocking pool.
 const WORKER_THREAD_COUNT: usize = 4;
@@ -27,6 +27,7 @@ pub struct Site {
     /// `None` once closed. The lock is never held while waiting.
     state: Mutex<Option<(Runtime, moefed_client::Site)>>,
     retry_log: Arc<RetryLog>,
+    owner: OwnerProcess,
 }
 
 /// A spooled submission, which one upload consumes.
@@ -50,9 +51,21 @@ impl Site {
         &self,
         create_future: impl FnOnce(moefed_client::Site) -> F,
     ) -> PyResult<Call<T>> {
+        self.owner.check_is_current()?;
         let state = self.state.lock();
         let (runtime, site) = state.as_ref().ok_or_else(create_closed_error)?;
         Ok(Call::start(runtime, self.retry_log.clone(), create_future(site.clone())))
+    }
+
+    /// Returns `None` in a forked child, where dropping the runtime would wait for threads that do not exist.
+    fn take_state(&self) -> Option<(Runtime, moefed_client::Site)> {
+        let (runtime, site) = self.state.lock().take()?;
+        if self.owner.is_current() {
+            return Some((runtime, site));
+        }
+        std::mem::forget(runtime);
+        site.discard_after_fork();
+        None
     }
 
     fn fetch_layout(&self, py: Python<'_>) -> PyResult<Arc<ModelLayout>> {
@@ -60,6 +73,7 @@ impl Site {
     }
 
     fn get_client(&self) -> PyResult<moefed_client::Site> {
+        self.owner.check_is_current()?;
         Ok(self.state.lock().as_ref().ok_or_else(create_closed_error)?.1.clone())
     }
 }
@@ -86,11 +100,11 @@ impl Site {
             tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
         let connect = async move { moefed_client::Site::connect(&config_path, options, link_shape).await };
         let site = Call::start(&runtime, retry_log.clone(), connect).wait(py)?;
-        Ok(Self { state: Mutex::new(Some((runtime, site))), retry_log })
+        Ok(Self { state: Mutex::new(Some((runtime, site))), retry_log, owner: OwnerProcess::get_current() })
     }
 
     fn close(&self, py: Python<'_>) {
-        let state = self.state.lock().take();
+        let state = self.take_state();
         // The runtime waits for its threads, and a thread needs the GIL to release a buffer.
         py.detach(|| drop(state));
     }
@@ -141,13 +155,15 @@ impl Site {
     }
 
     fn submit(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<String> {
-        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
+        let scope = ReadScope::new(py);
+        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input, &scope)?;
         let submit = input.run_submission(|site, input| async move { site.submit(input).await });
         self.start_call(|_| submit)?.wait(py).map(encode_json)
     }
 
     fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Submission> {
-        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input)?;
+        let scope = ReadScope::new(py);
+        let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input, &scope)?;
         let prepare = input.run_submission(|site, input| async move { site.prepare_and_start_upload(input).await });
         let prepared = self.start_call(|_| prepare)?.wait(py)?;
         Ok(Submission { encoded_bytes: prepared.get_encoded_bytes(), prepared: Mutex::new(Some(prepared)) })
@@ -172,7 +188,7 @@ impl Site {
 impl Drop for Site {
     /// The garbage collector holds the GIL, so this must not wait for the runtime's threads.
     fn drop(&mut self) {
-        if let Some((runtime, _)) = self.state.get_mut().take() {
+        if let Some((runtime, _)) = self.take_state() {
             runtime.shutdown_background();
         }
     }

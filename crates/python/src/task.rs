@@ -39,10 +39,35 @@ impl RetryLog {
     }
 }
 
+/// The process that has a site's threads. A forked child has a copy of the site, but none of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct OwnerProcess(u32);
+
+impl OwnerProcess {
+    pub fn get_current() -> Self {
+        Self(std::process::id())
+    }
+
+    pub fn is_current(self) -> bool {
+        self == Self::get_current()
+    }
+
+    pub fn check_is_current(self) -> PyResult<()> {
+        if self.is_current() {
+            return Ok(());
+        }
+        Err(MoefedError::new_err(format!(
+            "the site belongs to process {}, and cannot be used in a forked child such as a DataLoader worker",
+            self.0
+        )))
+    }
+}
+
 /// A call in progress. Dropping it cancels the call.
 pub struct Call<T> {
     receiver: Mutex<Receiver<Result<T, ClientError>>>,
     abort_handle: AbortHandle,
+    owner: OwnerProcess,
     retry_log: Arc<RetryLog>,
 }
 
@@ -54,11 +79,12 @@ impl<T: Send + 'static> Call<T> {
     ) -> Self {
         let (sender, receiver) = sync_channel(1);
         let abort_handle = runtime.spawn(async move { _ = sender.send(future.await) }).abort_handle();
-        Self { receiver: Mutex::new(receiver), abort_handle, retry_log }
+        Self { receiver: Mutex::new(receiver), abort_handle, owner: OwnerProcess::get_current(), retry_log }
     }
 
     /// Returns the result, which only one caller receives, or `None` once `timeout` has passed.
     pub fn wait_for(&self, py: Python<'_>, timeout: Duration) -> PyResult<Option<T>> {
+        self.owner.check_is_current()?;
         let started_at = Instant::now();
         let mut logged_at = started_at;
         loop {
@@ -88,7 +114,9 @@ impl<T: Send + 'static> Call<T> {
 
 impl<T> Drop for Call<T> {
     fn drop(&mut self) {
-        self.abort_handle.abort();
+        if self.owner.is_current() {
+            self.abort_handle.abort();
+        }
     }
 }
 

@@ -1,10 +1,12 @@
 //! `moefed cluster start`: a local cluster in the foreground.
 
-use std::path::PathBuf;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use moefed_checkpoint::LayoutOptions;
+use moefed_checkpoint::{Checkpoint, LayoutOptions};
+use moefed_platform::{FileSystem, OsFileSystem};
 use moefed_protocol::Settings;
 use moefed_provision::{Deployment, LocalCluster, LocalClusterOptions};
 use serde_json::json;
@@ -15,9 +17,13 @@ use crate::exit::{ExitStatus, create_error};
 use crate::model_file::open_model;
 use crate::shutdown::run_until_signal;
 
+/// Identifies the model that the directory was created from. The suffix is the format version.
+const MODEL_HASH_FILE: &str = "model-hash-1";
+
 /// Run a cluster of node processes on this machine until SIGTERM or Ctrl-C
 ///
-/// On an existing directory it starts the same cluster again, and ignores the other options.
+/// On an existing directory it starts the same cluster again. It then refuses another model or layout, and ignores
+/// the other options.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  moefed cluster start --data-dir run --model model.safetensors --round-duration 15m"
@@ -51,13 +57,18 @@ impl StartCommand {
     async fn run_cluster(self, context: &Context) -> Result<ExitStatus> {
         let options = self.build_options(context.timeout)?;
         let cluster = if Deployment::is_initialized(&self.data_directory) {
+            self.check_existing_model()?;
             let cluster = LocalCluster::start_nodes(options)?;
             cluster.wait_until_ready().await?;
             cluster
         } else {
             let missing_model = || create_error(ExitStatus::BadInput, "a new cluster requires --model");
-            let (layout, model) = open_model(&self.model.ok_or_else(missing_model)?, &self.layout)?;
-            LocalCluster::start(options, layout, model).await?
+            let model_path = self.model.as_deref().ok_or_else(missing_model)?;
+            let (layout, model) = open_model(model_path, &self.layout)?;
+            let model_hash = self.compute_model_hash(model_path)?;
+            let cluster = LocalCluster::start(options, layout, model).await?;
+            OsFileSystem.write_file_atomically(&self.data_directory.join(MODEL_HASH_FILE), model_hash.as_bytes())?;
+            cluster
         };
         let (admin_config, node_names) = (cluster.get_admin_config_path(), cluster.list_node_names());
         context.print_result(&json!({"ready": true, "admin_config": admin_config, "nodes": node_names}), || {
@@ -66,6 +77,33 @@ impl StartCommand {
         loop {
             tracing::warn!("{}", cluster.wait_for_node_exit().await);
         }
+    }
+
+    fn compute_model_hash(&self, model_path: &Path) -> Result<String> {
+        let checkpoint = Checkpoint::open(model_path)?;
+        Ok(checkpoint.compute_hash(&checkpoint.build_layout(&self.layout)?)?.to_string())
+    }
+
+    fn check_existing_model(&self) -> Result<()> {
+        let Some(model_path) = &self.model else { return Ok(()) };
+        let (directory, model) = (self.data_directory.display(), model_path.display());
+        let stored_hash = match std::fs::read_to_string(self.data_directory.join(MODEL_HASH_FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                tracing::warn!(
+                    "resuming the cluster in {directory}, which has no {MODEL_HASH_FILE}; {model} is ignored"
+                );
+                return Ok(());
+            }
+            result => result?,
+        };
+        if stored_hash == self.compute_model_hash(model_path)? {
+            return Ok(());
+        }
+        let message = format!(
+            "{directory} holds a cluster that was created from other weights or layout options than {model}. Use a \
+             new directory for this model, or omit the model to resume that cluster"
+        );
+        Err(create_error(ExitStatus::BadInput, message))
     }
 
     fn build_options(&self, timeout: Option<Duration>) -> Result<LocalClusterOptions> {

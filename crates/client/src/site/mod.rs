@@ -68,7 +68,7 @@ pub struct Site {
 }
 
 struct SiteState {
-    _directory_lock: Box<dyn Send + Sync>,
+    directory_lock: Mutex<Option<Box<dyn Send + Sync>>>,
     layout: OnceCell<Arc<ModelLayout>>,
     placement_epoch: AtomicU64,
     last_round: Mutex<Option<RoundInfo>>,
@@ -121,7 +121,7 @@ impl Site {
         connection.restore_mean_rate(Direction::Download, link_rates.downlink_bytes_per_second);
         cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
         let state = SiteState {
-            _directory_lock: directory_lock,
+            directory_lock: Mutex::new(Some(directory_lock)),
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
             placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
             last_round: Mutex::default(),
@@ -140,6 +140,13 @@ impl Site {
             directory,
             state: Arc::new(state),
         })
+    }
+
+    /// Disposes of a forked child's copy of the site. The child's descriptor of the lock is closed, so that the lock
+    /// ends with the parent. The rest is leaked, because its sockets and its epoll instance are the parent's.
+    pub fn discard_after_fork(self) {
+        self.state.directory_lock.lock().take();
+        std::mem::forget(self);
     }
 
     pub fn get_name(&self) -> &str {
