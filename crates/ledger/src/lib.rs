@@ -14,6 +14,7 @@ mod nodes;
 pub mod placement;
 pub mod planner;
 mod receipts;
+mod restore;
 mod retention;
 mod rounds;
 mod state;

@@ -27,7 +27,7 @@ pub struct Backup {
     pub accounts: Vec<Account>,
     pub version: Version,
     pub pinned_versions: BTreeSet<Version>,
-    /// The stripe hashes of `version` and of the pinned versions.
+    /// The stripe hashes of `version`, of the pinned versions, and of the target of an unpublished revert.
     pub stripe_hashes: BTreeMap<Version, Vec<Hash>>,
     /// For each earlier restore, the version that it published and the version of its backup. None lies between them.
     pub restores: BTreeMap<Version, Version>,

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use moefed_client::BackupDirectory;
 use moefed_platform::OsFileSystem;
-use moefed_protocol::Version;
-use moefed_provision::Deployment;
 use serde_json::json;
 
+use super::restore::RestoreCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -26,18 +25,10 @@ pub enum BackupCommand {
     },
     /// Check every byte of a backup against its hashes, without a cluster
     #[command(after_help = "Example:\n  moefed backup verify backups/2027-01-06")]
-    Verify { directory: PathBuf },
-    /// Create the cluster from a backup on running, empty nodes; rounds after the backup are discarded
-    #[command(after_help = "Example:\n  moefed backup restore backups/2027-01-06 --config admin.toml")]
-    Restore {
-        #[command(flatten)]
-        admin: AdminOptions,
+    Verify {
         directory: PathBuf,
-        /// The version that publishes the backup's weights; it must exceed every version that a site has seen
-        /// [default: the Unix time in seconds]
-        #[arg(long)]
-        version: Option<Version>,
     },
+    Restore(RestoreCommand),
 }
 
 impl BackupCommand {
@@ -56,18 +47,7 @@ impl BackupCommand {
                 backup.verify_contents().await?;
                 print_contents(context, &backup, "Verified")?;
             }
-            Self::Restore { admin, directory, version } => {
-                let (client, backup) = (admin.connect(context)?, BackupDirectory::open(&directory, file_system).await?);
-                let nodes = Deployment::open_beside(&admin.config)?.list_nodes();
-                let (version, backup_version) =
-                    (client.restore_backup(&backup, nodes, version).await?, backup.get_ledger().version);
-                context.print_result(&json!({"version": version, "backup_version": backup_version}), || {
-                    format!(
-                        "The weights of version {backup_version} are published as version {version}. Repeat any \
-                         revocation, token rotation or change of settings that followed the backup."
-                    )
-                })?;
-            }
+            Self::Restore(command) => command.run(context).await?,
         }
         Ok(ExitStatus::Success)
     }

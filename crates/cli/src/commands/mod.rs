@@ -11,6 +11,7 @@ mod model;
 mod model_inspect;
 mod node;
 mod records;
+mod restore;
 mod round;
 mod settings;
 mod simulate;

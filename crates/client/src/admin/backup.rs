@@ -1,4 +1,4 @@
-//! Writes a backup to a directory, verifies it, and restores it onto empty nodes.
+//! Writes a backup to a directory, verifies it, and uploads its contents.
 //!
 //! ```text
 //! index        the ledger's state, and the length and hash of each archive record
@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use moefed_platform::process::{get_unix_millis, run_blocking};
+use moefed_platform::process::run_blocking;
 use moefed_platform::{File, FileSystem, OpenMode};
-use moefed_protocol::backup::{Backup, Restore, RestoreOutcome};
-use moefed_protocol::{Hash, ModelLayout, NodeSpec, StripeIndex, Version};
+use moefed_protocol::admin::ActionRecord;
+use moefed_protocol::backup::Backup;
+use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
 use moefed_record::{decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +159,17 @@ impl BackupDirectory {
         Ok(())
     }
 
+    /// Returns the operators' actions, oldest first.
+    pub async fn read_actions(&self) -> Result<Vec<ActionRecord>> {
+        let (archive, mut actions) = (self.open_file(ARCHIVE_FILE, OpenMode::Existing).await?, Vec::new());
+        let records = self.index.ledger.archive_keys.iter().zip(&self.index.records);
+        for (key, extent) in records.filter(|(key, _)| key.starts_with("action-")) {
+            let action = decode_record(BACKUP_FORMAT, &archive.load_extent(*extent).await?);
+            actions.push(action.map_err(|error| ClientError::InvalidInput(format!("record {key}: {error}")))?);
+        }
+        Ok(actions)
+    }
+
     async fn open_weights(&self, version: Version, hashes: &[Hash]) -> Result<Arc<dyn StripeSource>> {
         let file = self.open_file(&format_weights_name(version), OpenMode::Existing).await?;
         let extents = list_stripe_extents(&self.index.ledger.layout, hashes);
@@ -229,29 +241,9 @@ impl Admin {
         Ok(extents)
     }
 
-    /// Creates the cluster on empty `nodes` from `backup`, and returns the version that holds the backup's weights.
-    /// After an interruption, the same call completes it.
-    ///
-    /// `version` must exceed every version that a site has seen. The default is the Unix time in seconds, which does so
-    /// across any number of restores as long as rounds take more than a second.
-    pub async fn restore_backup(
-        &self,
-        backup: &BackupDirectory,
-        nodes: Vec<NodeSpec>,
-        version: Option<Version>,
-    ) -> Result<Version> {
+    /// Uploads the records and the weights of `backup` to the cluster that is being restored from it.
+    pub(super) async fn import_backup(&self, backup: &BackupDirectory) -> Result<()> {
         let (connection, BackupIndex { ledger, records }) = (self.get_operator()?, &backup.index);
-        if ledger.cluster_id != connection.cluster_id {
-            return Err(ClientError::InvalidInput(format!(
-                "the backup is of cluster {}, but the configuration is for cluster {}",
-                ledger.cluster_id, connection.cluster_id
-            )));
-        }
-        backup.verify_contents().await?;
-        let version = version.unwrap_or(Version(get_unix_millis() / 1000));
-        let restore = Restore { backup: ledger.clone(), nodes, version, operator_token_hash: connection.token_hash };
-        let outcome: RestoreOutcome =
-            connection.request_json(Request::post_json("/v1/cluster/restore".into(), &restore)).await?;
         let archive = &backup.open_file(ARCHIVE_FILE, OpenMode::Existing).await?;
         let import_record = |(key, extent): (String, Extent)| async move {
             let request = Request::put(format!("/v1/archive/{key}"), archive.load_extent(extent).await?);
@@ -263,7 +255,6 @@ impl Admin {
         for (version, hashes) in &ledger.stripe_hashes {
             self.import_weights(&layout, hashes, backup.open_weights(*version, hashes).await?).await?;
         }
-        self.open_cluster().await?;
-        Ok(outcome.version)
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod model;
+mod restore;
 mod round_export;
 
 use std::path::Path;

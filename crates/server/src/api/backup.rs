@@ -1,6 +1,4 @@
-//! The ledger's side of a backup and of a restore. The weights pass through the ordinary download and import.
-
-use std::sync::Arc;
+//! The ledger's side of a backup and of its import. The weights pass through the ordinary download and import.
 
 use axum::Json;
 use axum::body::Body;
@@ -9,14 +7,13 @@ use http::StatusCode;
 use moefed_ledger::archive::{encode_value, parse_history_key};
 use moefed_ledger::{Ledger, Operation};
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::backup::{Backup, Restore, RestoreOutcome};
-use moefed_protocol::limits::{MAX_GENESIS_BYTES, validate_name};
+use moefed_protocol::backup::Backup;
+use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode};
 
-use super::administration::check_membership;
-use super::authentication::{Caller, Operator, WithoutQuorum};
+use super::authentication::{Caller, Operator};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, read_body, read_json};
+use super::extractors::{Binary, Path, read_body};
 use crate::node::NodeContext;
 use crate::replicated_ledger::convert_consensus_error;
 
@@ -49,29 +46,6 @@ pub(super) async fn download_record(
     }
     let value = context.ledger.consensus.read_archive(&key).await.map_err(convert_consensus_error)?;
     Ok(value.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the archive has no record {key}")))?)
-}
-
-/// Create the cluster from a backup
-///
-/// Import the backup's records and weights afterwards, then open the cluster. Repeating the request has no effect.
-#[utoipa::path(
-    post, path = "/v1/cluster/restore", tag = "operator", request_body = Restore,
-    responses((status = 200, body = RestoreOutcome))
-)]
-pub(super) async fn restore_cluster(
-    caller: Caller<WithoutQuorum<Operator>>,
-    State(context): State<NodeContext>,
-    body: Body,
-) -> HttpResult<Json<RestoreOutcome>> {
-    let (restore, _reservation) = read_json::<Restore>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
-    check_membership(&context, &restore.backup.cluster_id, &restore.nodes)?;
-    context.ledger.propose_first(Operation::RestoreCluster(Arc::new(restore))).await?;
-    let get_version = |ledger: &Ledger| {
-        ledger.get_restored_version().ok_or_else(|| ApiError::unavailable("the restore is not applied yet"))
-    };
-    let version = context.ledger.read_or_catch_up(get_version).await?;
-    tracing::warn!(%version, "cluster restored from a backup");
-    Ok(Json(RestoreOutcome { version }))
 }
 
 /// Import a record of the backup that is being restored

@@ -12,6 +12,7 @@ mod link_test;
 mod model;
 mod monitoring;
 mod records;
+mod restore;
 mod submissions;
 
 use axum::Router;
@@ -58,7 +59,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(administration::resume_consensus))
         .routes(routes!(backup::get_backup))
         .routes(routes!(backup::download_record, backup::import_record))
-        .routes(routes!(backup::restore_cluster))
+        .routes(routes!(restore::restore_cluster))
         .routes(routes!(records::list_accounts))
         .routes(routes!(records::list_receipts))
         .routes(routes!(records::get_round_record))
