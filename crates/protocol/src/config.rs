@@ -160,6 +160,29 @@ pub struct SiteConfig {
     /// Holds the spool, the stripe cache and the highest version seen.
     pub state_directory: PathBuf,
     pub connection: ConnectionConfig,
+    /// A kit with the default floors omits them, so that release 0.1.0 can read it.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub privacy: PrivacyFloors,
+}
+
+/// How many distinct records must have shaped a tensor before it leaves the site. The cluster cannot change them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PrivacyFloors {
+    pub min_records: u32,
+    /// Where a record is several tokens: the distinct (record, position) pairs, as a multiple of the expert's width.
+    pub min_positions_per_width: u32,
+}
+
+impl PrivacyFloors {
+    pub const OFF: Self = Self { min_records: 0, min_positions_per_width: 0 };
+}
+
+impl Default for PrivacyFloors {
+    /// See journal/privacy-floors.md.
+    fn default() -> Self {
+        Self { min_records: 64, min_positions_per_width: 8 }
+    }
 }
 
 impl SiteConfig {

@@ -12,7 +12,7 @@ use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
 use moefed_protocol::Hash;
 use moefed_protocol::admin::{AccountSpec, Role};
-use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, SiteConfig, Token};
+use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, PrivacyFloors, SiteConfig, Token};
 use moefed_protocol::limits::validate_name;
 
 use crate::authority::Listener;
@@ -128,7 +128,10 @@ impl LockedDeployment {
         if role == Role::Site {
             let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
             let state_directory = parent.join(format!("{name}.state"));
-            let config = SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection };
+            let privacy =
+                if path.try_exists()? { load_config::<SiteConfig>(path)?.privacy } else { Default::default() };
+            let config =
+                SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
             return write_toml(path, SECRET_COMMENT, &config);
         }
         let mut config = AdminConfig { format, cluster_id, operator_token: None, auditor_token: None, connection };
@@ -161,6 +164,10 @@ impl LockedDeployment {
         let ca_file = ca_pem.map(|_| CA_FILE.into());
         Ok(ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() })
     }
+}
+
+pub(crate) fn disable_privacy_floors(kit_path: &Path) -> Result<()> {
+    write_toml(kit_path, SECRET_COMMENT, &SiteConfig { privacy: PrivacyFloors::OFF, ..load_config(kit_path)? })
 }
 
 /// Returns 256 random bits. The prefix lets secret scanners recognize a token.

@@ -11,6 +11,7 @@ use moefed_client::{Admin, ClientOptions, StripeSource};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::{ModelLayout, Settings};
 
+use crate::credentials::disable_privacy_floors;
 use crate::deployment::{get_admin_config_path, get_node_directory, get_site_config_path};
 use crate::description::NodeDescription;
 use crate::{Deployment, Description, LockedDeployment, NodeProcess, PortReservation};
@@ -31,6 +32,8 @@ pub struct LocalClusterOptions {
     /// Nodes join this many zones in turn; 0 gives no zones.
     pub zone_count: usize,
     pub site_data_directory: Option<PathBuf>,
+    /// Turns the kits' privacy floors off.
+    pub is_public_data: bool,
     pub settings: Settings,
     pub resources: NodeResources,
     pub advertise: Option<AddressMapper>,
@@ -47,6 +50,7 @@ impl LocalClusterOptions {
             site_count: 8,
             zone_count: 0,
             site_data_directory: None,
+            is_public_data: false,
             settings: Settings::default(),
             resources: NodeResources::default(),
             advertise: None,
@@ -235,5 +239,8 @@ fn provision(options: &LocalClusterOptions) -> Result<Vec<PortReservation>> {
     };
     let site_names: Vec<_> = (0..options.site_count).map(format_site_name).collect();
     LockedDeployment::provision(&options.data_directory, description, &site_names)?;
+    for name in site_names.iter().filter(|_| options.is_public_data) {
+        disable_privacy_floors(&get_site_config_path(&options.data_directory, name))?;
+    }
     Ok(ports)
 }

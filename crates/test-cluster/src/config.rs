@@ -74,6 +74,7 @@ pub fn build_site_config(site: &str, connection: ConnectionConfig) -> SiteConfig
         token: build_token(site),
         state_directory: "/state".into(),
         connection,
+        privacy: Default::default(),
     }
 }
 

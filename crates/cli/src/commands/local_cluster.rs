@@ -42,6 +42,9 @@ pub struct StartCommand {
     /// Spread the nodes over this many zones
     #[arg(long = "zones", default_value_t = 0)]
     zone_count: u16,
+    /// Write kits whose privacy floors are off, for public or synthetic data
+    #[arg(long = "public-data")]
+    is_public_data: bool,
     #[command(flatten)]
     layout: LayoutOptions,
     #[command(flatten)]
@@ -112,6 +115,7 @@ impl StartCommand {
             node_count: self.node_count.into(),
             site_count: self.site_count.into(),
             zone_count: self.zone_count.into(),
+            is_public_data: self.is_public_data,
             settings: self.settings.apply_to(Settings::default())?,
             timeout: timeout.unwrap_or(defaults.timeout),
             ..defaults
