@@ -1,153 +1,204 @@
-"""Finds the memory in a PyTorch model that corresponds to each tensor of the cluster's layout.
+"""Reads and writes the parts of the cluster's layout in a PyTorch model. Nothing else accesses the model's weights."""
 
-The layout has the checkpoint's names. transformers 5 renames some tensors when it loads them, and fuses each layer's
-experts into two tensors, so a name that the model lacks is translated.
-"""
-
-import re
-from collections.abc import Container, Iterable, Iterator, Mapping
+import logging
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
 import torch
 from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import Module, Parameter
 
 from moefed._arguments import TensorArgument
 from moefed.errors import ModelMismatchError
 from moefed.layout import Layout, TensorPart
+from moefed.torch.conversion import Conversion, list_unexpected_names, plan_conversions
+from moefed.torch.model_tensors import ModelTensors
+from moefed.torch.ranks import RankGroup
 
-RENAMES = (
-    (".block_sparse_moe.input_linear.weight", ".block_sparse_moe.experts.gate_up_proj"),
-    (".block_sparse_moe.output_linear.weight", ".block_sparse_moe.experts.down_proj"),
-    (".block_sparse_moe.router.layer.", ".block_sparse_moe.router."),
-    (".block_sparse_moe.", ".mlp."),
-)
 DTYPE_NAMES = {torch.float32: "F32", torch.float16: "F16", torch.bfloat16: "BF16"}
-PROJECTION_NAME = re.compile(r"(.*\.experts)\.([0-9]+)\.(w[123]|gate_proj|up_proj|down_proj)\.weight")
 
 
 @dataclass(frozen=True)
 class Location:
-    """A tensor of the model, or a slice of it. It is looked up on each use, because `Module.to` replaces buffers."""
+    """The tensor of the model that holds a part."""
 
     path: str
-    module: torch.nn.Module
+    module: Module
     row: int | None
     """The expert's index on axis 0, if the tensor is fused in memory."""
-    row_slice: slice | None = None
 
-    def get_tensor(self) -> torch.Tensor:
-        tensor: torch.Tensor = getattr(self.module, self.path.rpartition(".")[2])
+    def get_tensor(self) -> Tensor:
+        tensor: Tensor = getattr(self.module, self.path.rpartition(".")[2])
         return tensor
 
-    def get_view(self) -> torch.Tensor:
-        # `data` has its own version counter: loading one row must not invalidate a graph that used other rows.
-        view = self.get_tensor().data
-        if self.row is not None:
-            view = view[self.row]
-        return view if self.row_slice is None else view[self.row_slice]
+
+class _SavedTensors:
+    """The model's values for one conversion, with the checkpoint's names and shapes: views, or copies on the CPU."""
+
+    def __init__(self, conversion: Conversion, tensors: ModelTensors) -> None:
+        self._conversion = conversion
+        self._tensors = tensors
+        self._values = [tensors.read_tensor(name) for name in conversion.model_names]
+        self._saved = conversion.convert_to_saved(self._values)
+        addresses = {values.untyped_storage().data_ptr() for values in self._values}
+        self._is_copy = any(tensor.untyped_storage().data_ptr() not in addresses for tensor in self._saved.values())
+        if self._is_copy:
+            self._saved = {name: tensor.cpu() for name, tensor in self._saved.items()}
+
+    def get_part(self, part: TensorPart) -> Tensor:
+        tensor = self._saved[part.tensor_name]
+        return tensor if part.row is None else tensor[part.row]
+
+    def write_to_model(self) -> None:
+        results = self._conversion.convert_to_model(self._saved) if self._is_copy else self._values
+        for name, values in zip(self._conversion.model_names, results, strict=True):
+            self._tensors.write_tensor(name, values)
 
 
 class ModelBinding:
-    def __init__(self, model: torch.nn.Module, layout: Layout) -> None:
-        self.model = model
+    """Every rank builds one. Only the first rank calls the methods that access weights, and they act on all ranks."""
+
+    def __init__(self, model: Module, layout: Layout, ranks: RankGroup | None = None) -> None:
         self.layout = layout
-        paths = model.state_dict(keep_vars=True).keys()
-        parts = [part for group in (layout.gate, *layout.experts, layout.frozen) for part in group.parts]
-        self.locations = {part.name: self._locate_part(part, paths) for part in parts}
-        self._check_parameters(parts)
+        groups = (layout.gate, *layout.experts, layout.frozen)
+        self._parts = {part.name: part for group in groups for part in group.parts}
+        saved_shapes = _build_saved_shapes(self._parts.values())
+        self.tensors = ModelTensors(model, saved_shapes.keys(), ranks or RankGroup())
+        self.model = self.tensors.model
+        model_shapes = {name: torch.empty(tensor.shape, device="meta") for name, tensor in self.tensors.tensors.items()}
+        conversions = plan_conversions(self.model, saved_shapes, model_shapes)
+        self._conversions = {name: conversion for conversion in conversions for name in conversion.saved_names}
+        self.locations: dict[str, Location] = {}
+        """By part name. A part that the model lacks has no entry."""
+        roles = defaultdict(set)
+        for part in self._parts.values():
+            if conversion := self._conversions.get(part.tensor_name):
+                name, row = conversion.locate_tensor(part.tensor_name)
+                module = self.model.get_submodule(self.tensors.paths[name].rpartition(".")[0])
+                self.locations[part.name] = Location(self.tensors.paths[name], module, part.row if row is None else row)
+                for name in conversion.model_names:
+                    roles[name].add(part.role)
+        self._check_absent_parts()
+        self._check_tied_parts()
+        self.tensors.bind_names(roles.keys(), [name for name in roles if roles[name] == {"frozen"}])
+        self._read_cache: dict[Conversion, _SavedTensors] | None = None
+        self._absent_values: dict[str, Tensor] = {
+            part.name: torch.zeros(part.shape)
+            for group in (layout.gate, *layout.experts)
+            if group is layout.gate or any(part.name in self.locations for part in group.parts)
+            for part in group.parts
+            if part.name not in self.locations
+        }
+        """The loaded values of the parts that the model lacks but a submission includes, so their deltas are zero."""
 
-    def _locate_part(self, part: TensorPart, paths: Container[str]) -> Location:
-        for path, row, row_slice in _iterate_candidates(part):
-            if path not in paths:
-                continue
-            location = Location(path, self.model.get_submodule(path.rpartition(".")[0]), row, row_slice)
-            tensor = location.get_tensor()
-            if tensor.is_meta:
-                raise ModelMismatchError(f"the model's tensor {path} is on the meta device, which has no memory")
-            has_row = row is None or (tensor.ndim > 0 and row < len(tensor))
-            if not has_row or location.get_view().shape != part.shape:
-                raise ModelMismatchError(
-                    f"the cluster's tensor {part.name} has shape {list(part.shape)}, "
-                    f"which does not fit the model's {path} of shape {list(tensor.shape)}"
-                )
-            return location
-        raise ModelMismatchError(
-            f"the model has no tensor {part.tensor_name}; "
-            "if it is wrapped, as by torch.compile or DistributedDataParallel, pass the inner module"
-        )
+    def _check_absent_parts(self) -> None:
+        absent_parts = (part for part in self._parts.values() if part.name not in self.locations)
+        absent_names = {part.tensor_name for part in absent_parts if part.role != "local"}
+        if unexpected_names := list_unexpected_names(self.model, absent_names):
+            raise ModelMismatchError(
+                f"the model has no tensor {unexpected_names[0]}, and lacks {len(unexpected_names)} in all; "
+                "pass the module whose state_dict was saved as the cluster's model"
+            )
 
-    def _check_parameters(self, parts: list[TensorPart]) -> None:
-        """Require that every parameter is covered by the layout, and that tied tensors have one role."""
-        first_parts: dict[int, TensorPart] = {}
-        covered_counts: dict[int, int] = {}
-        for part in parts:
-            location = self.locations[part.name]
-            key = id(location.get_tensor())
-            first_part = first_parts.setdefault(key, part)
-            is_tied = self.locations[first_part.name].path != location.path
-            if is_tied and (first_part.role != part.role or part.role not in ("shared", "frozen", "local")):
-                raise ModelMismatchError(
-                    f"tensors {first_part.name} ({first_part.role}) and {part.name} ({part.role}) are tied in the "
-                    "model, so both must be shared, frozen or local"
-                )
-            covered_counts[key] = covered_counts.get(key, 0) + location.get_view().numel()
-        for name, parameter in self.model.named_parameters():
-            if covered_counts.get(id(parameter), 0) < parameter.numel():
-                raise ModelMismatchError(
-                    f"the model's parameter {name} is missing from the cluster's layout, or larger"
-                )
+    def _check_tied_parts(self) -> None:
+        """Require that tensors which are one in the model, but several in the layout, are merged alike."""
+        first_parts: dict[tuple[int, int | None], tuple[TensorPart, int]] = {}
+        for index, group in enumerate((self.layout.gate, *self.layout.experts, self.layout.frozen)):
+            for part in (part for part in group.parts if part.name in self.locations):
+                location = self.locations[part.name]
+                first, first_index = first_parts.setdefault((id(location.get_tensor()), location.row), (part, index))
+                if self.locations[first.name].path == location.path:
+                    continue
+                problem = f"tensors {first.name} ({first.role}) and {part.name} ({part.role}) are tied in the model"
+                remedy = "list one under [tied] in the cluster's layout file"
+                if (first.role, first_index) != (part.role, index) or part.role == "router":
+                    raise ModelMismatchError(f"{problem}, but the cluster would give them different values; {remedy}")
+                if group is not self.layout.frozen:
+                    logging.getLogger("moefed").warning("%s, but are transferred separately; %s", problem, remedy)
+
+    def _group_by_conversion(self, names: Iterable[str]) -> dict[Conversion, list[TensorPart]]:
+        parts = defaultdict(list)
+        for part in (self._parts[name] for name in names if name in self.locations):
+            parts[self._conversions[part.tensor_name]].append(part)
+        return parts
 
     def list_expert_locations(self, expert: int) -> list[Location]:
         """Return no locations for an expert that the model lacks."""
         return [self.locations[part.name] for part in self.layout.experts[expert].parts if part.name in self.locations]
 
-    def is_trainable(self, location: Location) -> bool:
-        return location.get_tensor().requires_grad
-
     def freeze_parameters(self) -> list[str]:
         """Turn off the gradients of the frozen parameters, and return the names of the frozen buffers."""
-        buffer_names = []
-        for part in self.layout.frozen.parts:
-            tensor = self.locations[part.name].get_tensor()
-            if part.role == "frozen" and isinstance(tensor, torch.nn.Parameter):
-                tensor.requires_grad_(False)
-                tensor.grad = None
-            elif part.role == "frozen":
-                buffer_names.append(part.name)
-        return buffer_names
-
-    def read_parts(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
-        """Return the parts on the CPU, in the model's dtype. They may share memory with the model."""
-        return {name: self.locations[name].get_view().cpu() for name in names}
+        self.tensors.freeze_on_every_rank()
+        names = (
+            part.name for part in self.layout.frozen.parts if part.role == "frozen" and part.name in self.locations
+        )
+        return [name for name in names if not isinstance(self.locations[name].get_tensor(), Parameter)]
 
     def load_arrays(self, arrays: Mapping[str, NDArray[Any]]) -> None:
-        for name, array in arrays.items():
-            self.locations[name].get_view().copy_(torch.from_numpy(array))
+        self.load_groups([arrays])
+
+    def load_groups(self, groups: Iterable[Mapping[str, NDArray[Any]]]) -> None:
+        """Load arrays by part name. A fused tensor is converted once for all consecutive groups that it has rows of."""
+        self.tensors.refresh_tensors()
+        fused: dict[Conversion, _SavedTensors] = {}
+        for arrays in groups:
+            parts_by_conversion = self._group_by_conversion(arrays)
+            for conversion in [conversion for conversion in fused if conversion not in parts_by_conversion]:
+                fused.pop(conversion).write_to_model()
+            for conversion, parts in parts_by_conversion.items():
+                saved = fused.get(conversion) or _SavedTensors(conversion, self.tensors)
+                for part in parts:
+                    saved.get_part(part).copy_(torch.from_numpy(arrays[part.name]))
+                if self.locations[parts[0].name].row is None:
+                    saved.write_to_model()
+                else:
+                    fused[conversion] = saved
+            for name in arrays.keys() & self._absent_values.keys():
+                self._absent_values[name].copy_(torch.from_numpy(arrays[name]))
+        for saved in fused.values():
+            saved.write_to_model()
         # An enclosing autocast region would otherwise reuse its cast of the previous values.
         torch.clear_autocast_cache()
 
+    @contextmanager
+    def cache_reads(self) -> Iterator[dict[Conversion, _SavedTensors]]:
+        """Within this context, in which the model must not change, each tensor is found and gathered only once."""
+        if self._read_cache is not None:
+            yield self._read_cache
+            return
+        self.tensors.refresh_tensors()
+        self._read_cache = {}
+        try:
+            yield self._read_cache
+        finally:
+            self._read_cache = None
+
+    def read_parts(self, names: Iterable[str]) -> dict[str, Tensor]:
+        """Return the parts on the CPU, in the model's dtype. They may share memory with the model."""
+        names, values = list(names), dict(self._absent_values)
+        with self.cache_reads() as cache:
+            for conversion, parts in self._group_by_conversion(names).items():
+                if conversion not in cache:
+                    cache[conversion] = _SavedTensors(conversion, self.tensors)
+                values |= {part.name: cache[conversion].get_part(part).cpu() for part in parts}
+        return {name: values[name] for name in names}
+
     def export_tensors(self, experts: Iterable[int]) -> list[TensorArgument]:
-        """Return the gate and `experts`. Only a tensor that is strided, float64 or not on the CPU is copied."""
-        tensors = []
-        for group in (self.layout.gate, *(self.layout.experts[expert] for expert in experts)):
-            for part in group.parts:
-                view = self.locations[part.name].get_view()
-                view = view.to("cpu", view.dtype if view.dtype in DTYPE_NAMES else torch.float32)
-                data = view.contiguous().view(-1).view(torch.uint8).numpy()
-                tensors.append(TensorArgument(part.name, DTYPE_NAMES[view.dtype], part.shape, data))
-        return tensors
+        """Return the gate and `experts`. A contiguous tensor on the CPU is not copied, unless it is float64."""
+        groups = (self.layout.gate, *(self.layout.experts[expert] for expert in experts))
+        arguments = []
+        for name, values in self.read_parts(part.name for group in groups for part in group.parts).items():
+            values = values if values.dtype in DTYPE_NAMES else values.float()
+            data = values.contiguous().view(-1).view(torch.uint8).numpy()
+            arguments.append(TensorArgument(name, DTYPE_NAMES[values.dtype], tuple(values.shape), data))
+        return arguments
 
 
-def _iterate_candidates(part: TensorPart) -> Iterator[tuple[str, int | None, slice | None]]:
-    """Yield the path, row and slice at which the model may hold `part`, the checkpoint's own name first."""
-    for name in (part.tensor_name, *(part.tensor_name.replace(old, new) for old, new in RENAMES)):
-        yield name, part.row, None
-        if part.role == "expert" and (match := PROJECTION_NAME.fullmatch(name)):
-            prefix, row, projection = match[1], int(match[2]), match[3]
-            if projection in ("w2", "down_proj"):
-                yield f"{prefix}.down_proj", row, None
-            elif projection in ("w1", "gate_proj"):
-                yield f"{prefix}.gate_up_proj", row, slice(None, part.shape[0])
-            else:
-                yield f"{prefix}.gate_up_proj", row, slice(part.shape[0], None)
+def _build_saved_shapes(parts: Iterable[TensorPart]) -> dict[str, Tensor]:
+    """Return a meta tensor for each tensor of the checkpoint. The last row of a fused tensor gives its length."""
+    shapes = {part.tensor_name: part.shape if part.row is None else (part.row + 1, *part.shape) for part in parts}
+    return {name: torch.empty(shape, device="meta") for name, shape in shapes.items()}

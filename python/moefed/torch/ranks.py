@@ -1,0 +1,177 @@
+"""The processes of a `torch.distributed` job that are one site.
+
+Every rank makes the same calls in the same order. The first rank executes each call, and all ranks return its result
+or raise its exception. Until then, the others run the operations that it requests, such as a read of their counts.
+
+Messages have their own gloo connections, because a wait for the next version outlasts the timeout of the caller's
+process group, and a message through NCCL would synchronize the device.
+"""
+
+import pickle
+import time
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any, TypeVar
+
+import torch
+from torch import Tensor
+
+from moefed.errors import InvalidInputError, MoefedError
+
+T = TypeVar("T")
+distributed: Any = torch.distributed
+"""Its stores and backends have no public type declarations."""
+
+RENDEZVOUS_SECONDS = 30.0
+RENDEZVOUS_POLL_SECONDS = 0.02
+UNLIMITED_TIMEOUT = timedelta(days=3650)
+
+
+class RankGroup:
+    """`process_group` defaults to all ranks, or to this process alone if `torch.distributed` is not initialized."""
+
+    def __init__(
+        self, process_group: "torch.distributed.ProcessGroup | None" = None, timeout_seconds: float = 600
+    ) -> None:
+        self.global_ranks, self.index = [0], 0
+        self._timeout = timedelta(seconds=timeout_seconds)
+        self._operations: list[Callable[..., Any]] = []
+        self._connections: Any = None
+        self._is_in_call = False
+        if distributed.is_available() and distributed.is_initialized():
+            self._group: Any = process_group or distributed.group.WORLD
+            if (index := distributed.get_rank(self._group)) < 0:
+                raise InvalidInputError(f"rank {distributed.get_rank()} is not a member of process_group")
+            self.global_ranks, self.index = distributed.get_process_group_ranks(self._group), index
+        self._other_indexes = range(1, len(self.global_ranks))
+        self.is_distributed = bool(self._other_indexes)
+        if self.is_distributed:
+            store = self._wait_for_ranks(min(timeout_seconds, RENDEZVOUS_SECONDS))
+            rank_count = len(self.global_ranks)
+            self._connections = distributed.ProcessGroupGloo(store, self.index, rank_count, UNLIMITED_TIMEOUT)
+
+    def _wait_for_ranks(self, timeout_seconds: float) -> Any:
+        """Return an unused part of the job's store. A collective would pair up with the caller's on an absent rank."""
+        store = distributed.PrefixStore(
+            f"moefed/{self.global_ranks}", distributed.distributed_c10d._get_default_store()
+        )
+        site_number, deadline = store.add(str(distributed.get_rank()), 1), time.monotonic() + timeout_seconds
+        while absent_ranks := [rank for rank in self.global_ranks if store.add(str(rank), 0) < site_number]:
+            if time.monotonic() > deadline:
+                store.add(str(distributed.get_rank()), -1)
+                raise InvalidInputError(
+                    f"ranks {absent_ranks} did not open a Site within {timeout_seconds:g} s of this rank. Open it on "
+                    "every rank, after torch.distributed.barrier() if they arrive far apart, or pass process_group "
+                    "with the ranks that train this site's model"
+                )
+            time.sleep(RENDEZVOUS_POLL_SECONDS)
+        return distributed.PrefixStore(f"site-{site_number}", store)
+
+    def close(self) -> None:
+        """Close the connections, which ends the wait of any other rank with an error."""
+        self._connections = None
+
+    def _exchange(self, transfer: Callable[[], object]) -> None:
+        if self._connections is None:
+            raise MoefedError("the site is closed")
+        try:
+            transfer()
+        except RuntimeError as error:
+            self.close()
+            raise MoefedError(
+                "another rank of this site exited, closed its Site, or did not make this call within "
+                f"timeout_seconds={self._timeout.total_seconds():g}; every rank must make the same calls"
+            ) from error
+
+    def _send_message(self, index: int, message: object) -> None:
+        data = torch.frombuffer(bytearray(pickle.dumps(message)), dtype=torch.uint8)
+        self._exchange(lambda: self._connections.send([torch.tensor([len(data)], device="cpu")], index, 0).wait())
+        self._exchange(lambda: self._connections.send([data], index, 0).wait())
+
+    def _receive_message(self, index: int, timeout: timedelta = UNLIMITED_TIMEOUT) -> Any:
+        length = torch.zeros(1, dtype=torch.int64, device="cpu")
+        self._exchange(lambda: self._connections.recv([length], index, 0).wait(timeout))
+        data = torch.empty(int(length), dtype=torch.uint8, device="cpu")
+        self._exchange(lambda: self._connections.recv([data], index, 0).wait())
+        return pickle.loads(data.numpy().data)
+
+    def _send_to_others(self, message: object) -> None:
+        for index in self._other_indexes:
+            self._send_message(index, message)
+
+    def run_call(self, name: str, execute: Callable[[], T]) -> T:
+        """Run `execute` on the first rank. Every rank must call this with the same `name`."""
+        if not self.is_distributed:
+            return execute()
+        if self.index > 0:
+            result: T = self._serve_call(name)
+            return result
+        names = [name, *(self._receive_message(index, self._timeout) for index in self._other_indexes)]
+        try:
+            if len(set(names)) > 1:
+                calls = dict(zip(self.global_ranks, names, strict=True))
+                raise InvalidInputError(f"every rank of a site must make the same calls, but the ranks called {calls}")
+            self._is_in_call = True
+            result = execute()
+        except BaseException as error:
+            if self._connections is not None:
+                self._send_to_others(_convert_error(error, self.global_ranks[0]))
+            raise
+        finally:
+            self._is_in_call = False
+        self._send_to_others((None, result))
+        return result
+
+    def _serve_call(self, name: str) -> Any:
+        self._send_message(0, name)
+        while True:
+            operation_index, value = _raise_if_error(self._receive_message(0))
+            if operation_index is None:
+                return value
+            self._send_message(0, self._run_operation(self._operations[operation_index], *value))
+
+    def _run_operation(self, operation: Callable[..., T], *arguments: Any, **keywords: Any) -> T | MoefedError:
+        try:
+            return operation(*arguments, **keywords)
+        except MoefedError as error:
+            return error
+        except BaseException:
+            # The ranks may now be at different messages.
+            self.close()
+            raise
+
+    def register_operation(self, operation: Callable[..., T]) -> Callable[..., list[T]]:
+        """Return a function with which the first rank, during a call, runs `operation` on every rank.
+
+        Every rank must register its operations in the same order. Keyword arguments stay on the first rank.
+        """
+        operation_index = len(self._operations)
+        self._operations.append(operation)
+
+        def run_on_every_rank(*arguments: Any, **keywords: Any) -> list[T]:
+            assert self._is_in_call or not self.is_distributed, "the other ranks serve operations only during a call"
+            self._send_to_others((operation_index, arguments))
+            results = [self._run_operation(operation, *arguments, **keywords)]
+            results += map(self._receive_message, self._other_indexes)
+            return [_raise_if_error(result) for result in results]
+
+        return run_on_every_rank
+
+    def broadcast_tensor(self, tensor: Tensor) -> None:
+        """Overwrite the contiguous `tensor` with the first rank's. Every rank calls this, within an operation."""
+        data = tensor.view(-1).view(torch.uint8)
+        if tensor.is_cpu:
+            self._exchange(lambda: self._connections.broadcast(data, 0).wait())
+        else:
+            distributed.broadcast(data, self.global_ranks[0], self._group)
+
+
+def _convert_error(error: BaseException, rank: int) -> BaseException:
+    """Return an exception that can be pickled."""
+    return error if isinstance(error, MoefedError | KeyboardInterrupt) else MoefedError(f"rank {rank} raised {error!r}")
+
+
+def _raise_if_error(value: T | BaseException) -> T:
+    if isinstance(value, BaseException):
+        raise value
+    return value
