@@ -1,22 +1,20 @@
 //! Cluster creation, accounts and the record of actions.
 
-use std::sync::Arc;
-
 use moefed_ledger::archive::{decode_value, format_action_key};
 use moefed_ledger::{Ledger, Operation};
 use moefed_protocol::admin::{AccountSpec, AccountState, ActionRecord, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::{ErrorCode, Hash};
 
-use crate::harness::{Harness, assert_error, create_account, create_genesis};
+use crate::harness::{Harness, assert_error, create_account, create_first_operation, create_genesis};
 
 #[test]
 fn cluster_takes_no_submission_before_it_opens_and_no_second_genesis() {
     let mut harness = Harness::default();
     assert_error(harness.apply(Operation::OpenCluster), ErrorCode::Conflict, "not been created");
-    harness.apply(Operation::CreateCluster(Arc::new(create_genesis(3, 0, 2)))).unwrap();
+    harness.apply(create_first_operation(create_genesis(3, 0, 2))).unwrap();
     let manifest = harness.create_manifest(0, 0);
     assert_error(harness.begin(&manifest), ErrorCode::Unavailable, "not imported");
-    let other_genesis = Operation::CreateCluster(Arc::new(create_genesis(3, 0, 3)));
+    let other_genesis = create_first_operation(create_genesis(3, 0, 3));
     assert_error(harness.apply(other_genesis), ErrorCode::Conflict, "already exists");
 }
 

@@ -13,6 +13,8 @@ use moefed_protocol::round::RoundRecord;
 use moefed_protocol::*;
 use moefed_record::{decode_exact, decode_message, encode_message};
 
+use crate::recorded_logs::{LogRecorder, hash_effects};
+
 pub const PERIOD_MS: u64 = 10_000;
 pub const STRIPES_PER_EXPERT: u64 = 4;
 
@@ -55,6 +57,11 @@ pub fn create_genesis(node_count: u32, zone_count: u32, expert_count: u32) -> Ge
     }
 }
 
+pub fn create_first_operation(genesis: Genesis) -> Operation {
+    let operation = Box::new(Operation::CreateCluster(Arc::new(genesis)));
+    Operation::Initialize { feature_level: FeatureLevel::LATEST, operation }
+}
+
 #[derive(Default)]
 pub struct Harness {
     pub ledger: Ledger,
@@ -63,6 +70,7 @@ pub struct Harness {
     /// By node id. Nodes beyond the end have 100.
     pub capacity_percents: Vec<u32>,
     counter: u64,
+    log: LogRecorder,
 }
 
 impl Harness {
@@ -72,8 +80,7 @@ impl Harness {
 
     pub fn from_genesis(genesis: Genesis) -> Self {
         let mut harness = Self::default();
-        let operation = Box::new(Operation::CreateCluster(Arc::new(genesis)));
-        harness.apply(Operation::Initialize { feature_level: FeatureLevel::LATEST, operation }).unwrap();
+        harness.apply(create_first_operation(genesis)).unwrap();
         harness.apply(Operation::OpenCluster).unwrap();
         harness
     }
@@ -83,6 +90,7 @@ impl Harness {
         let command: Command = decode_exact(&encode_message(&Command { time_ms: self.time_ms, operation })).unwrap();
         let (previous_ledger, mut records) = (self.ledger.clone(), Vec::new());
         let response = self.ledger.apply(command.clone(), &mut records);
+        self.log.0.push((encode_message(&command).into(), hash_effects(&self.ledger, &response, &records)));
         assert!(
             response.is_ok() || (self.ledger == previous_ledger && records.is_empty()),
             "{response:?} had an effect"

@@ -4,5 +4,6 @@ mod administration;
 mod harness;
 mod placement;
 mod properties;
+mod recorded_logs;
 mod rounds;
 mod verdicts;
