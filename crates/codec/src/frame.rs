@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
+use moefed_protocol::FeatureLevel;
 
 use crate::huffman::Code;
 use crate::model::{BaseUlp, IntegerDifference, TrailingZeros};
@@ -27,6 +28,17 @@ pub enum Method {
 impl Method {
     const ALL: [Self; 6] =
         [Self::Raw, Self::TrailingZeros, Self::BaseUlp, Self::F32Difference, Self::Bf16Difference, Self::Int8];
+
+    pub fn get_required_level(self) -> FeatureLevel {
+        match self {
+            Self::Raw
+            | Self::TrailingZeros
+            | Self::BaseUlp
+            | Self::F32Difference
+            | Self::Bf16Difference
+            | Self::Int8 => FeatureLevel::V1,
+        }
+    }
 
     pub fn requires_base(self) -> bool {
         matches!(self, Self::BaseUlp | Self::F32Difference | Self::Bf16Difference)

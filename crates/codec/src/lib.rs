@@ -21,7 +21,7 @@ mod stream;
 
 use std::ops::Range;
 
-use moefed_protocol::Encoding;
+use moefed_protocol::{Encoding, FeatureLevel};
 
 pub use error::CodecError;
 pub use lossy::{round_to_bf16, round_to_bf16_except};
@@ -67,6 +67,17 @@ pub fn encode_weights(weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
 /// Decodes the result of [`encode_weights`], under the conditions of [`decode_delta`].
 pub fn decode_weights(encoded: &[u8], held: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
     InstructionSet::detect().decode(encoded, held, output)
+}
+
+/// Fails if the header names a method that does not exist at `level`. Any other defect is left to the decoder.
+pub fn check_method(encoded: &[u8], level: FeatureLevel) -> Result<(), CodecError> {
+    match frame::parse_header(encoded) {
+        Ok((header, _)) if header.method.get_required_level() > level => {
+            Err(CodecError::UnknownMethod(header.method as u8))
+        }
+        Err(error @ CodecError::UnknownMethod(_)) => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Returns whether decoding needs the `base` or `held` weights. It is false for a malformed header.

@@ -72,6 +72,8 @@ pub struct RoundInfo {
     #[serde(default)]
     pub pending_count: usize,
     pub settings: Settings,
+    /// A client may use the encodings and fields up to this level. Absent if a node of release 0.1.0 answers.
+    pub feature_level: Option<u32>,
     /// Changes whenever [`ClusterInfo`] does.
     pub placement_epoch: u64,
     pub down_nodes: BTreeSet<NodeId>,

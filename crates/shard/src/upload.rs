@@ -1,7 +1,8 @@
 //! Takes a chunk or imported weights, and returns once a majority of the stripe's replicas has fsynced it.
 //!
 //! The receiving node decides nothing, so any node can do this. Each replica verifies and validates for itself, so a
-//! stored chunk can never fail a merge.
+//! stored chunk can never fail a merge. A chunk is invalid only if a majority says so, because its site then deletes
+//! the spool.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -76,6 +77,10 @@ impl Shard {
                 data.len()
             )));
         }
+        // Retryable, so that a site with a later release keeps its spool until the nodes are upgraded.
+        moefed_codec::check_method(&data, self.ledger.read(Ledger::get_feature_level)).map_err(|error| {
+            ApiError::unavailable(format!("cannot accept {blob} before every node is upgraded: {error}"))
+        })?;
         let placement = self.ledger.read(|ledger| ledger.get_placement().get_stripe(stripe).clone());
         self.replicate_blob(blob, data, placement).await
     }
@@ -122,7 +127,8 @@ impl Shard {
             spawn(self.clone().send_to_replica(node, blob, data.clone(), result_sender.clone()));
         }
         drop(result_sender);
-        let (mut stored, mut failed) = (BTreeSet::new(), BTreeSet::new());
+        let (mut stored, mut failed, mut rejected) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut last_error = ApiError::unavailable("the node is shutting down");
         while let Some((node, result)) = results.recv().await {
             let Err(error) = result else {
                 stored.insert(node);
@@ -137,18 +143,20 @@ impl Shard {
                 continue;
             };
             failed.insert(node);
-            if error.code == ErrorCode::InvalidInput {
+            rejected.extend((error.code == ErrorCode::InvalidInput).then_some(node));
+            if placement.has_majority(|node| rejected.contains(&node)) {
                 return Err(error);
             }
-            if !placement.has_majority(|node| !failed.contains(&node)) {
-                let is_healthy = |_, node| !failed.contains(&node);
-                let description =
-                    self.ledger.read(|ledger| describe_missing_majority(ledger, &[blob.stripe], is_healthy));
-                let code = if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
-                return Err(ApiError::new(code, format!("{description} ({error})")));
+            last_error = error;
+            let may_reject = |node| rejected.contains(&node) || !(failed.contains(&node) || stored.contains(&node));
+            if !placement.has_majority(|node| !failed.contains(&node)) && !placement.has_majority(may_reject) {
+                break;
             }
         }
-        Err(ApiError::unavailable("the node is shutting down"))
+        let is_healthy = |_, node| !failed.contains(&node);
+        let description = self.ledger.read(|ledger| describe_missing_majority(ledger, &[blob.stripe], is_healthy));
+        let code = if last_error.code.is_retryable() { last_error.code } else { ErrorCode::Unavailable };
+        Err(ApiError::new(code, format!("{description} ({last_error})")))
     }
 
     /// Records which of the `outstanding` copies are late. Dropping `results` cancels those that have not been sent.

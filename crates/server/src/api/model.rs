@@ -125,6 +125,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),
         settings: ledger.get_settings().restrict_to(caller.feature_level),
+        feature_level: Some(ledger.get_feature_level().into()),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: context.view.get_current().down_nodes.clone(),
     })

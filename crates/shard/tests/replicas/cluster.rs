@@ -74,6 +74,8 @@ struct Network {
     /// Requests between nodes wait while this is true.
     is_paused: watch::Sender<bool>,
     isolated_nodes: Mutex<BTreeSet<usize>>,
+    /// These nodes call every chunk that a peer sends them invalid.
+    rejecting_nodes: Mutex<Vec<usize>>,
     /// This node's reads of blobs from other replicas wait.
     stalled_reader: watch::Sender<Option<usize>>,
     read_operations: Mutex<Vec<String>>,
@@ -98,7 +100,12 @@ impl Transport for Endpoint {
             self.network.read_operations.lock().push(operation.into());
             self.network.stalled_reader.subscribe().wait_for(|node| *node != Some(self.node_index)).await.unwrap();
         }
-        let (status, body) = match shard.handle_peer_request(operation, request.body().clone()).await {
+        let result = if operation.starts_with("store/") && self.network.rejecting_nodes.lock().contains(&destination) {
+            Err(ApiError::invalid_input("cannot decode the chunk"))
+        } else {
+            shard.handle_peer_request(operation, request.body().clone()).await
+        };
+        let (status, body) = match result {
             Ok(body) => (200, body),
             Err(error) => (error.code.get_http_status(), serde_json::to_vec(&error).unwrap().into()),
         };
@@ -255,6 +262,10 @@ impl Cluster {
     fn apply_operation(&self, operation: Operation) {
         self.ledger.ledger.write().apply(Command { time_ms: 0, operation }, &mut Vec::new()).unwrap();
         self.ledger.applied.send_modify(|index| *index += 1);
+    }
+
+    pub fn set_rejecting_nodes(&self, node_indexes: &[usize]) {
+        *self.network.rejecting_nodes.lock() = node_indexes.into();
     }
 
     pub fn isolate_nodes(&self, node_indexes: &[usize]) {

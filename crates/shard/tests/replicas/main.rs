@@ -73,6 +73,21 @@ async fn invalid_chunks_are_refused_with_their_cause_and_not_stored() {
 }
 
 #[tokio::test]
+async fn chunk_is_invalid_only_if_a_majority_rejects_it() {
+    let cluster = Cluster::start(NodeResources::default()).await;
+    let submission = cluster.begin_submission("a", 1, 0.5);
+    let cases: [(&[usize], &[usize], _); 3] =
+        [(&[1, 2], &[], Err(ErrorCode::InvalidInput)), (&[1], &[2], Err(ErrorCode::Unavailable)), (&[1], &[], Ok(()))];
+    for (rejecting_nodes, isolated_nodes, expected_result) in cases {
+        cluster.set_rejecting_nodes(rejecting_nodes);
+        cluster.isolate_nodes(isolated_nodes);
+        let upload =
+            cluster.shards[0].upload_chunk(submission.id, GATE_STRIPE, submission.chunks[&GATE_STRIPE].clone());
+        assert_eq!(upload.await.map_err(|error| error.code), expected_result);
+    }
+}
+
+#[tokio::test]
 async fn minority_never_acknowledges_and_its_copy_spares_a_second_upload() {
     let cluster = Cluster::start(NodeResources::default()).await;
     let submission = cluster.begin_submission("a", 1, 0.5);
