@@ -66,6 +66,18 @@ tests:
 
   - interval: 15s
     input_series:
+      - {series: 'moefed_diverged_nodes{job="moefed", instance="a"}', values: 0x40 1x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedLedgerDiverged, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedLedgerDiverged
+        exp_alerts:
+          - exp_labels: {job: moefed, severity: critical}
+            exp_annotations:
+              summary: A node's ledger differs from the others' after the same entries.
+
+  - interval: 15s
+    input_series:
       - {series: 'up{job="moefed", instance="a"}', values: 1x40 0x40}
     alert_rule_test:
       - {eval_time: 10m, alertname: MoefedNodeDown, exp_alerts: []}

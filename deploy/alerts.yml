@@ -35,6 +35,12 @@ groups:
         annotations:
           summary: A node computed weights that differed from another replica's.
 
+      - alert: MoefedLedgerDiverged
+        expr: max by (job) (moefed_diverged_nodes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A node's ledger differs from the others' after the same entries.
+
       - alert: MoefedNodeDown
         expr: up{job="moefed"} == 0
         for: 2m

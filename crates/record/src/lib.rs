@@ -28,6 +28,13 @@ pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     append_message(Vec::new(), value)
 }
 
+/// Returns the hash of [`encode_message`]'s result, without holding that in memory.
+pub fn hash_message<T: Serialize + ?Sized>(value: &T) -> blake3::Hash {
+    let mut writer = std::io::BufWriter::with_capacity(64 << 10, blake3::Hasher::new());
+    rmp_serde::encode::write_named(&mut writer, value).expect("serialization into a hasher cannot fail");
+    writer.into_inner().expect("writing to a hasher cannot fail").finalize()
+}
+
 pub fn decode_message<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {
     Ok(rmp_serde::from_slice(encoded)?)
 }

@@ -14,6 +14,7 @@ use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, Submis
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::divergence::DigestComparison;
 use crate::slow_nodes::SlowNodes;
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(150);
@@ -45,6 +46,7 @@ pub(crate) struct ClusterView {
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
     pub lost_chunks: BTreeSet<LostChunk>,
+    pub digests: DigestComparison,
     /// Why the closing round is not published yet.
     pub publication_delay: Option<String>,
 }

@@ -10,6 +10,7 @@ mod certificates;
 mod cluster_view;
 mod controller;
 mod dashboard;
+mod divergence;
 mod metrics;
 mod node;
 mod peer;

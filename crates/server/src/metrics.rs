@@ -105,6 +105,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
         ("pending_submissions", "Submissions begun and not committed", ledger.get_pending_count() as f64),
         ("nodes", "Nodes in the cluster", ledger.iterate_nodes().count() as f64),
         ("down_nodes", "Nodes that miss heartbeats", view.down_nodes.len() as f64),
+        ("diverged_nodes", "Nodes whose ledger differs from others'", view.digests.diverged_nodes.len() as f64),
         ("stripes_without_majority", "Stripes with most replicas down", blocked_count as f64),
         ("moving_stripes", "Stripes with a replica move in progress", moving_count as f64),
         ("lost_chunks", "Chunks that a round needs and no reachable replica holds", view.lost_chunks.len() as f64),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, Tuning};
-use moefed_platform::process::spawn;
+use moefed_platform::process::{spawn, spawn_essential};
 use moefed_platform::{FileSystem, HttpsSetupError, Transport};
 use moefed_protocol::NodeSpec;
 use moefed_protocol::config::NodeConfig;
@@ -17,7 +17,7 @@ use crate::api::ResponseCache;
 use crate::cluster_view::ViewTracker;
 use crate::metrics::Metrics;
 use crate::replicated_ledger::ReplicatedLedger;
-use crate::{api, certificates, controller, peer};
+use crate::{api, certificates, controller, divergence, peer};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -25,6 +25,8 @@ pub enum NodeError {
     InvalidConfig(String),
     #[error("cannot {action}: {source}")]
     Io { action: String, source: std::io::Error },
+    #[error("{0}")]
+    Diverged(String),
     #[error(transparent)]
     Consensus(#[from] ConsensusError),
     #[error(transparent)]
@@ -104,6 +106,7 @@ impl Node {
         let own_spec = own_spec
             .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
         validate_budgets(&config.resources).map_err(NodeError::InvalidConfig)?;
+        divergence::check_marker(&config, file_system.clone()).await?;
         let consensus_config = ConsensusConfig {
             node_id: config.node_id.0,
             cluster_id: config.cluster_id.clone(),
@@ -132,6 +135,7 @@ impl Node {
             ledger,
         }));
         controller::spawn_tasks(&context);
+        spawn_essential(divergence::monitor_digests(context.clone()));
         spawn(certificates::log_expiry_warnings(context.clone()));
         Ok(Self { context })
     }

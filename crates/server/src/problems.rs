@@ -24,6 +24,10 @@ fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
 /// Returns the most severe problems first.
 pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterView) -> Vec<String> {
     let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
+    problems.extend(view.digests.diverged_nodes.iter().map(|node| {
+        let name = probes.get_name(*node);
+        format!("The ledger of {name} has diverged from other nodes': follow the runbook MoefedLedgerDiverged.")
+    }));
     if let Some(layout) = ledger.get_layout() {
         let is_reachable = |node| probes.find_probe(node).is_some();
         if let Some(description) = describe_missing_majority(ledger, probes, is_reachable) {

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::divergence::{DigestInput, StateDigest, is_digest_due};
+
 /// How long a proposer waits to apply its own committed entry before it answers regardless.
 const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a node waits for an entry that a request presumes before it asks the leader whether that entry exists.
@@ -26,7 +28,12 @@ const CACHED_BASE_COUNT: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(crate) struct LedgerMachine(Ledger);
+pub(crate) struct LedgerMachine {
+    ledger: Ledger,
+    /// Set until the digest is computed.
+    #[serde(skip)]
+    digest_input: Arc<Mutex<Option<DigestInput>>>,
+}
 
 impl StateMachine for LedgerMachine {
     type Command = Command;
@@ -35,15 +42,20 @@ impl StateMachine for LedgerMachine {
     const LATEST_FORMAT_VERSION: u32 = FeatureLevel::LATEST as u32;
 
     fn get_format_version(&self) -> u32 {
-        self.0.get_feature_level().into()
+        self.ledger.get_feature_level().into()
     }
 
-    fn apply(&mut self, _log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
-        self.0.apply(command, archive)
+    fn apply(&mut self, log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
+        let is_digest_due = is_digest_due(&command.operation);
+        let response = self.ledger.apply(command, archive);
+        if is_digest_due {
+            *self.digest_input.lock() = Some((log_index, self.ledger.clone(), archive.clone()));
+        }
+        response
     }
 
     fn list_members(&self) -> Vec<Member> {
-        let members = self.0.iterate_nodes().map(|node| Member {
+        let members = self.ledger.iterate_nodes().map(|node| Member {
             node_id: node.spec.id.0,
             peer_address: node.spec.peer_address.clone(),
             is_voter: node.is_voter,
@@ -54,6 +66,7 @@ impl StateMachine for LedgerMachine {
 
 pub(crate) struct ReplicatedLedger {
     pub consensus: Consensus<LedgerMachine>,
+    pub latest_digest: Mutex<Option<StateDigest>>,
     /// A read barrier has succeeded since the process started, so the state is not that of an old disk.
     has_caught_up: AtomicBool,
     latest_version: watch::Sender<Version>,
@@ -78,6 +91,7 @@ impl ReplicatedLedger {
     pub fn start(consensus: Consensus<LedgerMachine>) -> Arc<Self> {
         let ledger = Arc::new(Self {
             consensus,
+            latest_digest: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
             latest_version: watch::Sender::default(),
             cached_histories: Mutex::default(),
@@ -100,7 +114,11 @@ impl ReplicatedLedger {
 
     /// Reads the local state, which can be of any age unless a read barrier precedes the call.
     pub fn read<T>(&self, reader: impl FnOnce(&Ledger) -> T) -> T {
-        self.consensus.read(|machine, _| reader(&machine.0))
+        self.consensus.read(|machine, _| reader(&machine.ledger))
+    }
+
+    pub fn take_digest_input(&self) -> Option<DigestInput> {
+        self.consensus.read(|machine, _| machine.digest_input.lock().take())
     }
 
     pub fn get_applied_index(&self) -> u64 {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::certificates::{CertificateExpiry, read_expiries};
+use crate::divergence::StateDigest;
 use crate::node::NodeContext;
 use crate::peer::{NodeRequest, call_node};
 use crate::problems::list_problems;
@@ -32,6 +33,7 @@ pub(crate) struct NodeReport {
     /// The highest feature level that the node supports. Release 0.1.0 reports none.
     #[serde(default)]
     pub feature_level: u32,
+    pub digest: Option<StateDigest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
+        digest: *context.ledger.latest_digest.lock(),
     }
 }
 

@@ -40,6 +40,14 @@ fn format_status(status: &ClusterStatus) -> String {
     ];
     lines.extend(status.closing_round.map(|round| format!("Closed   round {round}, not yet published")));
     lines.push(format!("Model    {} experts", status.experts.len()));
+    let supported_level = status.nodes.iter().filter_map(|node| node.feature_level).max();
+    if let Some((level, supported_level)) = status.feature_level.zip(supported_level)
+        && level < supported_level
+    {
+        let awaited_nodes = status.nodes.iter().filter(|node| node.feature_level < Some(supported_level));
+        let names = format_list(awaited_nodes.map(|node| &node.name));
+        lines.push(format!("Upgrade  from feature level {level} to {supported_level} waits for: {names}"));
+    }
     let header = ["NODE", "ZONE", "STATE", "LEDGER", "CAPACITY", "STRIPES", "STORED", "FREE"];
     lines.push(format!("\n{}\n", format_table(header, status.nodes.iter().map(|node| format_node(node, status)))));
     if status.problems.is_empty() {

@@ -125,7 +125,12 @@ impl Controller {
         let reports = health_by_node.values().filter(|health| !health.is_backlogged());
         let reports = reports.filter_map(NodeHealth::get_current_report);
         let late_replicas: Vec<_> = reports.flat_map(|report| report.shard.late_replicas.iter().copied()).collect();
+        let digests = health_by_node
+            .iter()
+            .map(|(id, health)| (*id, health.get_current_report().and_then(|report| report.digest)))
+            .collect();
         drop(health_by_node);
+        view.digests = previous_view.digests.compute_next(&digests, &self.context.ledger.consensus.get_status().voters);
         view.slow_nodes = self.context.ledger.read(|ledger| {
             previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
         });

@@ -14,5 +14,6 @@ mod log_index;
 mod membership;
 mod monitoring;
 mod overload;
+mod releases;
 mod requests;
 mod rounds;
