@@ -161,3 +161,15 @@ tests:
           - exp_labels: {job: moefed, instance: a, severity: warning}
             exp_annotations:
               summary: A node has been telling clients to retry later for 10 minutes.
+
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_outlier_refused{job="moefed", instance="a", site="north"}', values: _x20 1x20}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MoefedOutlierRefused, exp_alerts: []}
+      - eval_time: 8m
+        alertname: MoefedOutlierRefused
+        exp_alerts:
+          - exp_labels: {job: moefed, site: north, severity: warning}
+            exp_annotations:
+              summary: A site's submission was refused, because its counts or deltas are far larger than all recent ones.

@@ -87,3 +87,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node has been telling clients to retry later for 10 minutes.
+
+      - alert: MoefedOutlierRefused
+        expr: max by (job, site) (moefed_outlier_refused) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A site's submission was refused, because its counts or deltas are far larger than all recent ones.

@@ -16,7 +16,7 @@ from moefed.errors import (
 )
 from moefed.layout import Group, Layout, TensorPart
 from moefed.privacy import Privacy
-from moefed.receipts import Receipt, RefusalReason, Status
+from moefed.receipts import Outlier, Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
@@ -30,6 +30,7 @@ __all__ = [
     "Layout",
     "ModelMismatchError",
     "MoefedError",
+    "Outlier",
     "Privacy",
     "Receipt",
     "RefusalReason",

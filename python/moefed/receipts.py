@@ -1,6 +1,6 @@
 """The cluster's final decision on a submission."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields
 from enum import StrEnum
 from typing import Any
 
@@ -18,6 +18,7 @@ class RefusalReason(StrEnum):
     STALE_BASE = "stale_base"
     SUPERSEDED = "superseded"
     EXPIRED = "expired"
+    OUTLIER = "outlier"
 
 
 NEXT_STEPS = {
@@ -27,7 +28,19 @@ NEXT_STEPS = {
     RefusalReason.STALE_BASE: "Sync and train again. If this repeats, train for less time or upload fewer experts.",
     RefusalReason.SUPERSEDED: "A later submission for this base replaced this one. Use that submission's receipt.",
     RefusalReason.EXPIRED: "The upload outlasted its base. Sync, train again, and upload fewer experts.",
+    RefusalReason.OUTLIER: "Check the training and the counts (see `outlier`). If they are right, tell the operator.",
 }
+
+
+@dataclass(frozen=True)
+class Outlier:
+    """The submission's `value` exceeds `factor` times `reference`, the largest among the recent submissions."""
+
+    measure: str
+    """One of "token_count", "rms" and "group_rms", which is the largest RMS of one expert or of the gate."""
+    value: float
+    reference: float
+    factor: float
 
 
 @dataclass(frozen=True)
@@ -41,6 +54,7 @@ class Receipt:
     reason: RefusalReason | None
     original: "Receipt | None"
     """For a duplicate, the receipt of the submission that counts."""
+    outlier: Outlier | None = field(default=None, kw_only=True)
 
     @property
     def is_acknowledged(self) -> bool:
@@ -53,6 +67,7 @@ class Receipt:
 
 
 def parse_receipt(value: dict[str, Any]) -> Receipt:
+    outlier = value.get("outlier")
     return Receipt(
         status=Status(value["status"]),
         submission_id=value["submission_id"],
@@ -61,4 +76,5 @@ def parse_receipt(value: dict[str, Any]) -> Receipt:
         round=value["round"],
         reason=RefusalReason(value["reason"]) if value["reason"] else None,
         original=parse_receipt(value["original"]) if value.get("original") else None,
+        outlier=Outlier(*(outlier[member.name] for member in fields(Outlier))) if outlier else None,
     )

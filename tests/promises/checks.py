@@ -94,7 +94,7 @@ class Analysis:
                 deltas = self.layout.create_deltas(item, versions[item["base_version"]])
                 if item["encoding"] == "bf16":
                     deltas = {name: model.round_to_bf16(tensor) for name, tensor in deltas.items()}
-                contributions.append((item["tokens"], deltas))
+                contributions.append((item["site"], item["tokens"], deltas))
             base = versions.get(record["round"] - 1 if record["reverted_to"] is None else record["reverted_to"])
             if base is None:
                 break

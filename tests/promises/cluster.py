@@ -72,6 +72,8 @@ class Cluster:
         self.settings = (
             f'round_duration = "2s"\nreplace_node_after = "{replace_node_after}"\n'
             f"max_staleness = {MAX_STALENESS}\nretained_rounds = {retained_rounds}\n"
+            # The sites send counts and deltas at the limits of the merge rule, which must reach the sums.
+            "outlier_count_factor = 0\noutlier_rms_factor = 0\n"
         )
         (self.directory / "sites.csv").write_text("\n".join(["site", *self.site_names]))
         names = self.provision_nodes(INITIAL_NODE_COUNT)

@@ -4,6 +4,7 @@ Deltas are a function of a submission's input record and its base weights, so a 
 """
 
 import hashlib
+from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
@@ -71,15 +72,17 @@ def merge_tensor(base, weighted_deltas):
     return (base.astype(np.float64) + mean).astype(np.float32)
 
 
-def cap_counts(tokens, cap):
-    total = sum(tokens.values())
+def cap_counts(tokens, total, cap):
     is_capped = cap is not None and total > cap
     return {int(expert): max(1, count * cap // total) if is_capped else count for expert, count in tokens.items()}
 
 
 def merge_round(base_weights, contributions, policy):
-    """Return the next weights for `contributions`, a list of (tokens, decoded deltas)."""
-    capped = [(cap_counts(tokens, policy["site_token_cap"]), deltas) for tokens, deltas in contributions]
+    """Return the next weights for `contributions`, a list of (site, tokens, decoded deltas)."""
+    totals, cap = Counter(), policy["site_token_cap"]
+    for site, tokens, _ in contributions:
+        totals[site] += sum(tokens.values())
+    capped = [(cap_counts(tokens, totals[site], cap), deltas) for site, tokens, deltas in contributions]
     merged = {}
     for name, base in base_weights.items():
         if name.startswith("experts."):

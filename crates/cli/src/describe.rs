@@ -48,7 +48,9 @@ pub fn format_receipts(receipts: &[Receipt]) -> String {
     format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], rows)
 }
 
-pub fn list_settings(settings: &Settings) -> [[String; 2]; 8] {
+pub fn list_settings(settings: &Settings) -> [[String; 2]; 10] {
+    let format_factor =
+        |factor: Option<f64>| factor.filter(|factor| *factor > 0.0).map_or("off".into(), |factor| factor.to_string());
     [
         ("round_duration", humantime::format_duration(settings.round_duration).to_string()),
         ("gate_weighting", format_variant(settings.policy.gate_weighting)),
@@ -56,6 +58,8 @@ pub fn list_settings(settings: &Settings) -> [[String; 2]; 8] {
         ("max_staleness", settings.max_staleness.to_string()),
         ("retained_rounds", settings.retained_rounds.to_string()),
         ("max_token_count", settings.max_token_count.to_string()),
+        ("outlier_count_factor", format_factor(settings.outlier_count_factor)),
+        ("outlier_rms_factor", format_factor(settings.outlier_rms_factor)),
         ("max_abs_delta", settings.max_abs_delta.to_string()),
         ("replace_node_after", humantime::format_duration(settings.replace_node_after).to_string()),
     ]

@@ -220,3 +220,25 @@ fn bf16_rounding_is_to_nearest_even() {
         assert_eq!(values[0].to_bits(), expected, "input {bits:08x}");
     }
 }
+
+#[test]
+fn exact_ranges_keep_their_values_and_the_stripe_stays_small() {
+    let Training { base, mut deltas, .. } = generate_training(0, STRIPE_LENGTH);
+    let exact_ranges = [100..300, STRIPE_LENGTH - 5..STRIPE_LENGTH];
+    let encodings = [Encoding::Bf16, Encoding::Int8];
+    let plain_lengths = encodings.map(|encoding| moefed_codec::encode_delta(&deltas, None, encoding).len());
+    deltas[100] = 2034.567;
+    for (encoding, plain_length) in encodings.into_iter().zip(plain_lengths) {
+        let encoded = moefed_codec::encode_delta_with_exact_ranges(&deltas, None, encoding, &exact_ranges);
+        let mut decoded = vec![0.0; STRIPE_LENGTH];
+        moefed_codec::decode_delta(&encoded, None, &mut decoded).unwrap();
+        exact_ranges.iter().for_each(|range| assert_eq!(decoded[range.clone()], deltas[range.clone()]));
+        assert!(encoded.len() < plain_length + 2000, "{encoding:?} takes {} bytes, not {plain_length}", encoded.len());
+    }
+    let trained: Vec<f32> = base.iter().zip(&deltas).map(|(base, delta)| base + delta).collect();
+    let [plain_length, exact_length] = [&[][..], &exact_ranges].map(|ranges| {
+        let [weights, held] = [&trained, &base].map(|values| moefed_codec::round_to_bf16_except(values, ranges));
+        moefed_codec::encode_weights(&weights, Some(&held)).len()
+    });
+    assert!(exact_length < plain_length + 2000, "the download takes {exact_length} bytes, not {plain_length}");
+}

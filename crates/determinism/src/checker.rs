@@ -59,12 +59,12 @@ fn check_versions(history: &History, records: &[RoundRecord], initial_weights: &
         for contribution in &record.contributions {
             let key = (&contribution.site, contribution.base_version, &contribution.tokens);
             match history.inputs.iter().find(|input| (&input.site, input.base_version, &input.tokens) == key) {
-                Some(input) => contributions.push((&input.tokens, &input.deltas)),
+                Some(input) => contributions.push(input),
                 None => violations.push(format!("P3: no site sent {contribution:?} of round {round}")),
             }
         }
         let base = &versions[record.reverted_to.map_or(versions.len() - 1, |target| target.0 as usize)];
-        let expected = base.merge_round(&contributions, record.policy);
+        let expected = base.merge_round(&contributions, &versions, record.policy);
         if record.version_hash != Some(expected.compute_version_hash()) {
             violations.push(format!("P3: version {round} differs from its recomputation"));
         }

@@ -11,11 +11,15 @@ use moefed_platform::simulation::Simulation;
 use moefed_protocol::layout::Striping;
 use moefed_protocol::round::compute_version_hash;
 use moefed_protocol::{
-    Dtype, ExpertIndex, GateWeighting, Hash, MergePolicy, ModelLayout, StripeIndex, TensorInfo, TensorRole, TokenCounts,
+    Dtype, ExpertIndex, GateWeighting, Hash, MergePolicy, ModelLayout, StripeIndex, TensorInfo, TensorRole,
 };
+
+use crate::history::Input;
 
 pub const EXPERT_COUNT: usize = 3;
 const SHARED_LENGTH: usize = 4;
+/// The positions of the shared parameters that are a running variance.
+const VARIANCE_RANGE: Range<usize> = 2..SHARED_LENGTH;
 const ROUTER_ROW_LENGTH: usize = 4;
 const GATE_LENGTH: usize = SHARED_LENGTH + EXPERT_COUNT * ROUTER_ROW_LENGTH;
 const STRIPE_LENGTH: usize = 16;
@@ -32,7 +36,8 @@ pub fn build_layout() -> ModelLayout {
     };
     let first_expert = ExpertIndex(0);
     let tensors = vec![
-        build_tensor("gate.norm", &[SHARED_LENGTH], TensorRole::Shared),
+        build_tensor("gate.norm", &[VARIANCE_RANGE.start], TensorRole::Shared),
+        build_tensor("gate.running_var", &[VARIANCE_RANGE.len()], TensorRole::Shared),
         build_tensor("gate.weight", &[EXPERT_COUNT, ROUTER_ROW_LENGTH], TensorRole::Router { first_expert }),
         build_tensor("experts.weight", &[EXPERT_COUNT, EXPERT_LENGTH], TensorRole::FusedExperts { first_expert }),
     ];
@@ -64,22 +69,30 @@ impl Parameters {
         compute_version_hash(&self.0.chunks(STRIPE_LENGTH).map(compute_values_hash).collect::<Vec<_>>())
     }
 
-    /// Returns the version that follows this one by merging `contributions`.
-    pub fn merge_round(&self, contributions: &[(&TokenCounts, &Parameters)], policy: MergePolicy) -> Self {
+    /// Returns the version that follows this one by merging `inputs`. `versions` holds their bases, from version 0 on.
+    pub fn merge_round(&self, inputs: &[&Input], versions: &[Self], policy: MergePolicy) -> Self {
         let merge_parameter = |(position, base): (usize, &f32)| {
-            let (mut sum, mut token_sum) = (0i128, 0i128);
-            for (tokens, deltas) in contributions {
-                let counts = cap_counts(tokens, policy);
+            let (mut sum, mut base_counts) = (0i128, BTreeMap::<usize, i128>::new());
+            for input in inputs {
+                let counts = cap_counts(input, inputs, policy);
                 let count = match find_weighting_expert(position, policy) {
                     Some(expert) => counts.get(&expert).copied().unwrap_or(0),
                     None => counts.values().sum(),
                 };
-                sum += count * (f64::from(deltas.0[position]) * FIXED_POINT_SCALE).round_ties_even() as i128;
-                token_sum += count;
+                sum += count * (f64::from(input.deltas.0[position]) * FIXED_POINT_SCALE).round_ties_even() as i128;
+                *base_counts.entry(input.base_version.0 as usize).or_default() += count;
             }
+            let token_sum: i128 = base_counts.values().sum();
+            let mean_delta = sum as f64 / (token_sum as f64 * FIXED_POINT_SCALE);
+            let add_base = |mean: f64, (version, count): (usize, i128)| {
+                mean + count as f64 / token_sum as f64 * f64::from(versions[version].0[position])
+            };
             match token_sum {
                 0 => *base,
-                _ => (f64::from(*base) + sum as f64 / (token_sum as f64 * FIXED_POINT_SCALE)) as f32,
+                _ if VARIANCE_RANGE.contains(&position) => {
+                    (base_counts.into_iter().fold(0.0, add_base) + mean_delta).abs() as f32
+                }
+                _ => (f64::from(*base) + mean_delta) as f32,
             }
         };
         Self(self.0.iter().enumerate().map(merge_parameter).collect())
@@ -111,8 +124,14 @@ fn find_weighting_expert(position: usize, policy: MergePolicy) -> Option<usize> 
     }
 }
 
-fn cap_counts(tokens: &TokenCounts, policy: MergePolicy) -> BTreeMap<usize, i128> {
-    let total: i128 = tokens.0.values().copied().map(i128::from).sum();
+fn cap_counts(input: &Input, round_inputs: &[&Input], policy: MergePolicy) -> BTreeMap<usize, i128> {
+    let site_inputs = round_inputs.iter().filter(|other| other.site == input.site);
+    let total: i128 = site_inputs.flat_map(|other| other.tokens.0.values()).copied().map(i128::from).sum();
     let cap = policy.site_token_cap.map_or(total, i128::from).min(total);
-    tokens.0.iter().map(|(expert, count)| (expert.0 as usize, (i128::from(*count) * cap / total).max(1))).collect()
+    input
+        .tokens
+        .0
+        .iter()
+        .map(|(expert, count)| (expert.0 as usize, (i128::from(*count) * cap / total).max(1)))
+        .collect()
 }

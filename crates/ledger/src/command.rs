@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
 use moefed_protocol::backup::Restore;
-use moefed_protocol::{ApiError, FeatureLevel, Hash, Manifest, NodeId, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, Magnitude, Manifest, NodeId, StripeIndex, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::SubmissionLookup;
@@ -39,6 +39,8 @@ pub enum Operation {
         id: SubmissionId,
         base_version: Version,
         placement_epoch: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        magnitude: Option<Magnitude>,
     },
     /// Adds a `stale_base` refusal, which the proposer derived from the archive, to the site's receipts.
     RecordStaleRefusal {
@@ -95,6 +97,7 @@ impl Operation {
             Self::CreateCluster(genesis) => genesis.settings.get_required_level(),
             Self::RestoreCluster(restore) => restore.backup.settings.get_required_level(),
             Self::ExecuteAction { request, .. } => get_action_level(request),
+            Self::CommitSubmission { magnitude: Some(_), .. } => FeatureLevel::V2,
             Self::ImportArchiveRecord { .. }
             | Self::OpenCluster
             | Self::BeginSubmission(_)

@@ -29,6 +29,7 @@ impl Ledger {
     pub(crate) fn raise_feature_level(&mut self, feature_level: FeatureLevel) -> Response {
         if feature_level > self.feature_level {
             self.feature_level = feature_level;
+            self.get_open_round_mut().feature_level = feature_level;
             self.settings = self.settings.convert_to(feature_level, &Settings::default());
         }
         Ok(Outcome::Applied)

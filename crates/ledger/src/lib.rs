@@ -11,6 +11,7 @@ mod backup;
 mod command;
 mod feature_level;
 mod nodes;
+mod outliers;
 pub mod placement;
 pub mod planner;
 mod receipts;

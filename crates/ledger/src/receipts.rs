@@ -44,6 +44,7 @@ pub(crate) fn create_refusal(site: &str, id: SubmissionId, base_version: Version
         round: None,
         reason: Some(reason),
         original: None,
+        outlier: None,
     }
 }
 

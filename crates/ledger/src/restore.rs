@@ -98,6 +98,7 @@ impl Ledger {
                 closed_at_ms: Some(time_ms),
                 published_at_ms: Some(time_ms),
                 deadline_extension_ms: 0,
+                feature_level,
                 version_hash: Some(compute_version_hash(&self.versions[&restore.version])),
             };
             archive.push((format_round_key(restore.version), encode_value(&record)));

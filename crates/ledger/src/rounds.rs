@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use moefed_protocol::round::{Contribution, RoundRecord, compute_version_hash};
-use moefed_protocol::{ApiError, Hash, MergePolicy, RefusalReason, SubmissionId, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, MergePolicy, RefusalReason, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value, format_round_key};
@@ -29,6 +29,9 @@ pub struct Round {
     pub deadline_extension_ms: u64,
     pub closed_at_ms: Option<u64>,
     pub published_at_ms: Option<u64>,
+    /// Selects the merge rule. It follows the cluster's level until the close.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub feature_level: FeatureLevel,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -86,6 +89,7 @@ impl Ledger {
                 tokens: record.manifest.tokens.clone(),
                 encoded_bytes: record.manifest.get_encoded_bytes(),
                 committed_at_ms: record.committed_at_ms.expect("a round holds committed submissions only"),
+                magnitude: record.magnitude,
             }
         });
         Some(RoundRecord {
@@ -99,6 +103,7 @@ impl Ledger {
             published_at_ms: state.published_at_ms,
             deadline_extension_ms: state.deadline_extension_ms,
             version_hash: self.versions.get(&round).map(|hashes| compute_version_hash(hashes)),
+            feature_level: state.feature_level,
         })
     }
 
@@ -108,7 +113,8 @@ impl Ledger {
 
     pub(crate) fn start_round(&mut self, round: Version, period_start_ms: u64, time_ms: u64) {
         self.open_round = round;
-        self.rounds.insert(round, Round { policy: self.settings.policy, opened_at_ms: time_ms, ..Round::default() });
+        let (policy, feature_level) = (self.settings.policy, self.feature_level);
+        self.rounds.insert(round, Round { policy, feature_level, opened_at_ms: time_ms, ..Round::default() });
         self.start_period(period_start_ms);
     }
 

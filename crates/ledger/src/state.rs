@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::actions::ActionLog;
 use crate::archive::ArchiveRecords;
+use crate::outliers::OutlierWindow;
 use crate::placement::compute_initial_placement;
 use crate::rounds::Revert;
 use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
@@ -52,6 +53,8 @@ pub struct Ledger {
     pub(crate) missing_archive_keys: BTreeSet<String>,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) feature_level: FeatureLevel,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) outlier_window: OutlierWindow,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -79,8 +82,8 @@ impl Ledger {
             Operation::OpenCluster => self.open_cluster(time_ms, archive),
             Operation::BeginSubmission(manifest) => self.begin_submission(manifest.compute_id(), manifest),
             Operation::RegisterSubmission { id, manifest } => self.begin_submission(id, manifest),
-            Operation::CommitSubmission { site, id, base_version, placement_epoch } => {
-                self.commit_submission(&site, id, base_version, placement_epoch, time_ms)
+            Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude } => {
+                self.commit_submission(&site, id, base_version, placement_epoch, magnitude, time_ms)
             }
             Operation::RecordStaleRefusal { site, id, base_version } => {
                 self.record_stale_refusal(&site, id, base_version)

@@ -3,16 +3,21 @@
 //! A site has at most one acknowledged submission per base. One entry commits a whole submission, and the entry's
 //! position relative to the close fixes its round.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use moefed_protocol::admin::Role;
 use moefed_protocol::limits::MAX_PENDING_PER_BASE;
-use moefed_protocol::{ApiError, Manifest, Receipt, RefusalReason, SubmissionId, Verdict, Version, quote_excerpt};
+use moefed_protocol::{
+    ApiError, FeatureLevel, Magnitude, Manifest, Outlier, Receipt, RefusalReason, SubmissionId, Verdict, Version,
+    quote_excerpt,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::outliers::SubmissionSize;
 use crate::receipts::create_refusal;
 use crate::state::create_conflict;
-use crate::{Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
+use crate::{BaseHistory, Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
 
 /// A submission whose chunks are not released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +28,20 @@ pub struct SubmissionRecord {
     /// The limit on a delta's magnitude when the submission began.
     pub max_abs_delta: f32,
     pub committed_at_ms: Option<u64>,
+    /// Set by the commit, from feature level 2 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub magnitude: Option<Magnitude>,
+}
+
+/// A refusal that cannot be recorded would not be final.
+fn check_refusal_limit(history: &BaseHistory, site: &str, base_version: Version) -> Result<(), ApiError> {
+    if history.refusals.len() < MAX_REFUSALS_PER_BASE {
+        return Ok(());
+    }
+    Err(create_conflict(format!(
+        "site {site} has reached the limit of {MAX_REFUSALS_PER_BASE} refused submissions for base version \
+         {base_version}: commit a pending one that is no outlier, or use a later base"
+    )))
 }
 
 impl Ledger {
@@ -111,12 +130,7 @@ impl Ledger {
         let history = self.get_history_mut(site, base_version);
         let mut superseded_id = None;
         if history.pending.len() == MAX_PENDING_PER_BASE {
-            if history.refusals.len() >= MAX_REFUSALS_PER_BASE {
-                return Err(create_conflict(format!(
-                    "site {site} has reached the limit of {MAX_REFUSALS_PER_BASE} refused submissions for base version \
-                     {base_version}: commit a pending one, or use a later base"
-                )));
-            }
+            check_refusal_limit(history, site, base_version)?;
             let oldest_id = *superseded_id.insert(history.pending.remove(0));
             history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded));
         }
@@ -125,9 +139,32 @@ impl Ledger {
             self.submissions.remove(&superseded_id);
         }
         let max_abs_delta = self.settings.max_abs_delta;
-        let record = SubmissionRecord { manifest: manifest.clone(), round: None, max_abs_delta, committed_at_ms: None };
+        let record = SubmissionRecord {
+            manifest: manifest.clone(),
+            round: None,
+            max_abs_delta,
+            committed_at_ms: None,
+            magnitude: None,
+        };
         self.submissions.insert(id, record);
         Ok(())
+    }
+
+    /// Returns the latest refusal of each site that was refused as an outlier in the open round or the previous one.
+    pub fn list_outlier_refusals(&self) -> BTreeMap<&str, Outlier> {
+        self.outlier_window.list_refusals(self.open_round)
+    }
+
+    fn refuse_outlier(&mut self, site: &str, id: SubmissionId, base_version: Version, outlier: Outlier) -> Response {
+        let history = self.get_history_mut(site, base_version);
+        check_refusal_limit(history, site, base_version)?;
+        let refusal = create_refusal(site, id, base_version, RefusalReason::Outlier);
+        let refusal = Receipt { outlier: Some(Box::new(outlier)), ..refusal };
+        history.pending.retain(|pending_id| *pending_id != id);
+        history.refusals.push(refusal.clone());
+        self.submissions.remove(&id);
+        self.outlier_window.record_refusal(self.open_round, site, outlier);
+        Ok(Outcome::Submission(SubmissionLookup::Decided(refusal)))
     }
 
     pub(crate) fn commit_submission(
@@ -136,6 +173,7 @@ impl Ledger {
         id: SubmissionId,
         base_version: Version,
         placement_epoch: u64,
+        magnitude: Option<Magnitude>,
         time_ms: u64,
     ) -> Response {
         self.accounts.check_role(site, Role::Site)?;
@@ -148,6 +186,14 @@ impl Ledger {
             return Ok(Outcome::PlacementChanged);
         }
         let round = self.open_round;
+        if self.feature_level >= FeatureLevel::V2 {
+            let size = SubmissionSize::new(record.manifest.tokens.get_total(), magnitude);
+            if let Some(outlier) = self.outlier_window.find_outlier(round, size, &self.settings) {
+                return self.refuse_outlier(site, id, base_version, outlier);
+            }
+            self.outlier_window.record_acknowledgement(round, size);
+        }
+        record.magnitude = magnitude;
         record.round = Some(round);
         record.committed_at_ms = Some(time_ms);
         self.get_open_round_mut().submissions.push(id);
@@ -159,6 +205,7 @@ impl Ledger {
             round: Some(round),
             reason: None,
             original: None,
+            outlier: None,
         };
         let history = self.get_history_mut(site, base_version);
         history.acknowledged = Some(receipt.clone());

@@ -1,25 +1,35 @@
 //! A literal, scalar transcription of the merge rule, with which audits check [`crate::StripeSum`].
 //!
-//! The two share only [`apply_token_cap`]. Their duplication is deliberate: a defect in a kernel, or in the assignment
+//! The two share no code. Their duplication is deliberate: a defect in a kernel, or in the assignment
 //! of weights to parameters, must not affect both.
 
-use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 
-use crate::{FIXED_POINT_SCALE, apply_token_cap};
+use crate::{BaseGroup, FIXED_POINT_SCALE};
 
 #[derive(Clone, Debug)]
 struct Parameter {
     /// The expert whose count is the weight, or `None` for the total of all counts.
     expert: Option<ExpertIndex>,
+    statistic: Option<Statistic>,
     weighted_sum: i128,
     total_weight: u128,
+}
+
+impl Parameter {
+    fn get_weight(&self, tokens: &TokenCounts, total_count: u64) -> u64 {
+        self.expert.map_or(total_count, |expert| tokens.0.get(&expert).copied().map_or(0, u64::from))
+    }
+
+    fn get_mean_delta(&self) -> f64 {
+        self.weighted_sum as f64 / (self.total_weight as f64 * FIXED_POINT_SCALE)
+    }
 }
 
 /// The methods have the contracts of the [`crate::StripeSum`] methods of the same names.
 #[derive(Clone, Debug)]
 pub struct AuditSum {
-    policy: MergePolicy,
     parameters: Vec<Parameter>,
 }
 
@@ -34,23 +44,21 @@ impl AuditSum {
                 (Group::Gate, GateWeighting::Total) => None,
                 (Group::Frozen, _) => panic!("a frozen stripe cannot be merged"),
             };
-            parameters.resize(slice.stripe_range.end, Parameter { expert, weighted_sum: 0, total_weight: 0 });
+            parameters.resize(
+                slice.stripe_range.end,
+                Parameter { expert, statistic: slice.statistic, weighted_sum: 0, total_weight: 0 },
+            );
         }
-        Self { policy, parameters }
+        Self { parameters }
     }
 
     pub fn add(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
         assert_eq!(deltas.len(), self.parameters.len(), "deltas must have the stripe's parameter count");
-        let counts = apply_token_cap(tokens, &self.policy);
-        let total_count: u64 = counts.values().copied().map(u64::from).sum();
+        let total_count = tokens.get_total();
         for (parameter, delta) in self.parameters.iter_mut().zip(deltas) {
-            assert!(delta.abs() < MAX_ABS_DELTA, "delta {delta} must be below {MAX_ABS_DELTA} in magnitude");
-            let weight = match parameter.expert {
-                Some(expert) => counts.get(&expert).copied().map_or(0, u64::from),
-                None => total_count,
-            };
-            let fixed_point = (f64::from(*delta) * FIXED_POINT_SCALE).round_ties_even() as i64;
-            parameter.weighted_sum += i128::from(weight) * i128::from(fixed_point);
+            let weight = parameter.get_weight(tokens, total_count);
+            let fixed_point = (f64::from(*delta) * FIXED_POINT_SCALE).round_ties_even() as i128;
+            parameter.weighted_sum = parameter.weighted_sum.wrapping_add(i128::from(weight) * fixed_point);
             parameter.total_weight += u128::from(weight);
         }
     }
@@ -61,9 +69,31 @@ impl AuditSum {
             if parameter.total_weight == 0 {
                 return *base;
             }
-            let mean = parameter.weighted_sum as f64 / (parameter.total_weight as f64 * FIXED_POINT_SCALE);
-            (f64::from(*base) + mean) as f32
+            (f64::from(*base) + parameter.get_mean_delta()) as f32
         };
         self.parameters.iter().zip(base).map(merge_parameter).collect()
+    }
+
+    pub fn write_statistics(&self, weights: &mut [f32], bases: &[BaseGroup]) {
+        if bases.is_empty() {
+            return;
+        }
+        let is_used_statistic = |parameter: &Parameter| parameter.statistic.is_some() && parameter.total_weight > 0;
+        let statistics = self.parameters.iter().enumerate().filter(|(_, parameter)| is_used_statistic(parameter));
+        let mut mean_bases = vec![0.0; weights.len()];
+        for base in bases {
+            let counts: Vec<_> = base.tokens.iter().map(|tokens| (tokens, tokens.get_total())).collect();
+            for (index, parameter) in statistics.clone() {
+                let weight: u128 =
+                    counts.iter().map(|(tokens, total)| u128::from(parameter.get_weight(tokens, *total))).sum();
+                mean_bases[index] += weight as f64 / parameter.total_weight as f64 * f64::from(base.weights[index]);
+            }
+        }
+        for (index, parameter) in statistics {
+            weights[index] = (mean_bases[index] + parameter.get_mean_delta()) as f32;
+            if parameter.statistic == Some(Statistic::Variance) {
+                weights[index] = weights[index].abs();
+            }
+        }
     }
 }

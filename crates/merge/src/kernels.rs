@@ -23,6 +23,19 @@ pub fn get_max_magnitude(values: &[f32]) -> f32 {
     f32::from_bits(values.iter().fold(0, |max, value| max.max(value.abs().to_bits() as i32)) as u32)
 }
 
+/// The order of the additions is fixed, so the result does not depend on the vector width.
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+pub fn sum_squares(values: &[f32]) -> f64 {
+    const LANE_COUNT: usize = 32;
+    let square = |value: f32| f64::from(value) * f64::from(value);
+    let (blocks, remainder) = values.as_chunks::<LANE_COUNT>();
+    let mut sums = [0.0; LANE_COUNT];
+    for block in blocks {
+        sums = std::array::from_fn(|lane| sums[lane] + square(block[lane]));
+    }
+    sums.into_iter().chain(remainder.iter().copied().map(square)).sum()
+}
+
 /// Calls `update` for each sum with its fixed-point delta. The sums are rarely in the cache, and the hardware's
 /// prefetcher alone leaves the loop waiting for memory; see journal/running-sum.md.
 #[inline(always)]
@@ -53,6 +66,14 @@ pub fn accumulate_narrow(sums: &mut [i64], deltas: &[f32], weight: i64) {
 
 pub fn accumulate_wide(sums: &mut [i128], deltas: &[f32], weight: i64) {
     update_sums(sums, deltas, |sum, delta| *sum += i128::from(delta) * i128::from(weight));
+}
+
+/// A fixed-point delta of a statistic has up to 76 bits. The sums wrap, so that subtraction is exact for any input.
+pub fn accumulate_statistics(sums: &mut [i128], deltas: &[f32], weight: i64) {
+    for (sum, delta) in sums.iter_mut().zip(deltas) {
+        let fixed_point = (f64::from(*delta) * FIXED_POINT_SCALE).round_ties_even() as i128;
+        *sum = sum.wrapping_add(fixed_point.wrapping_mul(weight.into()));
+    }
 }
 
 #[inline(always)]

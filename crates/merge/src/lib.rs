@@ -9,34 +9,48 @@
 //! next = f32(f64(base) + f64(S) / (f64(N) * 2^40))
 //! ```
 //!
+//! A statistic replaces `f64(base)` with the weighted mean of the submissions' own bases.
+//!
 //! The result depends on the set of submissions alone. A parameter with `N = 0` keeps its bits.
 
 mod audit_sum;
 mod kernels;
 mod policy;
 mod stripe_sum;
+mod validation;
 
-use moefed_protocol::limits::MAX_ABS_DELTA;
+use std::collections::BTreeMap;
 
 pub use audit_sum::AuditSum;
-pub use policy::apply_token_cap;
+use moefed_protocol::layout::Stripe;
+use moefed_protocol::{FeatureLevel, TokenCounts, Version};
+pub use policy::{apply_token_cap, count_other_tokens, list_capped_tokens};
 pub use stripe_sum::StripeSum;
+pub use validation::{
+    ChunkMagnitude, DeltaLimits, check_deltas, combine_magnitudes, find_invalid_delta, validate_chunk,
+};
 
 /// Deltas are rounded to multiples of the inverse of this value.
 const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 
-/// Returns the index of the first delta that is not finite or whose magnitude is not below `max_abs_delta`. The rule's
-/// own limit, [`MAX_ABS_DELTA`], applies even if `max_abs_delta` is larger.
-pub fn find_invalid_delta(deltas: &[f32], max_abs_delta: f32) -> Option<usize> {
-    check_deltas(deltas, max_abs_delta).err()
+/// The submissions to one stripe that have the same base version.
+pub struct BaseGroup {
+    /// The stripe in that version.
+    pub weights: Vec<f32>,
+    /// Each submission's counts, after the token cap.
+    pub tokens: Vec<TokenCounts>,
 }
 
-/// Returns the largest magnitude in `deltas`, or the index that [`find_invalid_delta`] returns.
-pub fn check_deltas(deltas: &[f32], max_abs_delta: f32) -> Result<f32, usize> {
-    let is_valid = |delta: f32| delta.abs() < max_abs_delta.min(MAX_ABS_DELTA);
-    let magnitude = kernels::get_max_magnitude(deltas);
-    if is_valid(magnitude) {
-        return Ok(magnitude);
+/// Groups the capped counts of a stripe's submissions by base version, for [`StripeSum::write_statistics`]. Returns no
+/// group if `stripe` has no statistic, or if `feature_level` merges statistics like trained parameters.
+pub fn group_by_base(
+    stripe: &Stripe,
+    feature_level: FeatureLevel,
+    submissions: impl IntoIterator<Item = (Version, TokenCounts)>,
+) -> BTreeMap<Version, Vec<TokenCounts>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    if feature_level >= FeatureLevel::V2 && stripe.slices.iter().any(|slice| slice.statistic.is_some()) {
+        submissions.into_iter().for_each(|(base_version, tokens)| groups.entry(base_version).or_default().push(tokens));
     }
-    deltas.iter().position(|delta| !is_valid(*delta)).map_or(Ok(magnitude), Err)
+    groups
 }

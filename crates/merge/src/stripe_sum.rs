@@ -5,13 +5,16 @@
 //!   then until the next reset. The width never affects a result.
 //! - A weight is below 2^48 (65,536 counts below 2^32) and a fixed-point delta is below 2^50, so 128 bits hold the sum
 //!   of 2^29 submissions.
+//! - Statistics have separate 128-bit sums, so their large deltas never widen the others. A fixed-point delta of a
+//!   statistic is below 2^76, so those sums are exact while the total weight is below 2^51.
 
 use std::ops::Range;
 
 use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 
-use crate::{apply_token_cap, kernels};
+use crate::{BaseGroup, FIXED_POINT_SCALE, kernels};
 
 /// The count that weights a range of parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,12 +24,26 @@ enum Weighting {
     Total,
 }
 
-/// Consecutive parameters with one weighting.
+impl Weighting {
+    fn get_weight(self, tokens: &TokenCounts, total_count: u64, policy: &MergePolicy) -> u64 {
+        match (self, policy.gate_weighting) {
+            (Self::Expert(expert), _) | (Self::RouterRow(expert), GateWeighting::PerRow) => {
+                tokens.0.get(&expert).copied().map_or(0, u64::from)
+            }
+            (Self::RouterRow(_), GateWeighting::Total) | (Self::Total, _) => total_count,
+        }
+    }
+}
+
+/// Consecutive parameters with one weighting and one kind of statistic.
 #[derive(Clone, Debug)]
 struct Segment {
     range: Range<usize>,
     weighting: Weighting,
     total_weight: u128,
+    statistic: Option<Statistic>,
+    /// Empty unless the segment is a statistic.
+    statistic_sums: Vec<i128>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,10 +101,16 @@ impl StripeSum {
                 Group::Gate => slice.router_row.map_or(Weighting::Total, Weighting::RouterRow),
                 Group::Frozen => panic!("a frozen stripe cannot be merged"),
             };
+            let (range, statistic) = (slice.stripe_range.clone(), slice.statistic);
             match segments.last_mut() {
-                Some(last) if last.weighting == weighting => last.range.end = slice.stripe_range.end,
-                _ => segments.push(Segment { range: slice.stripe_range.clone(), weighting, total_weight: 0 }),
+                Some(last) if (last.weighting, last.statistic) == (weighting, statistic) => last.range.end = range.end,
+                _ => {
+                    segments.push(Segment { range, weighting, total_weight: 0, statistic, statistic_sums: Vec::new() })
+                }
             }
+        }
+        for segment in segments.iter_mut().filter(|segment| segment.statistic.is_some()) {
+            segment.statistic_sums = vec![0; segment.range.len()];
         }
         Self { policy, parameter_count: stripe.parameter_count, segments, sums: Sums::new(stripe.parameter_count) }
     }
@@ -100,16 +123,21 @@ impl StripeSum {
 
     /// Returns the size of the sums at their current width.
     pub fn get_allocated_bytes(&self) -> usize {
-        match &self.sums {
-            Sums::Narrow { sums, .. } => size_of_val(&sums[..]),
-            Sums::Wide(sums) => size_of_val(&sums[..]),
-        }
+        let statistic_bytes: usize = self.segments.iter().map(|segment| size_of_val(&segment.statistic_sums[..])).sum();
+        statistic_bytes
+            + match &self.sums {
+                Sums::Narrow { sums, .. } => size_of_val(&sums[..]),
+                Sums::Wide(sums) => size_of_val(&sums[..]),
+            }
     }
 
     /// Empties the sum and sets its policy. The allocation is kept unless the sums were widened.
     pub fn reset(&mut self, policy: MergePolicy) {
         self.policy = policy;
-        self.segments.iter_mut().for_each(|segment| segment.total_weight = 0);
+        for segment in &mut self.segments {
+            segment.total_weight = 0;
+            segment.statistic_sums.fill(0);
+        }
         match &mut self.sums {
             Sums::Narrow { sums, bound } => {
                 sums.fill(0);
@@ -119,10 +147,10 @@ impl StripeSum {
         }
     }
 
-    /// Adds one submission. `tokens` holds all its counts, before the policy's cap.
+    /// Adds one submission. `tokens` holds all its counts, after [`crate::apply_token_cap`].
     ///
     /// # Panics
-    /// If `deltas` does not have the stripe's length, or [`crate::find_invalid_delta`] finds an invalid delta.
+    /// If `deltas` does not have the stripe's length, or the delta of a trained parameter is invalid.
     pub fn add(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
         self.accumulate_submission(tokens, deltas, Operation::Add);
     }
@@ -137,19 +165,15 @@ impl StripeSum {
 
     fn accumulate_submission(&mut self, tokens: &TokenCounts, deltas: &[f32], operation: Operation) {
         assert_eq!(deltas.len(), self.parameter_count, "deltas must have the stripe's parameter count");
-        let max_delta = kernels::get_max_magnitude(deltas);
+        let trained_segments = self.segments.iter().filter(|segment| segment.statistic.is_none());
+        let magnitudes = trained_segments.map(|segment| kernels::get_max_magnitude(&deltas[segment.range.clone()]));
+        let max_delta = magnitudes.max_by(f32::total_cmp).unwrap_or(0.0);
         assert!(max_delta < MAX_ABS_DELTA, "delta {max_delta} must be below {MAX_ABS_DELTA} in magnitude");
-        let counts = apply_token_cap(tokens, &self.policy);
-        let total_count: u64 = counts.values().copied().map(u64::from).sum();
-        let get_weight = |weighting| match (weighting, self.policy.gate_weighting) {
-            (Weighting::Expert(expert), _) | (Weighting::RouterRow(expert), GateWeighting::PerRow) => {
-                counts.get(&expert).copied().map_or(0, u64::from)
-            }
-            (Weighting::RouterRow(_), GateWeighting::Total) | (Weighting::Total, _) => total_count,
-        };
+        let total_count = tokens.get_total();
+        let get_weight = |weighting: Weighting| weighting.get_weight(tokens, total_count, &self.policy);
         let max_weight = self.segments.iter().map(|segment| get_weight(segment.weighting)).max().unwrap_or(0);
         self.sums.reserve_range(u128::from(max_weight) * kernels::convert_to_fixed_point(max_delta) as u128);
-        for Segment { range, weighting, total_weight } in &mut self.segments {
+        for Segment { range, weighting, total_weight, statistic, statistic_sums } in &mut self.segments {
             let weight = match (get_weight(*weighting) as i64, operation) {
                 (0, _) => continue,
                 (weight, Operation::Add) => weight,
@@ -159,6 +183,7 @@ impl StripeSum {
                 total_weight.checked_add_signed(weight.into()).expect("subtract must reverse an earlier add");
             let deltas = &deltas[range.clone()];
             match &mut self.sums {
+                _ if statistic.is_some() => kernels::accumulate_statistics(statistic_sums, deltas, weight),
                 Sums::Narrow { sums, .. } => kernels::accumulate_narrow(&mut sums[range.clone()], deltas, weight),
                 Sums::Wide(sums) => kernels::accumulate_wide(&mut sums[range.clone()], deltas, weight),
             }
@@ -172,13 +197,43 @@ impl StripeSum {
     pub fn compute_weights(&self, base: &[f32]) -> Vec<f32> {
         assert_eq!(base.len(), self.parameter_count, "base must have the stripe's parameter count");
         let mut weights = base.to_vec();
-        for Segment { range, total_weight, .. } in self.segments.iter().filter(|segment| segment.total_weight > 0) {
-            let (weights, total_weight) = (&mut weights[range.clone()], *total_weight as f64);
+        for segment in self.iterate_used_segments() {
+            let (range, total_weight) = (segment.range.clone(), segment.total_weight as f64);
+            let weights = &mut weights[range.clone()];
             match &self.sums {
-                Sums::Narrow { sums, .. } => kernels::add_narrow_means(weights, &sums[range.clone()], total_weight),
-                Sums::Wide(sums) => kernels::add_wide_means(weights, &sums[range.clone()], total_weight),
+                _ if segment.statistic.is_some() => {
+                    kernels::add_wide_means(weights, &segment.statistic_sums, total_weight)
+                }
+                Sums::Narrow { sums, .. } => kernels::add_narrow_means(weights, &sums[range], total_weight),
+                Sums::Wide(sums) => kernels::add_wide_means(weights, &sums[range], total_weight),
             }
         }
         weights
+    }
+
+    /// Sets the statistics in `weights`, a result of [`Self::compute_weights`], to the weighted mean of the sites'
+    /// values. `bases` covers exactly the added submissions, in ascending order of version. Does nothing if it is empty.
+    pub fn write_statistics(&self, weights: &mut [f32], bases: &[BaseGroup]) {
+        for segment in self.iterate_used_segments() {
+            let Some(statistic) = segment.statistic.filter(|_| !bases.is_empty()) else { continue };
+            let total_weight = segment.total_weight as f64;
+            let get_weight = |tokens: &TokenCounts| {
+                u128::from(segment.weighting.get_weight(tokens, tokens.get_total(), &self.policy))
+            };
+            let mut mean_bases = vec![0.0; segment.range.len()];
+            for base in bases {
+                let share = base.tokens.iter().map(get_weight).sum::<u128>() as f64 / total_weight;
+                let pairs = mean_bases.iter_mut().zip(&base.weights[segment.range.clone()]);
+                pairs.for_each(|(mean, value)| *mean += share * f64::from(*value));
+            }
+            for ((index, mean_base), sum) in segment.range.clone().zip(mean_bases).zip(&segment.statistic_sums) {
+                let value = (mean_base + *sum as f64 / (total_weight * FIXED_POINT_SCALE)) as f32;
+                weights[index] = if statistic == Statistic::Variance { value.abs() } else { value };
+            }
+        }
+    }
+
+    fn iterate_used_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().filter(|segment| segment.total_weight > 0)
     }
 }

@@ -3,9 +3,9 @@
 mod layouts;
 
 use layouts::{create_layout, create_tokens};
-use moefed_merge::{AuditSum, StripeSum, apply_token_cap, find_invalid_delta};
+use moefed_merge::{AuditSum, DeltaLimits, StripeSum, apply_token_cap, count_other_tokens, find_invalid_delta};
 use moefed_protocol::limits::MAX_EXPERT_COUNT;
-use moefed_protocol::{GateWeighting, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
+use moefed_protocol::{FeatureLevel, GateWeighting, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::Deserialize;
@@ -52,8 +52,12 @@ fn merge_with_stripe_sum(
 ) -> Vec<u32> {
     merge_model(layout, |stripe, extract_stripe| {
         let mut sum = StripeSum::new(layout, stripe, policy);
-        added.iter().for_each(|submission| sum.add(&submission.tokens, &extract_stripe(&submission.deltas)));
-        subtracted.iter().for_each(|submission| sum.subtract(&submission.tokens, &extract_stripe(&submission.deltas)));
+        added.iter().for_each(|submission| {
+            sum.add(&apply_token_cap(&submission.tokens, 0, &policy), &extract_stripe(&submission.deltas))
+        });
+        subtracted.iter().for_each(|submission| {
+            sum.subtract(&apply_token_cap(&submission.tokens, 0, &policy), &extract_stripe(&submission.deltas))
+        });
         sum.compute_weights(&extract_stripe(base))
     })
 }
@@ -61,7 +65,9 @@ fn merge_with_stripe_sum(
 fn merge_with_audit_sum(layout: &ModelLayout, policy: MergePolicy, base: &[u32], added: &[Submission]) -> Vec<u32> {
     merge_model(layout, |stripe, extract_stripe| {
         let mut sum = AuditSum::new(layout, stripe, policy);
-        added.iter().for_each(|submission| sum.add(&submission.tokens, &extract_stripe(&submission.deltas)));
+        added.iter().for_each(|submission| {
+            sum.add(&apply_token_cap(&submission.tokens, 0, &policy), &extract_stripe(&submission.deltas))
+        });
         sum.compute_weights(&extract_stripe(base))
     })
 }
@@ -159,9 +165,9 @@ proptest! {
     ) {
         let actual = merge_model(&layout, |stripe, extract_stripe| {
             let mut sum = StripeSum::new(&layout, stripe, old_policy);
-            discarded.iter().for_each(|submission| sum.add(&submission.tokens, &extract_stripe(&submission.deltas)));
+            discarded.iter().for_each(|submission| sum.add(&apply_token_cap(&submission.tokens, 0, &policy), &extract_stripe(&submission.deltas)));
             sum.reset(policy);
-            kept.iter().for_each(|submission| sum.add(&submission.tokens, &extract_stripe(&submission.deltas)));
+            kept.iter().for_each(|submission| sum.add(&apply_token_cap(&submission.tokens, 0, &policy), &extract_stripe(&submission.deltas)));
             sum.compute_weights(&extract_stripe(&base))
         });
         prop_assert_eq!(actual, merge_with_audit_sum(&layout, policy, &base, &kept));
@@ -211,11 +217,23 @@ fn sum_is_exact_on_both_sides_of_the_64_bit_limit() {
 #[test]
 fn token_cap_keeps_proportions_and_a_minimum_of_one() {
     let tokens = create_tokens([(0, 900), (1, 99), (2, 1)]);
-    let apply_cap = |site_token_cap| apply_token_cap(&tokens, &MergePolicy { site_token_cap, ..Default::default() });
+    let apply_cap =
+        |site_token_cap| apply_token_cap(&tokens, 0, &MergePolicy { site_token_cap, ..Default::default() }).0;
     assert_eq!(apply_cap(None), tokens.0);
     assert_eq!(apply_cap(Some(1000)), tokens.0);
     assert_eq!(apply_cap(Some(999)), create_tokens([(0, 899), (1, 98), (2, 1)]).0);
     assert_eq!(apply_cap(Some(100)), create_tokens([(0, 90), (1, 9), (2, 1)]).0);
+}
+
+#[test]
+fn token_cap_covers_all_submissions_of_a_site_from_feature_level_2() {
+    let policy = MergePolicy { site_token_cap: Some(100), ..Default::default() };
+    let tokens = [300, 50, 100].map(|count| create_tokens([(0, count)]));
+    for (feature_level, expected) in [(FeatureLevel::V1, [100, 50, 100]), (FeatureLevel::V2, [75, 50, 25])] {
+        let other_counts = count_other_tokens(["a", "b", "a"].into_iter().zip(&tokens), &policy, feature_level);
+        let totals = [0, 1, 2].map(|index| apply_token_cap(&tokens[index], other_counts[index], &policy).get_total());
+        assert_eq!(totals, expected);
+    }
 }
 
 #[test]
@@ -224,7 +242,7 @@ fn first_invalid_delta_is_found_at_any_index() {
     let valid_deltas = [MAX_DELTA, -MAX_DELTA, -0.0, 1e-45].repeat(50);
     assert_eq!(find_invalid_delta(&valid_deltas, 1024.0), None);
     assert_eq!(find_invalid_delta(&[0.4, -0.5, 0.6], 0.5), Some(1));
-    assert_eq!(find_invalid_delta(&[0.4, 1024.0], 2000.0), Some(1));
+    assert_eq!(DeltaLimits::new(2000.0, FeatureLevel::LATEST).parameter, 1024.0);
     for invalid_delta in [1024.0, -1024.0, f32::INFINITY, f32::NEG_INFINITY, f32::NAN, -f32::NAN] {
         for index in 0..valid_deltas.len() {
             let mut deltas = valid_deltas.clone();

@@ -94,8 +94,8 @@ pub struct VersionManifest {
 pub enum WeightsFormat {
     #[default]
     F32,
-    /// The master weights rounded to bf16. The response is the BLAKE3 hash of the rounded f32 values, then their
-    /// encoding against the rounded held stripe. Frozen stripes are not available in this format.
+    /// The master weights rounded to bf16, except for statistics. The response is the BLAKE3 hash of those f32 values,
+    /// then their encoding against the rounded held stripe. Frozen stripes are not available in this format.
     Bf16,
 }
 

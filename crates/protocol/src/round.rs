@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, MergePolicy, SubmissionId, TokenCounts, Version};
+use crate::{FeatureLevel, Hash, Magnitude, MergePolicy, SubmissionId, TokenCounts, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Contribution {
@@ -13,6 +13,9 @@ pub struct Contribution {
     pub tokens: TokenCounts,
     pub encoded_bytes: u64,
     pub committed_at_ms: u64,
+    /// Absent if the submission was committed at feature level 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub magnitude: Option<Magnitude>,
 }
 
 /// Times are Unix milliseconds on the clock of the node that proposed the entry.
@@ -32,6 +35,10 @@ pub struct RoundRecord {
     pub deadline_extension_ms: u64,
     /// The hash of the concatenated stripe hashes of the published version.
     pub version_hash: Option<Hash>,
+    /// The cluster's feature level at the close, which selects the merge rule; 1 if absent.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[schema(value_type = u32)]
+    pub feature_level: FeatureLevel,
 }
 
 pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {

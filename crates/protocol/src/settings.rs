@@ -24,7 +24,7 @@ pub enum GateWeighting {
 #[serde(default)]
 pub struct MergePolicy {
     pub gate_weighting: GateWeighting,
-    /// Scales the counts of a submission whose total exceeds this value. It lets small sites teach classes that share
+    /// Scales the counts of a site whose round total exceeds this value. It lets small sites teach classes that share
     /// an expert with large sites, but departs from weighting by use, so it is off by default. Set it to the small
     /// sites' total when their rare classes matter; see journal/rare-experts.md.
     pub site_token_cap: Option<u64>,
@@ -50,10 +50,10 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schema(value_type = String, example = "5m")]
     pub replace_node_after: Duration,
-    /// A submission is refused if its total count exceeds the largest recent one by more than this factor.
+    /// A submission is refused if its total count exceeds the largest recent one by more than this factor; 0 is off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outlier_count_factor: Option<f64>,
-    /// A submission is refused if its RMS exceeds the largest recent one by more than this factor.
+    /// A submission is refused if its RMS exceeds the largest recent one by more than this factor; 0 is off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outlier_rms_factor: Option<f64>,
 }
@@ -109,6 +109,11 @@ impl Settings {
         check_range("retained_rounds", self.retained_rounds, 1..=1000)?;
         check_range("max_token_count", self.max_token_count, 1..=u32::MAX)?;
         check_range("max_abs_delta", self.max_abs_delta, f32::MIN_POSITIVE..=MAX_ABS_DELTA)?;
+        for (name, factor) in
+            [("outlier_count_factor", self.outlier_count_factor), ("outlier_rms_factor", self.outlier_rms_factor)]
+        {
+            check_range(name, factor.filter(|factor| *factor != 0.0).unwrap_or(1.0), 1.0..=1e15)?;
+        }
         check_range("site_token_cap", self.policy.site_token_cap.unwrap_or(1), 1..=u64::MAX)
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::get_max_chunk_bytes;
-use crate::{ApiError, ExpertIndex, FeatureLevel, Hash, ModelLayout, StripeIndex, SubmissionId, Version};
+use crate::{ApiError, ExpertIndex, FeatureLevel, Hash, ModelLayout, Outlier, StripeIndex, SubmissionId, Version};
 
 /// How a site encodes its deltas. The merge is exact over the decoded values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -154,6 +154,8 @@ pub enum RefusalReason {
     Superseded,
     /// The base became too stale before the commit.
     Expired,
+    /// The total count or the RMS of the deltas is far above that of every recent submission.
+    Outlier,
 }
 
 impl RefusalReason {
@@ -163,6 +165,7 @@ impl RefusalReason {
             Self::Duplicate | Self::UnknownBase | Self::StaleBase | Self::Superseded | Self::Expired => {
                 FeatureLevel::V1
             }
+            Self::Outlier => FeatureLevel::V2,
         }
     }
 }
@@ -181,4 +184,7 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(no_recursion)]
     pub original: Option<Box<Receipt>>,
+    /// For an outlier, the figures that were compared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outlier: Option<Box<Outlier>>,
 }

@@ -70,6 +70,15 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
         expiries.get_or_create(&[("certificate", certificate.kind.clone())]).set(certificate.expires_at_seconds);
     }
     registry.register("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires", expiries);
+    let outlier_sites = Family::<SingleLabel, Gauge>::default();
+    // This series distinguishes a cluster without refusals from a node without the metric.
+    outlier_sites.get_or_create(&[("site", String::new())]).set(0);
+    context.ledger.read(|ledger| {
+        for site in ledger.list_outlier_refusals().into_keys() {
+            outlier_sites.get_or_create(&[("site", site.to_owned())]).set(1);
+        }
+    });
+    registry.register("outlier_refused", "1 for a site refused as an outlier in this round or the last", outlier_sites);
     let cluster_gauges = context.ledger.read(|ledger| list_cluster_gauges(ledger, &view));
     for (name, help, value) in cluster_gauges.into_iter().chain(list_node_gauges(context, &probe)) {
         registry.register(name, help, ConstGauge::new(value));

@@ -54,8 +54,20 @@ pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &Cluster
         problems.extend(certificates.filter_map(|certificate| certificate.format_warning(&node.name)));
     }
     problems.extend(describe_placement(ledger, probes));
+    problems.extend(describe_outliers(ledger));
     if ledger.is_paused() {
         problems.push("Rounds are paused: the open round closes only on an operator's command.".to_owned());
+    }
+    problems
+}
+
+fn describe_outliers(ledger: &Ledger) -> Vec<String> {
+    let mut refusals = ledger.list_outlier_refusals().into_iter();
+    let listed = refusals.by_ref().take(MAX_LISTED_COUNT);
+    let mut problems: Vec<_> =
+        listed.map(|(site, outlier)| format!("Site {site} was refused as an outlier: {outlier}.")).collect();
+    if refusals.len() > 0 {
+        problems.push(format!("More sites were refused as outliers: {}.", format_list(refusals.map(|(site, _)| site))));
     }
     problems
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use moefed_platform::process::run_sized_compute;
-use moefed_protocol::{ApiError, ChunkInfo, Manifest, ModelLayout, StripeIndex, SubmissionId};
+use moefed_protocol::{
+    ApiError, ChunkInfo, Manifest, MergePolicy, ModelLayout, StripeIndex, SubmissionId, TokenCounts,
+};
 
 use crate::blobs::{BlobId, Blobs};
 use crate::ledger_view::HeldStripes;
@@ -22,13 +24,15 @@ thread_local! {
 pub(crate) struct Chunk {
     pub submission: SubmissionId,
     pub manifest: Arc<Manifest>,
+    /// See [`moefed_merge::count_other_tokens`]. It is 0 until the plan of a round sets it.
+    pub other_token_count: u64,
     index: usize,
 }
 
 impl Chunk {
     pub fn find(submission: SubmissionId, manifest: Arc<Manifest>, stripe: StripeIndex) -> Result<Self, ApiError> {
         match manifest.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe) {
-            Ok(index) => Ok(Self { submission, manifest, index }),
+            Ok(index) => Ok(Self { submission, manifest, other_token_count: 0, index }),
             Err(_) => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
         }
     }
@@ -39,11 +43,15 @@ impl Chunk {
         held_stripes: &HeldStripes,
     ) -> impl Iterator<Item = Self> {
         let indexes = (0..manifest.chunks.len()).filter(|index| held_stripes.contains(manifest.chunks[*index].stripe));
-        indexes.map(move |index| Self { submission, manifest: manifest.clone(), index })
+        indexes.map(move |index| Self { submission, manifest: manifest.clone(), other_token_count: 0, index })
     }
 
     pub fn get_info(&self) -> &ChunkInfo {
         &self.manifest.chunks[self.index]
+    }
+
+    pub fn get_capped_tokens(&self, policy: &MergePolicy) -> TokenCounts {
+        moefed_merge::apply_token_cap(&self.manifest.tokens, self.other_token_count, policy)
     }
 
     pub fn get_blob(&self) -> BlobId {

@@ -1,6 +1,7 @@
 //! Establishes, with one request per peer, which chunks of a submission are durable on a majority.
 //!
 //! The answer names the placement epoch that it holds for. The ledger refuses a commit whose stripes have moved since.
+//! From feature level 2 on, the same requests collect the chunks' magnitudes, by which the ledger refuses outliers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,13 +9,16 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use moefed_ledger::Ledger;
-use moefed_protocol::{ApiError, NodeId, StripeIndex, StripePlacement, SubmissionId};
+use moefed_merge::combine_magnitudes;
+use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, StripePlacement, SubmissionId};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Shard;
 use crate::chunk::Chunk;
-use crate::ledger_view::{HeldStripes, describe_missing_majority};
-use crate::peer_api::CONFIRM_CHUNKS;
+use crate::ledger_view::{HeldStripes, describe_missing_majority, get_layout};
+use crate::magnitudes::ChunkMagnitudes;
+use crate::peer_api::{CONFIRM_CHUNKS, REPORT_CHUNKS};
 use crate::upload::create_released_error;
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(4);
@@ -27,6 +31,8 @@ pub struct Durability {
     pub placement_epoch: u64,
     /// The chunks that the site must upload before it can commit.
     pub missing_stripes: Vec<StripeIndex>,
+    /// Absent while chunks are missing, and at feature level 1.
+    pub magnitude: Option<Magnitude>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,12 +41,23 @@ pub(crate) struct ConfirmRequest {
     placement_epoch: u64,
     /// Chunks that some replica holds, which the receiver copies first if it should hold them too.
     stripes_to_fetch: BTreeSet<StripeIndex>,
+    /// Chunks whose magnitude no replica reported, which the receiver decodes first.
+    #[serde(default)]
+    stripes_to_measure: BTreeSet<StripeIndex>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChunkReport {
+    /// The chunks that the replica holds durably.
+    pub stripes: BTreeSet<StripeIndex>,
+    magnitudes: ChunkMagnitudes,
 }
 
 /// The replicas' answers about the stripes of one submission.
 struct Confirmations {
     placements: Vec<(StripeIndex, StripePlacement)>,
     durable_stripes: BTreeMap<NodeId, BTreeSet<StripeIndex>>,
+    magnitudes: ChunkMagnitudes,
 }
 
 impl Confirmations {
@@ -54,6 +71,10 @@ impl Confirmations {
 
     fn iterate_unanswered(&self) -> impl Iterator<Item = StripeIndex> {
         self.iterate_without_majority(|_, node| self.durable_stripes.contains_key(&node))
+    }
+
+    fn iterate_unmeasured(&self) -> impl Iterator<Item = StripeIndex> {
+        self.placements.iter().map(|(stripe, _)| *stripe).filter(|stripe| !self.magnitudes.contains_key(stripe))
     }
 
     fn iterate_without_majority(
@@ -78,8 +99,15 @@ impl Shard {
             ))
         });
         let (placement_epoch, placements) = snapshot.ok_or_else(|| create_released_error(submission))?;
-        let mut confirmations = Confirmations { placements, durable_stripes: BTreeMap::new() };
-        let mut request = ConfirmRequest { submission, placement_epoch, stripes_to_fetch: BTreeSet::new() };
+        let needs_magnitude = self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2;
+        let mut confirmations =
+            Confirmations { placements, durable_stripes: BTreeMap::new(), magnitudes: BTreeMap::new() };
+        let mut request = ConfirmRequest {
+            submission,
+            placement_epoch,
+            stripes_to_fetch: BTreeSet::new(),
+            stripes_to_measure: BTreeSet::new(),
+        };
         self.collect_confirmations(&request, &mut confirmations).await?;
 
         // A copy between replicas spares the site's uplink, as when a leader died halfway through a fan-out.
@@ -89,7 +117,37 @@ impl Shard {
             confirmations.durable_stripes.clear();
             self.collect_confirmations(&request, &mut confirmations).await?;
         }
-        Ok(Durability { placement_epoch, missing_stripes: confirmations.iterate_missing().collect() })
+        let missing_stripes: Vec<_> = confirmations.iterate_missing().collect();
+        let magnitude = match needs_magnitude && missing_stripes.is_empty() {
+            true => Some(self.collect_magnitude(request, confirmations).await?),
+            false => None,
+        };
+        Ok(Durability { placement_epoch, missing_stripes, magnitude })
+    }
+
+    /// Sends further requests only if the replicas that validated a chunk have restarted or did not answer.
+    async fn collect_magnitude(
+        &self,
+        mut request: ConfirmRequest,
+        mut confirmations: Confirmations,
+    ) -> Result<Magnitude, ApiError> {
+        request.stripes_to_measure = confirmations.iterate_unmeasured().collect();
+        if !request.stripes_to_measure.is_empty() {
+            confirmations.durable_stripes.clear();
+            self.collect_confirmations(&request, &mut confirmations).await?;
+        }
+        match confirmations.iterate_unmeasured().count() {
+            0 => Ok(combine_magnitudes(&self.ledger.read(get_layout), &confirmations.magnitudes)),
+            count => Err(ApiError::unavailable(format!("the replicas have yet to measure {count} chunks"))),
+        }
+    }
+
+    async fn request_chunk_report(&self, node: NodeId, request: &ConfirmRequest) -> Result<ChunkReport, ApiError> {
+        if self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2 {
+            return self.call_replica(node, REPORT_CHUNKS, request).await;
+        }
+        let stripes = self.call_replica(node, CONFIRM_CHUNKS, request).await?;
+        Ok(ChunkReport { stripes, magnitudes: BTreeMap::new() })
     }
 
     /// Fails unless a majority of every stripe's replicas answers.
@@ -100,7 +158,7 @@ impl Shard {
     ) -> Result<(), ApiError> {
         let mut outstanding: BTreeSet<_> =
             confirmations.placements.iter().flat_map(|(_, placement)| placement.iterate_holders()).collect();
-        let call = |node| async move { (node, self.call_replica(node, CONFIRM_CHUNKS, request).await) };
+        let call = |node| async move { (node, self.request_chunk_report(node, request).await) };
         let mut calls: FuturesUnordered<_> = outstanding.iter().copied().map(call).collect();
         let mut timeout = std::pin::pin!(tokio::time::sleep(CONFIRM_TIMEOUT));
         while confirmations.iterate_missing().next().is_some() {
@@ -113,7 +171,10 @@ impl Shard {
             };
             let Some((node, result)) = answer else { break };
             outstanding.remove(&node);
-            confirmations.durable_stripes.extend(result.map(|stripes| (node, stripes)));
+            if let Ok(report) = result {
+                confirmations.durable_stripes.insert(node, report.stripes);
+                confirmations.magnitudes.extend(report.magnitudes);
+            }
         }
         let unanswered: Vec<_> = confirmations.iterate_unanswered().collect();
         if unanswered.is_empty() {
@@ -127,7 +188,7 @@ impl Shard {
 
     /// Returns the stripes of the submission that this node holds durably, under an epoch at least as new as the
     /// request's. Under an older one it might be about to release them.
-    pub(crate) async fn confirm_chunks(&self, request: ConfirmRequest) -> Result<BTreeSet<StripeIndex>, ApiError> {
+    pub(crate) async fn confirm_chunks(&self, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {
         let find_manifest = |ledger: &Ledger| {
             let record = ledger.get_submission(&request.submission)?;
             let is_current = ledger.get_placement().epoch >= request.placement_epoch;
@@ -146,7 +207,13 @@ impl Shard {
                 tracing::debug!(%error, "the site has to upload a chunk again");
             }
         });
-        let _ = tokio::time::timeout(FETCH_TIMEOUT, fetches).await;
-        Ok(blobs.iter().filter(|blob| self.store.contains(&blob.get_key())).map(|blob| blob.stripe).collect())
+        let unmeasured_chunks: Vec<_> = Chunk::iterate_held(request.submission, &manifest, &held_stripes)
+            .filter(|chunk| request.stripes_to_measure.contains(&chunk.get_info().stripe))
+            .collect();
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let _ = timeout_at(deadline, fetches).await;
+        let _ = timeout_at(deadline, self.measure_chunks(unmeasured_chunks)).await;
+        let stripes = blobs.iter().filter(|blob| self.store.contains(&blob.get_key())).map(|blob| blob.stripe);
+        Ok(ChunkReport { stripes: stripes.collect(), magnitudes: self.magnitudes.list_chunks(request.submission) })
     }
 }

@@ -1,59 +1,60 @@
-//! The largest delta of each submission, by which operators find a site that trains unlike the others.
+//! The magnitudes of this node's chunks of pending submissions, which their commits need.
 //!
-//! Validation computes the value anyway. It is kept in memory only, so it is a lower bound once every replica of a
-//! stripe has restarted. No result of a round depends on it.
+//! Validation computes them. They are kept in memory only, and computed again from a stored chunk on request.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use moefed_ledger::Ledger;
-use moefed_protocol::{NodeId, SubmissionId, Version};
+use moefed_merge::{ChunkMagnitude, DeltaLimits, validate_chunk};
+use moefed_platform::process::get_core_count;
+use moefed_protocol::{ApiError, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 
 use crate::Shard;
-use crate::peer_api::REPORT_MAGNITUDES;
+use crate::chunk::Chunk;
+use crate::ledger_view::get_layout;
 
-const REPORT_TIMEOUT: Duration = Duration::from_millis(700);
-
-type MagnitudeTable = BTreeMap<SubmissionId, f32>;
+pub(crate) type ChunkMagnitudes = BTreeMap<StripeIndex, ChunkMagnitude>;
 
 #[derive(Default)]
-pub(crate) struct Magnitudes(Mutex<MagnitudeTable>);
-
-fn raise_magnitude(table: &mut MagnitudeTable, submission: SubmissionId, magnitude: f32) {
-    let largest = table.entry(submission).or_default();
-    *largest = largest.max(magnitude);
-}
+pub(crate) struct Magnitudes(Mutex<BTreeMap<SubmissionId, ChunkMagnitudes>>);
 
 impl Magnitudes {
-    pub fn record_chunk(&self, submission: SubmissionId, magnitude: f32) {
-        raise_magnitude(&mut self.0.lock(), submission, magnitude);
+    pub fn record_chunk(&self, submission: SubmissionId, stripe: StripeIndex, magnitude: ChunkMagnitude) {
+        self.0.lock().entry(submission).or_default().insert(stripe, magnitude);
     }
 
-    pub fn remove_released(&self, ledger: &Ledger) {
-        self.0.lock().retain(|submission, _| ledger.get_submission(submission).is_some());
+    pub fn list_chunks(&self, submission: SubmissionId) -> ChunkMagnitudes {
+        self.0.lock().get(&submission).cloned().unwrap_or_default()
     }
 
-    pub fn select_round(&self, ledger: &Ledger, round: Version) -> MagnitudeTable {
-        let table = self.0.lock();
-        let submissions = ledger.get_round(round).into_iter().flat_map(|round| &round.submissions);
-        submissions.filter_map(|submission| Some((*submission, *table.get(submission)?))).collect()
+    pub fn retain_pending(&self, ledger: &Ledger) {
+        self.0.lock().retain(|id, _| ledger.get_submission(id).is_some_and(|record| record.round.is_none()));
     }
 }
 
 impl Shard {
-    /// Returns the largest absolute delta of each submission of `round`, as far as the nodes that answer know it.
-    pub async fn collect_magnitudes(&self, round: Version) -> BTreeMap<SubmissionId, f32> {
-        let nodes: Vec<NodeId> = self.ledger.read(|ledger| ledger.iterate_nodes().map(|node| node.spec.id).collect());
-        let request_report = |node| {
-            tokio::time::timeout(REPORT_TIMEOUT, self.call_replica::<MagnitudeTable>(node, REPORT_MAGNITUDES, &round))
+    /// Records the magnitudes of chunks that this process did not validate.
+    pub(crate) fn measure_chunks(&self, chunks: Vec<Chunk>) -> BoxFuture<'_, ()> {
+        let measure = move |chunk: Chunk| async move {
+            if let Err(error) = self.measure_chunk(&chunk).await {
+                tracing::debug!(%error, "cannot measure a chunk");
+            }
         };
-        let mut table = MagnitudeTable::new();
-        for report in join_all(nodes.into_iter().map(request_report)).await {
-            let Ok(Ok(report)) = report else { continue };
-            report.into_iter().for_each(|(submission, magnitude)| raise_magnitude(&mut table, submission, magnitude));
-        }
-        table
+        stream::iter(chunks).for_each_concurrent(get_core_count(), measure).boxed()
+    }
+
+    async fn measure_chunk(&self, chunk: &Chunk) -> Result<(), ApiError> {
+        let (layout, stripe) = (self.ledger.read(get_layout), chunk.get_info().stripe);
+        let measure = {
+            let layout = layout.clone();
+            move |deltas: &[f32]| validate_chunk(&layout, stripe, deltas, DeltaLimits::default())
+        };
+        let encoded = self.blobs.load_chunk(chunk).await?;
+        let magnitude = chunk.decode_deltas(encoded, &layout, &self.blobs, measure).await??;
+        self.magnitudes.record_chunk(chunk.submission, stripe, magnitude);
+        Ok(())
     }
 }

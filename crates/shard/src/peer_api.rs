@@ -14,9 +14,10 @@ use serde::de::DeserializeOwned;
 use crate::Shard;
 use crate::blobs::BlobId;
 
+/// The form of [`REPORT_CHUNKS`] at feature level 1, whose response has no magnitudes.
 pub(crate) const CONFIRM_CHUNKS: &str = "confirm-chunks";
+pub(crate) const REPORT_CHUNKS: &str = "report-chunks";
 pub(crate) const REPORT_HASHES: &str = "report-hashes";
-pub(crate) const REPORT_MAGNITUDES: &str = "report-magnitudes";
 pub(crate) const ENCODE_WEIGHTS: &str = "encode-weights";
 
 pub(crate) fn format_store_operation(blob: BlobId) -> String {
@@ -59,12 +60,9 @@ impl Shard {
                 let data = self.store.get(&blob.get_key()).await.map(|data| self.attach_cache_reservation(data));
                 data.ok_or_else(|| ApiError::unavailable(format!("no reachable replica holds {blob}")))
             }
-            [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode_body(&body)?).await?).into()),
+            [CONFIRM_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode_body(&body)?).await?.stripes).into()),
+            [REPORT_CHUNKS] => Ok(encode_message(&self.confirm_chunks(decode_body(&body)?).await?).into()),
             [REPORT_HASHES] => Ok(encode_message(&self.report_hashes(decode_body(&body)?).await?).into()),
-            [REPORT_MAGNITUDES] => {
-                let round = decode_body(&body)?;
-                Ok(encode_message(&self.ledger.read(|ledger| self.magnitudes.select_round(ledger, round))).into())
-            }
             [ENCODE_WEIGHTS] => self.serve_forwarded_download(decode_body(&body)?).await,
             _ => {
                 Err(ApiError::new(ErrorCode::NotFound, format!("unknown shard operation {}", quote_excerpt(operation))))

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_ledger::Ledger;
+use moefed_merge::{BaseGroup, group_by_base};
 use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
 use moefed_protocol::{ApiError, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, Version};
 use serde::{Deserialize, Serialize};
@@ -187,12 +188,13 @@ impl Shard {
     ) -> Result<(Hash, Weights), ApiError> {
         let base_version = round.get_previous().expect("round numbers start at 1");
         let base = self.blobs.load_version_weights(stripe, base_version).await?;
+        let base_groups = Arc::new(self.load_base_groups(layout, stripe, round, &target).await?);
         let target = Arc::new(target);
         loop {
             self.reconcile_sum(layout, &sum, round, &target).await?;
-            let (sum, target, base) = (sum.clone(), target.clone(), base.clone());
+            let (sum, target, base, base_groups) = (sum.clone(), target.clone(), base.clone(), base_groups.clone());
             let result = run_sized_compute(4 * base.len(), move || {
-                let weights = sum.lock().compute_weights(round, &target, &base)?;
+                let weights = sum.lock().compute_weights(round, &target, &base, &base_groups)?;
                 Some((Hash::compute(bytemuck::cast_slice(&weights)), Weights::from_values(weights)))
             });
             // `None` means that an upload which began before the close has added its chunk meanwhile.
@@ -200,6 +202,27 @@ impl Shard {
                 return Ok(result);
             }
         }
+    }
+
+    /// Loads the base versions that the statistics of `stripe` need.
+    async fn load_base_groups(
+        &self,
+        layout: &ModelLayout,
+        stripe: StripeIndex,
+        round: Version,
+        target: &ChunkSet,
+    ) -> Result<Vec<BaseGroup>, ApiError> {
+        let rule = self.ledger.read(|ledger| ledger.get_round(round).map(|round| (round.policy, round.feature_level)));
+        let (policy, feature_level) =
+            rule.ok_or_else(|| ApiError::unavailable(format!("round {round} is released")))?;
+        let submissions = target.values().map(|chunk| (chunk.manifest.base_version, chunk.get_capped_tokens(&policy)));
+        let tokens_by_base = group_by_base(layout.get_stripe(stripe), feature_level, submissions);
+        let mut groups = Vec::new();
+        for (version, tokens) in tokens_by_base {
+            groups
+                .push(BaseGroup { weights: self.blobs.load_version_weights(stripe, version).await?.to_vec(), tokens });
+        }
+        Ok(groups)
     }
 
     /// Restores published weights that no replica holds, from the previous version and the round's chunks.

@@ -28,7 +28,7 @@ impl Shard {
                 settled_revisions = revisions;
             }
             self.ledger.read(|ledger| {
-                self.magnitudes.remove_released(ledger);
+                self.magnitudes.retain_pending(ledger);
                 self.blobs.cache.retain_keys(|key| self.is_expected(ledger, key));
             });
             self.store.reclaim().await;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use moefed_merge::count_other_tokens;
 use moefed_platform::process::get_core_count;
 use moefed_protocol::{ApiError, ModelLayout, StripeIndex, Version};
 
@@ -38,8 +39,12 @@ impl Shard {
             Some((get_layout(ledger), policy, HeldStripes::new(ledger, self.node_id), manifests))
         })?;
         let mut targets = BTreeMap::<_, ChunkSet>::new();
-        for (submission, manifest) in &manifests {
-            for chunk in Chunk::iterate_held(*submission, manifest, &held_stripes) {
+        let feature_level = self.ledger.read(|ledger| Some(ledger.get_round(round)?.feature_level))?;
+        let counts = manifests.iter().map(|(_, manifest)| (manifest.site.as_str(), &manifest.tokens));
+        let other_token_counts = count_other_tokens(counts, &policy, feature_level);
+        for ((submission, manifest), other_token_count) in manifests.iter().zip(other_token_counts) {
+            for mut chunk in Chunk::iterate_held(*submission, manifest, &held_stripes) {
+                chunk.other_token_count = other_token_count;
                 targets.entry(chunk.get_info().stripe).or_default().insert(*submission, chunk);
             }
         }
@@ -86,6 +91,7 @@ impl Shard {
             let is_held = ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id);
             added_chunks.retain(|submission, _| is_held && ledger.get_submission(submission).is_some());
         });
+        added_chunks.retain(|submission, _| !target.contains_key(submission));
         target.append(&mut added_chunks);
         if let Err(error) = self.reconcile_sum(layout, &sum, round, &target).await {
             tracing::debug!(%error, %stripe, "cannot update a running sum yet");

@@ -2,18 +2,24 @@
 //!
 //! A sum and its set change under one lock, and weights are computed only when the set equals the round's. Adding a
 //! chunk on arrival is therefore speculative, to save time at the close: a chunk outside the round is subtracted.
+//! A chunk is subtracted and added again if another submission of its site changes its counts under the token cap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
-use moefed_merge::StripeSum;
+use moefed_merge::{BaseGroup, StripeSum};
 use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex, SubmissionId, Version};
 use parking_lot::Mutex;
 
 use crate::chunk::Chunk;
 
 pub(crate) type ChunkSet = BTreeMap<SubmissionId, Chunk>;
+
+/// Returns whether `chunks` has `chunk` with the same counts.
+fn contains_chunk(chunks: &ChunkSet, chunk: &Chunk) -> bool {
+    chunks.get(&chunk.submission).is_some_and(|member| member.other_token_count == chunk.other_token_count)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SumRound {
@@ -53,7 +59,11 @@ impl RunningSum {
 
     /// Does nothing if the sum has moved to another round, or if the operation has been applied already.
     pub fn apply_operation(&mut self, round: Version, operation: Operation, chunk: Chunk, deltas: &[f32]) {
-        if round != self.round.round || self.chunks.contains_key(&chunk.submission) == (operation == Operation::Add) {
+        let is_applied = match operation {
+            Operation::Add => contains_chunk(&self.chunks, &chunk),
+            Operation::Subtract => !self.chunks.contains_key(&chunk.submission),
+        };
+        if round != self.round.round || is_applied {
             return;
         }
         let previous_bytes = self.get_allocated_bytes();
@@ -64,15 +74,12 @@ impl RunningSum {
             }
             sum => sum.get_or_insert_with(|| StripeSum::new(&self.layout, self.stripe, self.round.policy)),
         };
-        match operation {
-            Operation::Add => {
-                sum.add(&chunk.manifest.tokens, deltas);
-                self.chunks.insert(chunk.submission, chunk);
-            }
-            Operation::Subtract => {
-                sum.subtract(&chunk.manifest.tokens, deltas);
-                self.chunks.remove(&chunk.submission);
-            }
+        if let Some(added_chunk) = self.chunks.remove(&chunk.submission) {
+            sum.subtract(&added_chunk.get_capped_tokens(&self.round.policy), deltas);
+        }
+        if operation == Operation::Add {
+            sum.add(&chunk.get_capped_tokens(&self.round.policy), deltas);
+            self.chunks.insert(chunk.submission, chunk);
         }
         // The addition wraps too, so this also subtracts when a sum becomes narrow again.
         self.total_allocated_bytes.fetch_add(sum.get_allocated_bytes().wrapping_sub(previous_bytes), Ordering::Relaxed);
@@ -84,16 +91,14 @@ impl RunningSum {
 
     /// Returns the operations after which the sum contains `target`, starting from zero if that takes fewer.
     pub fn plan_operations(&mut self, target: &ChunkSet) -> Vec<(Operation, Chunk)> {
-        let list_difference = |left: &ChunkSet, right: &ChunkSet, operation| -> Vec<_> {
-            let chunks = left.values().filter(|chunk| !right.contains_key(&chunk.submission));
-            chunks.map(|chunk| (operation, chunk.clone())).collect()
-        };
-        let mut operations = list_difference(&self.chunks, target, Operation::Subtract);
+        let surplus_chunks = self.chunks.values().filter(|chunk| !target.contains_key(&chunk.submission));
+        let mut operations: Vec<_> = surplus_chunks.map(|chunk| (Operation::Subtract, chunk.clone())).collect();
         if 2 * operations.len() >= self.chunks.len() {
             operations.clear();
             self.clear();
         }
-        operations.extend(list_difference(target, &self.chunks, Operation::Add));
+        let missing_chunks = target.values().filter(|chunk| !contains_chunk(&self.chunks, chunk));
+        operations.extend(missing_chunks.map(|chunk| (Operation::Add, chunk.clone())));
         operations
     }
 
@@ -102,9 +107,20 @@ impl RunningSum {
     }
 
     /// Returns `None` unless the sum contains exactly the chunks of `target`, which is not empty.
-    pub fn compute_weights(&self, round: Version, target: &ChunkSet, base: &[f32]) -> Option<Vec<f32>> {
-        let is_exact = round == self.round.round && self.chunks.keys().eq(target.keys());
-        self.sum.as_ref().filter(|_| is_exact).map(|sum| sum.compute_weights(base))
+    pub fn compute_weights(
+        &self,
+        round: Version,
+        target: &ChunkSet,
+        previous: &[f32],
+        bases: &[BaseGroup],
+    ) -> Option<Vec<f32>> {
+        let is_exact = round == self.round.round
+            && self.chunks.len() == target.len()
+            && target.values().all(|chunk| contains_chunk(&self.chunks, chunk));
+        let sum = self.sum.as_ref().filter(|_| is_exact)?;
+        let mut weights = sum.compute_weights(previous);
+        sum.write_statistics(&mut weights, bases);
+        Some(weights)
     }
 }
 

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_ledger::Ledger;
+use moefed_merge::{DeltaLimits, validate_chunk};
 use moefed_platform::Lane;
 use moefed_platform::process::spawn;
-use moefed_protocol::{
-    ApiError, ErrorCode, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement, SubmissionId, Version,
-};
+use moefed_protocol::{ApiError, ErrorCode, Hash, NodeId, StripeIndex, StripePlacement, SubmissionId, Version};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -37,28 +36,15 @@ struct Arrival {
     chunk: Chunk,
     /// The round that the submission is in or, while it is pending, is expected to be in.
     round: Version,
-    max_abs_delta: f32,
+    limits: DeltaLimits,
 }
 
 fn find_arrival(ledger: &Ledger, submission: SubmissionId, stripe: StripeIndex) -> Option<Result<Arrival, ApiError>> {
     let record = ledger.get_submission(&submission)?;
     let round = record.round.unwrap_or(ledger.get_open_round());
     let chunk = Chunk::find(submission, record.manifest.clone(), stripe);
-    Some(chunk.map(|chunk| Arrival { chunk, round, max_abs_delta: record.max_abs_delta }))
-}
-
-/// Returns the largest magnitude in `deltas`.
-fn validate_deltas(layout: &ModelLayout, stripe: StripeIndex, deltas: &[f32], limit: f32) -> Result<f32, ApiError> {
-    match moefed_merge::check_deltas(deltas, limit) {
-        Ok(magnitude) => Ok(magnitude),
-        Err(position) => {
-            let (tensor, offset) = layout.locate_parameter(stripe, position);
-            Err(ApiError::invalid_input(format!(
-                "element {offset} of tensor {} is {}, expected a finite delta with a magnitude below {limit}",
-                tensor.name, deltas[position]
-            )))
-        }
-    }
+    let limits = DeltaLimits::new(record.max_abs_delta, ledger.get_feature_level());
+    Some(chunk.map(|chunk| Arrival { chunk, round, limits }))
 }
 
 impl Shard {
@@ -202,7 +188,7 @@ impl Shard {
             self.ledger.wait_for_entry("the weights", find_weights).await?;
             return self.blobs.put_blob(blob, data).await;
         };
-        let Arrival { chunk, round, max_abs_delta } = self
+        let Arrival { chunk, round, limits } = self
             .ledger
             .wait_for_entry("the submission", |ledger| find_arrival(ledger, submission, blob.stripe))
             .await??;
@@ -210,13 +196,13 @@ impl Shard {
         let validate_and_add = {
             let (layout, chunk, sums) = (layout.clone(), chunk.clone(), self.sums.clone());
             move |deltas: &[f32]| {
-                let magnitude = validate_deltas(&layout, blob.stripe, deltas, max_abs_delta)?;
+                let magnitude = validate_chunk(&layout, blob.stripe, deltas, limits)?;
                 Ok::<_, ApiError>((magnitude, sums.add_on_arrival(&layout, round, chunk, deltas)))
             }
         };
         let _arrival_guard = self.blobs.arriving_chunks.insert_chunk(blob, data.clone());
         let (magnitude, is_added) = chunk.decode_deltas(data.clone(), &layout, &self.blobs, validate_and_add).await??;
-        self.magnitudes.record_chunk(submission, magnitude);
+        self.magnitudes.record_chunk(submission, blob.stripe, magnitude);
         self.reporter.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.blobs.put_blob(blob, data).await?;
         if !is_added {

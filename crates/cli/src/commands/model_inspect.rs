@@ -26,6 +26,7 @@ pub struct InspectCommand {
 struct TensorReport<'a> {
     #[serde(flatten)]
     tensor: &'a TensorInfo,
+    is_statistic: bool,
     stored_bytes: u64,
     reason: &'a str,
 }
@@ -60,6 +61,7 @@ fn build_report(Inspection { layout, layers, reasons }: &Inspection) -> ModelRep
     let expert_bytes = || layout.iterate_experts().map(|expert| count_group_bytes(layout, Group::Expert(expert)));
     let tensors = layout.get_tensors().iter().zip(reasons).map(|(tensor, reason)| TensorReport {
         tensor,
+        is_statistic: layout.get_spec().find_statistic(tensor).is_some(),
         stored_bytes: tensor.get_element_count() * tensor.dtype.get_element_bytes(),
         reason,
     });
@@ -88,14 +90,14 @@ fn describe_role(tensor: &TensorInfo) -> String {
 }
 
 fn format_report(report: &ModelReport<'_>) -> String {
-    let tensor_rows = report.tensors.iter().map(|TensorReport { tensor, stored_bytes, reason }| {
+    let tensor_rows = report.tensors.iter().map(|TensorReport { tensor, is_statistic, stored_bytes, reason }| {
         let (name, shape) = (tensor.name.escape_debug().to_string(), format!("{:?}", tensor.shape));
         [
             name,
             format_variant(tensor.dtype),
             shape,
             format_bytes(*stored_bytes),
-            describe_role(tensor),
+            describe_role(tensor) + if *is_statistic { ", statistic" } else { "" },
             (*reason).into(),
         ]
     });

@@ -1,6 +1,6 @@
 //! `moefed settings`: the cluster-wide settings and the merge policy.
 
-use std::num::ParseIntError;
+use std::num::{ParseFloatError, ParseIntError};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -38,7 +38,7 @@ pub struct SettingsOptions {
     /// Whether a router row is merged like its expert or by total tokens
     #[arg(long, value_parser = PossibleValuesParser::new(["per_row", "total"]).map(parse_gate_weighting))]
     gate_weighting: Option<GateWeighting>,
-    /// Scale down the counts of a submission whose total exceeds this value
+    /// Scale down the counts of a site whose total in a round exceeds this value
     #[arg(long, value_name = "TOKENS|off", value_parser = parse_token_cap)]
     site_token_cap: Option<TokenCap>,
     /// How many versions a base may be out of date and still be deferred
@@ -53,6 +53,12 @@ pub struct SettingsOptions {
     /// A delta's magnitude must be below this value
     #[arg(long, value_name = "NUMBER")]
     max_abs_delta: Option<f32>,
+    /// Refuse a submission whose total count exceeds the largest recent one by more than this factor
+    #[arg(long, value_name = "FACTOR|off", value_parser = parse_outlier_factor)]
+    outlier_count_factor: Option<f64>,
+    /// Refuse a submission whose deltas' RMS exceeds the largest recent one by more than this factor
+    #[arg(long, value_name = "FACTOR|off", value_parser = parse_outlier_factor)]
+    outlier_rms_factor: Option<f64>,
     /// How long a node stays down before others take over its stripes
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     replace_node_after: Option<Duration>,
@@ -63,6 +69,10 @@ struct TokenCap(Option<u64>);
 
 fn parse_token_cap(text: &str) -> Result<TokenCap, ParseIntError> {
     (text != "off").then(|| text.parse()).transpose().map(TokenCap)
+}
+
+fn parse_outlier_factor(text: &str) -> Result<f64, ParseFloatError> {
+    if text == "off" { Ok(0.0) } else { text.parse() }
 }
 
 fn parse_gate_weighting(text: String) -> GateWeighting {
@@ -80,9 +90,10 @@ impl SettingsOptions {
             max_staleness: self.max_staleness.unwrap_or(current.max_staleness),
             retained_rounds: self.retained_rounds.unwrap_or(current.retained_rounds),
             max_token_count: self.max_token_count.unwrap_or(current.max_token_count),
+            outlier_count_factor: self.outlier_count_factor.or(current.outlier_count_factor),
+            outlier_rms_factor: self.outlier_rms_factor.or(current.outlier_rms_factor),
             max_abs_delta: self.max_abs_delta.unwrap_or(current.max_abs_delta),
             replace_node_after: self.replace_node_after.unwrap_or(current.replace_node_after),
-            ..current
         };
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         Ok(settings)

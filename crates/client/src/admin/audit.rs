@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use moefed_merge::{AuditSum, apply_token_cap};
+use moefed_merge::{AuditSum, BaseGroup, DeltaLimits, group_by_base, list_capped_tokens, validate_chunk};
 use moefed_platform::process::run_compute;
 use moefed_protocol::api::WeightsFormat;
-use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
-use moefed_protocol::{ExpertIndex, Hash, Manifest, ModelLayout, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ExpertIndex, Hash, Manifest, ModelLayout, StripeIndex, SubmissionId, TokenCounts, Version};
 use serde::Serialize;
 
 use super::{Admin, require_token};
@@ -60,6 +59,8 @@ pub(super) struct RoundReader {
     pub record: RoundRecord,
     /// One for each contribution of the record.
     pub manifests: Vec<Manifest>,
+    /// The counts that weight each contribution.
+    capped_tokens: Vec<TokenCounts>,
     /// The stripe hashes of the round's version and of every version that it depends on.
     hashes: BTreeMap<Version, Vec<Hash>>,
 }
@@ -89,7 +90,8 @@ impl Admin {
                 }
             }
         }
-        Ok(RoundReader { connection, layout: self.get_layout().await?, record, manifests, hashes })
+        let capped_tokens = list_capped_tokens(&record);
+        Ok(RoundReader { connection, layout: self.get_layout().await?, record, manifests, capped_tokens, hashes })
     }
 
     /// Recomputes `version`, whose chunks must still be retained, and compares it with what was published.
@@ -134,8 +136,8 @@ async fn fetch_submission_manifest(connection: &Arc<Connection>, id: SubmissionI
 
 fn compute_shares(record: &RoundRecord) -> Vec<ExpertShares> {
     let mut experts = BTreeMap::<ExpertIndex, Vec<SiteShare>>::new();
-    for contribution in &record.contributions {
-        for (expert, token_count) in apply_token_cap(&contribution.tokens, &record.policy) {
+    for (contribution, tokens) in record.contributions.iter().zip(list_capped_tokens(record)) {
+        for (expert, token_count) in tokens.0 {
             let (site, submission_id) = (contribution.site.clone(), contribution.submission_id);
             experts.entry(expert).or_default().push(SiteShare { site, submission_id, token_count, share: 0.0 });
         }
@@ -174,7 +176,9 @@ impl RoundReader {
             mismatches.push("the round's record has another version hash than the published stripes".into());
         }
         for (contribution, manifest) in self.record.contributions.iter().zip(&self.manifests) {
-            if (&contribution.site, &contribution.tokens) != (&manifest.site, &manifest.tokens) {
+            if (&contribution.site, contribution.base_version, &contribution.tokens)
+                != (&manifest.site, manifest.base_version, &manifest.tokens)
+            {
                 mismatches
                     .push(format!("the record and the manifest of submission {} differ", contribution.submission_id));
             }
@@ -187,6 +191,19 @@ impl RoundReader {
         Ok(Arc::new(key.download_weights(&self.connection, &self.layout, version).await?.0))
     }
 
+    /// Returns `stripe` in `version`. `previous` is the stripe in the previous version, which is usually the same.
+    pub async fn load_base(
+        &self,
+        version: Version,
+        stripe: StripeIndex,
+        previous: &Arc<Vec<f32>>,
+    ) -> Result<Arc<Vec<f32>>> {
+        if self.get_hash(version, stripe) == self.get_hash(self.get_previous_version(), stripe) {
+            return Ok(previous.clone());
+        }
+        self.download_weights(version, stripe).await
+    }
+
     /// Returns the decoded deltas of manifest `index` for `stripe`. `previous` is the stripe in the previous version.
     pub async fn download_deltas(
         &self,
@@ -197,14 +214,12 @@ impl RoundReader {
         let (id, manifest) = (self.record.contributions[index].submission_id, &self.manifests[index]);
         let request = Request::get(format!("/v1/submissions/{id}/chunks/{stripe}")).with_stripe(stripe);
         let encoded = self.connection.send_request(&request).await?;
-        let is_base_previous =
-            self.get_hash(manifest.base_version, stripe) == self.get_hash(self.get_previous_version(), stripe);
         let base = match moefed_codec::requires_base(&encoded) {
             false => None,
-            true if is_base_previous => Some(previous.clone()),
-            true => Some(self.download_weights(manifest.base_version, stripe).await?),
+            true => Some(self.load_base(manifest.base_version, stripe, previous).await?),
         };
         let (expected_hash, parameter_count) = (manifest.find_chunk(stripe).map(|chunk| chunk.hash), previous.len());
+        let layout = self.layout.clone();
         let decode = move || {
             if Some(Hash::compute(&encoded)) != expected_hash {
                 return Err("it does not have the manifest's hash".to_string());
@@ -212,10 +227,8 @@ impl RoundReader {
             let mut deltas = vec![0.0; parameter_count];
             let base = base.as_deref().map(Vec::as_slice);
             moefed_codec::decode_delta(&encoded, base, &mut deltas).map_err(|error| error.to_string())?;
-            match moefed_merge::find_invalid_delta(&deltas, MAX_ABS_DELTA) {
-                Some(position) => Err(format!("delta {position} is {}", deltas[position])),
-                None => Ok(deltas),
-            }
+            validate_chunk(&layout, stripe, &deltas, DeltaLimits::default()).map_err(|error| error.message)?;
+            Ok(deltas)
         };
         let build_error = |cause| ClientError::InvalidResponse(format!("chunk {stripe} of submission {id}: {cause}"));
         run_compute(decode).await.map_err(build_error)
@@ -231,13 +244,26 @@ impl RoundReader {
         for batch in contributors.chunks(CHUNK_CONCURRENCY) {
             let downloads: Vec<_> = batch.iter().map(|index| self.download_deltas(*index, stripe, &previous)).collect();
             let deltas = futures::future::try_join_all(downloads).await?;
-            let tokens: Vec<_> = batch.iter().map(|index| self.manifests[*index].tokens.clone()).collect();
+            let tokens: Vec<_> = batch.iter().map(|index| self.capped_tokens[*index].clone()).collect();
             let add_batch = move || {
                 tokens.iter().zip(&deltas).for_each(|(tokens, deltas)| sum.add(tokens, deltas));
                 sum
             };
             sum = run_compute(add_batch).await;
         }
-        Ok(run_compute(move || compute_weights_hash(&sum.compute_weights(&previous))).await)
+        let submissions = contributors
+            .into_iter()
+            .map(|index| (self.manifests[index].base_version, self.capped_tokens[index].clone()));
+        let tokens_by_base = group_by_base(self.layout.get_stripe(stripe), self.record.feature_level, submissions);
+        let mut bases = Vec::new();
+        for (version, tokens) in tokens_by_base {
+            bases.push(BaseGroup { weights: self.load_base(version, stripe, &previous).await?.to_vec(), tokens });
+        }
+        let compute_hash = move || {
+            let mut weights = sum.compute_weights(&previous);
+            sum.write_statistics(&mut weights, &bases);
+            compute_weights_hash(&weights)
+        };
+        Ok(run_compute(compute_hash).await)
     }
 }

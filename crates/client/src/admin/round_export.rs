@@ -1,12 +1,14 @@
 //! Exports a round as plain files, so that it can be recomputed without moefed. docs/audit.md defines the format.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::round::Contribution;
-use moefed_protocol::{ExpertIndex, Group, MergePolicy, StripeIndex, Version};
+use moefed_protocol::tensor::Statistic;
+use moefed_protocol::{ExpertIndex, FeatureLevel, Group, MergePolicy, StripeIndex, Version};
 use serde::Serialize;
 
 use super::Admin;
@@ -14,12 +16,13 @@ use super::audit::RoundReader;
 use crate::stripe_io::map_stripes;
 use crate::{ClientError, Result};
 
-const EXPORT_FORMAT: u32 = 1;
+const EXPORT_FORMAT: u32 = 2;
 
 #[derive(Serialize)]
 struct RoundDescription<'a> {
     format: u32,
     version: Version,
+    feature_level: FeatureLevel,
     policy: MergePolicy,
     contributions: &'a [Contribution],
     stripes: Vec<StripeDescription<'a>>,
@@ -40,6 +43,7 @@ struct SliceDescription<'a> {
     start: usize,
     end: usize,
     router_row: Option<ExpertIndex>,
+    statistic: Option<Statistic>,
 }
 
 fn describe_round<'a>(reader: &'a RoundReader, stripes: &[StripeIndex]) -> RoundDescription<'a> {
@@ -51,6 +55,7 @@ fn describe_round<'a>(reader: &'a RoundReader, stripes: &[StripeIndex]) -> Round
             start: slice.stripe_range.start,
             end: slice.stripe_range.end,
             router_row: slice.router_row,
+            statistic: slice.statistic,
         });
         let expert = if let Group::Expert(expert) = stripe.group { Some(expert) } else { None };
         StripeDescription { index: *index, expert, slices: slices.collect() }
@@ -58,6 +63,7 @@ fn describe_round<'a>(reader: &'a RoundReader, stripes: &[StripeIndex]) -> Round
     RoundDescription {
         format: EXPORT_FORMAT,
         version: reader.record.round,
+        feature_level: reader.record.feature_level,
         policy: reader.record.policy,
         contributions: &reader.record.contributions,
         stripes: stripes.iter().map(describe_stripe).collect(),
@@ -67,6 +73,7 @@ fn describe_round<'a>(reader: &'a RoundReader, stripes: &[StripeIndex]) -> Round
 impl Admin {
     /// Writes `round.json` and one file for each stripe that the round changed to `output_directory`. A stripe's file
     /// holds rows of little-endian f32: the previous weights, the published weights, then each contributor's deltas.
+    /// A stripe with a statistic also has one file for each base version of its contributors.
     pub async fn export_round(
         &self,
         version: Version,
@@ -103,8 +110,8 @@ async fn export_stripe(
     output_directory: &Path,
 ) -> Result<()> {
     let path = output_directory.join(format!("stripe-{stripe}.f32"));
-    let created_path = path.clone();
-    let file = run_blocking(move || file_system.open(&created_path, OpenMode::Create))
+    let (creator, created_path) = (file_system.clone(), path.clone());
+    let file = run_blocking(move || creator.open(&created_path, OpenMode::Create))
         .await
         .map_err(ClientError::wrap_io(&path))?;
     let write_row = |row: usize, values: Arc<Vec<f32>>| {
@@ -119,6 +126,19 @@ async fn export_stripe(
     write_row(1, reader.download_weights(reader.record.round, stripe).await?).await?;
     for (position, index) in reader.list_contributors(stripe).into_iter().enumerate() {
         write_row(2 + position, Arc::new(reader.download_deltas(index, stripe, &previous).await?)).await?;
+    }
+    if reader.layout.get_stripe(stripe).list_statistic_ranges().is_empty() {
+        return Ok(());
+    }
+    let base_versions: BTreeSet<_> =
+        reader.list_contributors(stripe).into_iter().map(|index| reader.manifests[index].base_version).collect();
+    for version in base_versions {
+        let (base, file_system) = (reader.load_base(version, stripe, &previous).await?, file_system.clone());
+        let path = output_directory.join(format!("stripe-{stripe}-base-{version}.f32"));
+        run_blocking(move || {
+            file_system.write_file_atomically(&path, bytemuck::cast_slice(&base)).map_err(ClientError::wrap_io(&path))
+        })
+        .await?;
     }
     Ok(())
 }

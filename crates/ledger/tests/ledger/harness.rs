@@ -69,6 +69,8 @@ pub struct Harness {
     pub time_ms: u64,
     /// By node id. Nodes beyond the end have 100.
     pub capacity_percents: Vec<u32>,
+    /// The magnitude of the next commits.
+    pub magnitude: Option<Magnitude>,
     counter: u64,
     log: LogRecorder,
 }
@@ -144,6 +146,7 @@ impl Harness {
             id: manifest.compute_id(),
             base_version: manifest.base_version,
             placement_epoch: self.ledger.get_placement().epoch,
+            magnitude: self.magnitude,
         }
     }
 

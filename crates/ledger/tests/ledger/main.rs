@@ -2,6 +2,7 @@
 
 mod administration;
 mod harness;
+mod outliers;
 mod placement;
 mod properties;
 mod recorded_logs;

@@ -156,8 +156,13 @@ fn commit_checked_under_an_older_placement_is_not_acknowledged() {
 fn site_cannot_see_or_commit_the_submission_of_another() {
     let mut harness = Harness::new();
     let id = harness.begin_pending(0, 0).compute_id();
-    let commit =
-        Operation::CommitSubmission { site: "site-1".into(), id, base_version: Version(0), placement_epoch: 0 };
+    let commit = Operation::CommitSubmission {
+        site: "site-1".into(),
+        id,
+        base_version: Version(0),
+        placement_epoch: 0,
+        magnitude: None,
+    };
     assert_eq!(harness.apply(commit), Ok(Outcome::Submission(SubmissionLookup::Unknown)));
 }
 

@@ -136,8 +136,7 @@ pub(super) async fn get_round_activity(
     Path(round): Path<Version>,
 ) -> HttpResult<Json<RoundActivity>> {
     let record = load_round_record(&context, round).await?;
-    let magnitudes = context.shard.collect_magnitudes(round).await;
-    Ok(Json(context.ledger.read(|ledger| build_activity(ledger, &record, &magnitudes))))
+    Ok(Json(context.ledger.read(|ledger| build_activity(ledger, &record))))
 }
 
 async fn load_round_record(context: &NodeContext, round: Version) -> Result<RoundRecord, ApiError> {

@@ -113,6 +113,9 @@ impl<'a> Submission<'a> {
         self.context.metrics.record_verdict(receipt.status);
         let (verdict, reason, round) = (receipt.status, receipt.reason, receipt.round.map(|round| round.0));
         tracing::info!(site = self.site, submission = %self.id, ?verdict, ?reason, round, "submission decided");
+        if let Some(outlier) = &receipt.outlier {
+            tracing::warn!(site = self.site, submission = %self.id, %outlier, "refused an outlier");
+        }
     }
 
     async fn begin_submission(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
@@ -166,13 +169,14 @@ impl<'a> Submission<'a> {
             self.context.ledger.wait_for_barrier().await?;
         }
         for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
-            let placement_epoch = match self.resolve_lookup(self.look_up_state()).await? {
-                Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability.placement_epoch,
+            let Durability { placement_epoch, magnitude, .. } = match self.resolve_lookup(self.look_up_state()).await? {
+                Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability,
                 progress => return Ok(progress),
             };
             let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
-            if let Some(lookup) =
-                self.propose_operation(Operation::CommitSubmission { site, id, base_version, placement_epoch }).await?
+            if let Some(lookup) = self
+                .propose_operation(Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude })
+                .await?
             {
                 return self.resolve_lookup(lookup).await;
             }

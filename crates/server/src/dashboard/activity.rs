@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_ledger::Ledger;
-use moefed_merge::apply_token_cap;
+use moefed_merge::list_capped_tokens;
 use moefed_protocol::admin::Account;
 use moefed_protocol::admin::{AccountState, Role};
 use moefed_protocol::round::{Contribution, RoundRecord};
-use moefed_protocol::{RefusalReason, SubmissionId, Version};
+use moefed_protocol::{RefusalReason, TokenCounts, Version};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -39,7 +39,7 @@ struct SiteActivity {
     expert_count: usize,
     token_count: u64,
     encoded_bytes: u64,
-    /// The largest absolute delta. Absent once the round's chunks are released or their nodes have restarted.
+    /// The largest absolute delta. Absent for a submission that was committed at feature level 1.
     largest_delta: Option<f32>,
     is_outlier: bool,
 }
@@ -65,22 +65,19 @@ pub(crate) struct RoundActivity {
     outlier_factor: f32,
 }
 
-pub(crate) fn build_activity(
-    ledger: &Ledger,
-    record: &RoundRecord,
-    magnitudes: &BTreeMap<SubmissionId, f32>,
-) -> RoundActivity {
-    let mut contributions_by_site = BTreeMap::<&str, Vec<&Contribution>>::new();
-    for contribution in &record.contributions {
-        contributions_by_site.entry(&contribution.site).or_default().push(contribution);
+pub(crate) fn build_activity(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
+    let mut contributions_by_site = BTreeMap::<&str, (Vec<&Contribution>, Vec<TokenCounts>)>::new();
+    for (contribution, capped_tokens) in record.contributions.iter().zip(list_capped_tokens(record)) {
+        contributions_by_site.entry(&contribution.site).or_default().extend([(contribution, capped_tokens)]);
     }
     let expert_count = ledger.get_layout().map_or(0, |layout| layout.get_expert_count());
     let (mut sites, mut experts) = (Vec::new(), vec![Vec::<Share>::new(); expert_count as usize]);
     for (site_index, account) in ledger.iterate_accounts().filter(|account| account.spec.role == Role::Site).enumerate()
     {
-        let contributions = contributions_by_site.remove(account.spec.name.as_str()).unwrap_or_default();
-        sites.push(summarize_site(ledger, record.round, account, &contributions, magnitudes));
-        for (expert, count) in contributions.iter().flat_map(|entry| apply_token_cap(&entry.tokens, &record.policy)) {
+        let (contributions, capped_tokens) =
+            contributions_by_site.remove(account.spec.name.as_str()).unwrap_or_default();
+        sites.push(summarize_site(ledger, record.round, account, &contributions));
+        for (expert, count) in capped_tokens.into_iter().flat_map(|tokens| tokens.0) {
             let shares = &mut experts[expert.0 as usize];
             match shares.last_mut().filter(|share| share.site_index == site_index) {
                 Some(share) => share.token_count += u64::from(count),
@@ -100,13 +97,7 @@ pub(crate) fn build_activity(
     }
 }
 
-fn summarize_site(
-    ledger: &Ledger,
-    round: Version,
-    account: &Account,
-    contributions: &[&Contribution],
-    magnitudes: &BTreeMap<SubmissionId, f32>,
-) -> SiteActivity {
+fn summarize_site(ledger: &Ledger, round: Version, account: &Account, contributions: &[&Contribution]) -> SiteActivity {
     let (name, is_open) = (&account.spec.name, round == ledger.get_open_round());
     // A refused base can be `u64::MAX`, which has no successor.
     let is_current_base = |base: Version| Some(base) == round.get_previous() || (is_open && base >= round);
@@ -127,15 +118,12 @@ fn summarize_site(
     SiteActivity {
         name: name.clone(),
         state,
+        is_outlier: refusal_reasons.contains(&RefusalReason::Outlier),
         refusal_reasons,
         expert_count: experts.len(),
         token_count: contributions.iter().map(|entry| entry.tokens.get_total()).sum(),
         encoded_bytes: contributions.iter().map(|entry| entry.encoded_bytes).sum(),
-        largest_delta: contributions
-            .iter()
-            .filter_map(|entry| magnitudes.get(&entry.submission_id).copied())
-            .reduce(f32::max),
-        is_outlier: false,
+        largest_delta: contributions.iter().filter_map(|entry| Some(entry.magnitude?.largest_delta)).reduce(f32::max),
     }
 }
 
@@ -147,7 +135,7 @@ fn mark_outliers(sites: &mut [SiteActivity]) -> Option<f32> {
     if magnitudes.len() >= MIN_SITES_FOR_OUTLIERS {
         let usual_range = median / OUTLIER_FACTOR..=median * OUTLIER_FACTOR;
         for site in sites {
-            site.is_outlier = site.largest_delta.is_some_and(|magnitude| !usual_range.contains(&magnitude));
+            site.is_outlier |= site.largest_delta.is_some_and(|magnitude| !usual_range.contains(&magnitude));
         }
     }
     Some(median)

@@ -13,6 +13,7 @@ mod fuzz;
 mod log_index;
 mod membership;
 mod monitoring;
+mod outliers;
 mod overload;
 mod releases;
 mod requests;

@@ -324,6 +324,7 @@ impl Cluster {
             id: submission.id,
             base_version: submission.manifest.base_version,
             placement_epoch: durability.placement_epoch,
+            magnitude: durability.magnitude,
         });
     }
 

@@ -56,12 +56,13 @@ impl Inputs {
                 && prepared.base_version < round
                 && let Some(contributions) = rounds.get_mut(round.0 as usize - 1)
             {
-                let tokens = apply_token_cap(&submission.plan.tokens, policy.site_token_cap);
+                let tokens = submission.plan.tokens.clone();
                 let (base_version, encoding) = (prepared.base_version, prepared.encoding);
                 max_base_age = max_base_age.max(round.0 - base_version.0);
                 contributions.push(Contribution { key: *key, base_version, encoding, tokens });
             }
         }
+        rounds.iter_mut().for_each(|contributions| apply_token_cap(contributions, policy.site_token_cap));
         Self { workload_hash: history.start.workload.compute_hash(), policy, rounds, max_base_age }
     }
 
@@ -70,11 +71,18 @@ impl Inputs {
     }
 }
 
-fn apply_token_cap(tokens: &TokenCounts, cap: Option<u64>) -> TokenCounts {
-    let total = tokens.get_total();
-    let cap = cap.map_or(total, |cap| cap.min(total));
-    let scale_count = |count: u32| (u128::from(count) * u128::from(cap) / u128::from(total)).max(1) as u32;
-    TokenCounts(tokens.0.iter().map(|(expert, count)| (*expert, scale_count(*count))).collect())
+fn apply_token_cap(contributions: &mut [Contribution], cap: Option<u64>) {
+    let mut site_totals = BTreeMap::<_, u64>::new();
+    for contribution in &*contributions {
+        *site_totals.entry(contribution.key.site).or_default() += contribution.tokens.get_total();
+    }
+    for contribution in contributions {
+        let total = site_totals[&contribution.key.site];
+        let cap = cap.map_or(total, |cap| cap.min(total));
+        for count in contribution.tokens.0.values_mut() {
+            *count = (u128::from(*count) * u128::from(cap) / u128::from(total)).max(1) as u32;
+        }
+    }
 }
 
 /// The hashes of some stripes in every version.

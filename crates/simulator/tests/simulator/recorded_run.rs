@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use moefed_merge::StripeSum;
+use moefed_merge::{StripeSum, apply_token_cap};
 use moefed_protocol::round::{Contribution, RoundRecord, compute_version_hash};
 use moefed_protocol::{Encoding, Group, Hash, MergePolicy, Receipt, Settings, SubmissionId, Verdict, Version};
 use moefed_simulator::history::*;
@@ -61,7 +61,7 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
                 generator.fill_shared_update(round, stripe, &mut shared);
                 generator.fill_delta(round, key.site, stripe, base, &shared, &mut delta);
                 for _ in 0..count_additions(key, layout.get_stripe(stripe).group) {
-                    sums[stripe.to_usize()].add(&submission.tokens, &delta);
+                    sums[stripe.to_usize()].add(&apply_token_cap(&submission.tokens, 0, &policy), &delta);
                 }
                 base_hashes.push(hash_weights(base));
                 if cached_hashes.insert((key.site, stripe), hash_weights(base)) != Some(hash_weights(base)) {
@@ -87,6 +87,7 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
                 tokens: submission.tokens.clone(),
                 encoded_bytes: 2_000_000,
                 committed_at_ms: 0,
+                magnitude: None,
             });
         }
         weights = sums.iter().zip(&weights).map(|(sum, base)| sum.compute_weights(base)).collect();
@@ -110,6 +111,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
         round: Some(key.round),
         reason: None,
         original: None,
+        outlier: None,
     };
     let decision = Decision {
         receipt: receipt.clone(),
@@ -147,6 +149,7 @@ fn create_publication(
         closed_at_ms: Some(due_at_ms + 50),
         published_at_ms: Some(due_at_ms + 200),
         deadline_extension_ms: 0,
+        feature_level: moefed_protocol::FeatureLevel::LATEST,
         version_hash: Some(compute_version_hash(&hashes)),
     };
     let observed_at = due_at_ms as f64 / 1000.0 + 0.25;

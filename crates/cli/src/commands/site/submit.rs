@@ -80,6 +80,10 @@ fn describe_receipt(receipt: &Receipt) -> String {
                 "Refused (superseded): this site began two later submissions for version {base}. Finish one of them."
             )
         }
+        (Verdict::Refused, Some(RefusalReason::Outlier)) => format!(
+            "Refused (outlier): {}. Check the training and the counts; if they are right, contact the operator.",
+            format_optional(receipt.outlier.as_ref())
+        ),
         (Verdict::Refused, None) => "Refused.".into(),
     };
     format!("{verdict}\nSubmission id: {}", receipt.submission_id)
