@@ -22,6 +22,8 @@ class TensorPart:
     word_offset: int
     """The position in the group, in 32-bit words."""
     word_count: int
+    first_expert: int | None = None
+    """For a router or a fused tensor, the expert of index 0 on axis 0."""
     is_statistic: bool = False
     """Whether the tensor, such as a running variance, is published as the mean of the sites' base plus delta."""
 
@@ -39,6 +41,7 @@ class Group:
         parts, word_offset = [], 0
         for part in value["parts"]:
             converted = {"shape": tuple(part["shape"]), "role": part["role"]["kind"], "word_offset": word_offset}
+            converted["first_expert"] = part["role"].get("first_expert")
             parts.append(TensorPart(**(part | converted)))
             word_offset += part["word_count"]
         return cls(tuple(parts), tuple(value["stripes"]), word_offset)

@@ -10,6 +10,8 @@ class Status(StrEnum):
     DEFERRED = "deferred"
     """The site missed its round. The submission counts in a later one, at full weight."""
     REFUSED = "refused"
+    WITHHELD = "withheld"
+    """The PyTorch loop had no expert that it could send in this round, and sent nothing."""
 
 
 class RefusalReason(StrEnum):
@@ -59,7 +61,7 @@ class Receipt:
     @property
     def is_acknowledged(self) -> bool:
         """Whether the submission is durable and will be merged exactly once."""
-        return self.status != Status.REFUSED
+        return self.status in (Status.ACCEPTED, Status.DEFERRED)
 
     @property
     def next_step(self) -> str:

@@ -1,6 +1,7 @@
 """The state of the open round."""
 
 import json
+import math
 from dataclasses import dataclass
 from typing import Self
 
@@ -13,9 +14,17 @@ class RoundInfo:
     remaining_seconds: float | None
     """The time until the open round's deadline when the cluster answered; None while rounds are paused."""
     max_token_count: int
+    duration_seconds: float
 
     @classmethod
     def from_json(cls, text: str) -> Self:
         value = json.loads(text)
         remaining_seconds = None if value["remaining_ms"] is None else value["remaining_ms"] / 1000
-        return cls(value["version"], value["open_round"], remaining_seconds, value["settings"]["max_token_count"])
+        max_token_count = value["settings"]["max_token_count"]
+        return cls(value["version"], value["open_round"], remaining_seconds, max_token_count, value["duration_seconds"])
+
+    def get_remaining_seconds(self, round_number: int) -> float:
+        """Return zero if that round has closed, and infinity while rounds are paused."""
+        if self.open_round > round_number:
+            return 0.0
+        return math.inf if self.remaining_seconds is None else self.remaining_seconds

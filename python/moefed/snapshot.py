@@ -1,4 +1,4 @@
-"""One published version, read from the site's cache. A snapshot never mixes versions."""
+"""One published version, read from the site's cache. Only `read_cached_expert` can return another version."""
 
 import json
 import math
@@ -31,15 +31,23 @@ class Snapshot:
         outcome = json.loads(outcome_json)
         self._native_site = native_site
         self._layout = layout
+        self._fetched_experts: set[int] = set()
         self.version: int = outcome["version"]
         self.downloaded_experts: list[int] = outcome["downloaded_experts"]
         """The experts of which anything was downloaded, by the sync or by a later read."""
         self.downloaded_bytes: int = outcome["downloaded_bytes"]
 
+    def list_outdated_experts(self) -> list[int]:
+        """Return the experts that `fetch_experts` would have to download."""
+        return self._native_site.list_outdated_experts(self.version)
+
     def fetch_experts(self, experts: Iterable[int]) -> None:
         """Download this version of `experts` into the cache, even if later versions are published."""
-        indexes = [self._layout.check_expert(expert) for expert in experts]
-        outcome = json.loads(self._native_site.fetch_experts(self.version, indexes))
+        indexes = {self._layout.check_expert(expert) for expert in experts} - self._fetched_experts
+        if not indexes:
+            return
+        outcome = json.loads(self._native_site.fetch_experts(self.version, list(indexes)))
+        self._fetched_experts |= indexes
         self.downloaded_experts = sorted({*self.downloaded_experts, *outcome["downloaded_experts"]})
         self.downloaded_bytes += outcome["downloaded_bytes"]
 
@@ -51,6 +59,14 @@ class Snapshot:
         """Return the tensors of `expert`, and download them first if the cache lacks them."""
         self.fetch_experts([expert])
         return self._read_group(self._layout.experts[expert])
+
+    def read_cached_expert(self, expert: int) -> dict[str, NDArray[np.float32]]:
+        """Return the newest weights of `expert` in the cache, of any version. Download it only if there are none."""
+        group = self._layout.experts[self._layout.check_expert(expert)]
+        words = np.empty(group.word_count, np.float32)
+        if self._native_site.read_stripes(None, list(group.stripes), words.view(np.uint8)):
+            return _decode_group(group, words)
+        return self.read_expert(expert)
 
     def read_frozen(self) -> dict[str, NDArray[Any]]:
         """Return the frozen tensors, and the imported values of the local ones."""
@@ -66,7 +82,11 @@ class Snapshot:
     def _read_group(self, group: Group) -> dict[str, NDArray[Any]]:
         words = np.empty(group.word_count, np.float32)
         self._native_site.read_stripes(self.version, list(group.stripes), words.view(np.uint8))
-        return {part.name: _decode_part(part, words[part.word_offset :][: part.word_count]) for part in group.parts}
+        return _decode_group(group, words)
+
+
+def _decode_group(group: Group, words: NDArray[np.float32]) -> dict[str, NDArray[Any]]:
+    return {part.name: _decode_part(part, words[part.word_offset :][: part.word_count]) for part in group.parts}
 
 
 def _decode_part(part: TensorPart, words: NDArray[np.float32]) -> NDArray[Any]:

@@ -1,4 +1,4 @@
-"""Token counts and lazy loading with a plain module."""
+"""Token counts with a plain module."""
 
 import copy
 
@@ -18,19 +18,6 @@ EXPECTED_COUNTS = {0: 3, 2: 1, 5: 2}
 def training_round(cluster, model):
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         yield next(site.iterate_rounds())
-
-
-def test_only_routed_experts_are_downloaded_and_they_are_current(model, training_round):
-    assert training_round.snapshot.downloaded_experts == []
-    batch = create_batch(CHOICES)
-    assert torch.equal(model(*batch), create_plain_model(seed=0)(*batch))
-    assert training_round.snapshot.downloaded_experts == [0, 2, 5]
-
-
-def test_autocast_does_not_reuse_an_expert_from_before_its_load(model, training_round):
-    with torch.autocast("cpu", torch.bfloat16):
-        model.experts[2](torch.ones(0, 8))
-        assert torch.equal(model.experts[2](torch.ones(1, 8)), create_plain_model(seed=0).experts[2](torch.ones(1, 8)))
 
 
 def test_evaluation_passes_are_not_counted(model, training_round):
@@ -69,12 +56,7 @@ def test_sequences_count_each_token_when_the_output_is_scaled_in_place(model, tr
 
 def test_copy_of_the_model_is_not_observed(model, training_round):
     run_training_step(copy.deepcopy(model), CHOICES)
-    assert (training_round.get_token_counts(), training_round.snapshot.downloaded_experts) == ({}, [])
-
-
-def test_training_an_expert_that_was_not_loaded_fails(model, training_round):
-    with pytest.raises(moefed.ModelMismatchError, match=r"experts\.4\.0\.weight received a gradient"):
-        torch.nn.functional.linear(torch.ones(8), model.experts[4][0].weight).sum().backward()
+    assert training_round.get_token_counts() == {}
 
 
 def test_explicit_load_permits_a_penalty_on_all_parameters(model, training_round):
@@ -84,30 +66,13 @@ def test_explicit_load_permits_a_penalty_on_all_parameters(model, training_round
     assert training_round.get_token_counts() == {}
 
 
-def test_training_a_fused_row_that_was_not_loaded_fails(start_cluster, tmp_path):
-    model = torch.nn.Module()
-    model.gate, model.bank = torch.nn.Linear(2, 3), torch.nn.Parameter(torch.ones(3, 2, 2))
-    layout_path = tmp_path / "layout.toml"
-    layout_path.write_text(
-        "format = 1\nrule = [{pattern = 'bank', role = 'fused_experts'}, {pattern = 'gate.*', role = 'router'}]"
-    )
-    cluster = start_cluster(model, f"--layout={layout_path}")
-    with moefed.torch.Site(cluster.get_site_config(0), model, routing="manual") as site:
-        next(site.iterate_rounds())
-        site.record_routing(torch.tensor([1]), is_training=True)
-        model.bank[1].sum().backward()
-        with pytest.raises(moefed.ModelMismatchError, match="bank received a gradient for expert 2"):
-            model.bank[1:].sum().backward()
-
-
-def test_manual_routing_loads_all_and_counts_real_tokens(cluster, model):
+def test_manual_routing_counts_real_tokens(cluster, model):
     with moefed.torch.Site(cluster.get_site_config(0), model, routing="manual") as site:
         training_round = next(site.iterate_rounds())
         site.record_routing(torch.tensor([[0, 2], [0, 5], [1, 1]]), is_training=True, mask=torch.tensor([1, 1, 0]))
         site.record_routing(torch.tensor([3]), is_training=False)
         run_training_step(model, CHOICES)
         assert training_round.get_token_counts() == {0: 2, 2: 1, 5: 1}
-        assert training_round.snapshot.downloaded_experts == [0, 1, 2, 3, 5]
 
 
 def test_model_that_differs_from_the_layout_is_refused(cluster):

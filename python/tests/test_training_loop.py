@@ -50,7 +50,7 @@ def test_sole_contributor_publishes_its_trained_experts_and_no_others(cluster, m
         (UploadPolicy(max_experts=2), {4: 3, 1: 2}),
         (UploadPolicy(max_experts=2, excluded_experts=[4]), {1: 2, 2: 2}),
         # The gate has 216 bytes and an expert 1,120, and the link carries 1,000 bytes a second.
-        (UploadPolicy(max_upload_seconds=3.6, assumed_uplink_mbps=0.008), {4: 3, 1: 2, 2: 2}),
+        (UploadPolicy(max_upload_seconds=3.6, assumed_uplink_mbps=0.008, encoding="raw"), {4: 3, 1: 2, 2: 2}),
         (UploadPolicy(max_upload_seconds=0.1, assumed_uplink_mbps=0.008), {4: 3}),
     ],
 )
@@ -60,8 +60,8 @@ def test_upload_limits_keep_the_most_used_experts(cluster, model, caplog, policy
         run_training_step(model, [0, 1, 1, 2, 2, 4, 4, 4])
         selection = training_round.submit().selection
     assert selection.tokens == expected_tokens
-    assert selection.tokens | selection.omitted_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
-    assert str(selection.omitted_tokens) in caplog.text
+    assert selection.tokens | selection.omitted_tokens | selection.carried_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
+    assert ("leaves out" in caplog.text) == bool(policy.excluded_experts)
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
     changed_names = [name for name in base if name.startswith("experts") and not torch.equal(base[name], merged[name])]
     assert {int(name.split(".")[1]) for name in changed_names} == expected_tokens.keys()
@@ -91,7 +91,8 @@ def test_round_without_training_cannot_be_submitted(cluster, model):
 
 def test_time_left_reserves_the_link_time_of_the_trained_experts(cluster, model):
     # At 2.5 bytes a second, the gate and one expert take 534 s of the 900 s round, and two experts 982 s.
-    with moefed.torch.Site(cluster.get_site_config(0), model, UploadPolicy(assumed_uplink_mbps=2e-5)) as site:
+    policy = UploadPolicy(assumed_uplink_mbps=2e-5, encoding="raw", max_upload_seconds=1000)
+    with moefed.torch.Site(cluster.get_site_config(0), model, policy) as site:
         training_round = next(site.iterate_rounds())
         assert training_round.has_time_left()
         run_training_step(model, [0])
@@ -121,7 +122,7 @@ def test_training_ends_one_upload_before_the_deadline_at_the_measured_rate(start
     monkeypatch.setattr("moefed.torch.training_round.time", clock)
     monkeypatch.setattr("moefed.torch.deadline.time", clock)
     monkeypatch.setattr("moefed.torch.deadline.REFRESH_SECONDS", math.inf)
-    step_seconds, policy = 0.125, UploadPolicy(margin_seconds=0.5, assumed_uplink_mbps=1000)
+    step_seconds, policy = 0.125, UploadPolicy(margin_seconds=0.5, assumed_uplink_mbps=1000, encoding="raw")
     model = create_plain_model(seed=0, hidden_width=WIDE_HIDDEN_WIDTH)
     cluster = start_cluster(model)
     with moefed.torch.Site(cluster.get_site_config(0), model, policy, max_uplink_mbps=8) as site:
@@ -174,9 +175,10 @@ def test_ten_line_loop_follows_timed_rounds(start_cluster, model):
 def test_site_trains_on_the_next_version_during_its_upload(start_cluster):
     model, other_model = (create_plain_model(seed, WIDE_HIDDEN_WIDTH) for seed in (0, 1))
     cluster = start_cluster(model)
+    policy = UploadPolicy(encoding="raw", assumed_uplink_mbps=0.1)
     # The 1.7 MB upload takes over two minutes at this rate, so it outlasts the `with` block.
     with (
-        moefed.torch.Site(cluster.get_site_config(0), model, UploadPolicy(encoding="raw"), max_uplink_mbps=0.1) as site,
+        moefed.torch.Site(cluster.get_site_config(0), model, policy, max_uplink_mbps=0.1) as site,
         moefed.torch.Site(cluster.get_site_config(1), other_model) as other_site,
     ):
         rounds = site.iterate_rounds()
@@ -201,7 +203,8 @@ import moefed.torch
 from plain_model import create_plain_model, run_training_step
 
 model = create_plain_model(1, {WIDE_HIDDEN_WIDTH})
-site = moefed.torch.Site(sys.argv[1], model, moefed.torch.UploadPolicy(encoding="raw"), max_uplink_mbps=0.1)
+policy = moefed.torch.UploadPolicy(encoding="raw", assumed_uplink_mbps=0.1)
+site = moefed.torch.Site(sys.argv[1], model, policy, max_uplink_mbps=0.1)
 training_round = next(site.iterate_rounds())
 run_training_step(model, list(range(6)))
 training_round.submit_in_background()

@@ -176,24 +176,6 @@ def test_counts_equal_the_routers_choices_for_real_tokens(start_family, family):
             assert training_round.get_token_counts() == expected_counts, f"use_reentrant={use_reentrant}"
 
 
-def test_fused_experts_load_on_first_use_within_an_accumulated_step(start_family):
-    cluster, model, reference = (
-        start_family("mixtral", "shared"),
-        create_model("mixtral", 1),
-        create_model("mixtral", 0),
-    )
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        training_round = next(site.iterate_rounds())
-        with torch.autocast("cpu", torch.bfloat16):
-            first_logits = model(torch.tensor([[5]])).logits
-            assert len(training_round.snapshot.downloaded_experts) == 4
-            second_logits = model(**create_batch("mixtral", 1)).logits
-            assert torch.equal(first_logits, reference(torch.tensor([[5]])).logits)
-            assert torch.equal(second_logits, reference(**create_batch("mixtral", 1)).logits)
-        assert len(training_round.snapshot.downloaded_experts) > 4
-        (first_logits.sum() + second_logits.sum()).backward()
-
-
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float64])
 def test_conversion_to_the_models_dtype_is_not_submitted_as_a_delta(start_family, dtype):
     cluster, model = start_family("olmoe", "shared"), create_model("olmoe", 1, dtype)
@@ -201,10 +183,13 @@ def test_conversion_to_the_models_dtype_is_not_submitted_as_a_delta(start_family
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
         model(**create_batch("olmoe", 1)).loss.backward()
+        with pytest.raises(moefed.InvalidInputError, match="training changed none of the experts"):
+            training_round.submit()
+        model.model.layers[0].mlp.experts.down_proj.data += 1
         training_round.submit()
-    torch.testing.assert_close(
-        export_tensors(cluster, cluster.close_round()), export_tensors(cluster, 0), rtol=0, atol=0
-    )
+    base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
+    changed_names = {name for name in base if not torch.equal(base[name], merged[name])}
+    assert changed_names == {f"model.layers.0.mlp.experts.{expert}.down_proj.weight" for expert in range(EXPERT_COUNT)}
 
 
 def test_inspect_shows_each_role_and_guesses_nothing(tmp_path):

@@ -46,6 +46,10 @@ fn collect_experts(experts: Vec<u32>) -> BTreeSet<ExpertIndex> {
     experts.into_iter().map(ExpertIndex).collect()
 }
 
+fn list_indexes(experts: Vec<ExpertIndex>) -> Vec<u32> {
+    experts.into_iter().map(|expert| expert.0).collect()
+}
+
 impl Site {
     fn start_call<T: Send + 'static, F: Future<Output = Result<T, ClientError>> + Send + 'static>(
         &self,
@@ -87,6 +91,7 @@ impl Site {
         timeout: Duration,
         weights_format: &str,
         uplink_mbps: Option<f64>,
+        downlink_mbps: Option<f64>,
     ) -> PyResult<Self> {
         let retry_log = Arc::new(RetryLog::default());
         let options = ClientOptions {
@@ -95,7 +100,7 @@ impl Site {
             weights_format: parse_variant("weights_format", weights_format)?,
             ..ClientOptions::default()
         };
-        let link_shape = LinkShape { uplink_mbps, ..LinkShape::default() };
+        let link_shape = LinkShape { uplink_mbps, downlink_mbps, ..LinkShape::default() };
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
         let connect = async move { moefed_client::Site::connect(&config_path, options, link_shape).await };
@@ -117,9 +122,42 @@ impl Site {
         Ok(self.get_client()?.get_link_rates().uplink_bytes_per_second)
     }
 
+    fn get_downlink_rate(&self) -> PyResult<Option<f64>> {
+        Ok(self.get_client()?.get_link_rates().downlink_bytes_per_second)
+    }
+
+    fn get_name(&self) -> PyResult<String> {
+        Ok(self.get_client()?.get_name().into())
+    }
+
+    fn get_state_directory(&self) -> PyResult<PathBuf> {
+        Ok(self.get_client()?.get_state_directory().into())
+    }
+
+    fn measure_uplink(&self, py: Python<'_>) -> PyResult<()> {
+        self.start_call(|site| async move { site.measure_uplink().await })?.wait(py)
+    }
+
+    fn measure_encoded_bytes(&self, deltas: &[u8], base: &[u8], encoding: &str) -> PyResult<usize> {
+        let [deltas, base] = [deltas, base].map(bytemuck::pod_collect_to_vec);
+        Ok(self.get_client()?.measure_encoded_bytes(&deltas, &base, parse_variant("encoding", encoding)?))
+    }
+
+    fn list_missing_experts(&self, py: Python<'_>) -> PyResult<Vec<u32>> {
+        self.start_call(|site| async move { site.list_missing_experts().await })?.wait(py).map(list_indexes)
+    }
+
+    fn list_outdated_experts(&self, py: Python<'_>, version: u64) -> PyResult<Vec<u32>> {
+        let call = self.start_call(|site| async move { site.list_outdated_experts(Version(version)).await });
+        call?.wait(py).map(list_indexes)
+    }
+
     fn start_round_query(&self, min_version: u64) -> PyResult<Task> {
         let query = |site: moefed_client::Site| async move {
-            site.wait_for_version(Version(min_version)).await.map(encode_json)
+            let round = site.wait_for_version(Version(min_version)).await?;
+            let mut fields = serde_json::json!(round);
+            fields["duration_seconds"] = round.settings.round_duration.as_secs_f64().into();
+            Ok(fields.to_string())
         };
         self.start_call(query).map(Task)
     }
@@ -137,8 +175,15 @@ impl Site {
         call?.wait(py).map(encode_json)
     }
 
-    /// Fills `output` with the concatenation of `stripes`.
-    fn read_stripes(&self, py: Python<'_>, version: u64, stripes: Vec<u32>, output: &Bound<'_, PyAny>) -> PyResult<()> {
+    /// Fills `output` with the concatenation of `stripes`. Without `version`, reads the newest weights in the cache, and
+    /// returns false if it lacks a stripe.
+    fn read_stripes(
+        &self,
+        py: Python<'_>,
+        version: Option<u64>,
+        stripes: Vec<u32>,
+        output: &Bound<'_, PyAny>,
+    ) -> PyResult<bool> {
         let layout = self.fetch_layout(py)?;
         let (mut offsets, mut byte_count) = (BTreeMap::new(), 0);
         for stripe in stripes.into_iter().map(StripeIndex) {
@@ -150,8 +195,13 @@ impl Site {
             output.write_bytes(offsets[&stripe], bytemuck::cast_slice(weights));
             Ok(())
         };
-        self.start_call(|site| async move { site.export(Version(version), stripes, Arc::new(write_stripe)).await })?
-            .wait(py)
+        self.start_call(|site| async move {
+            match version {
+                Some(version) => site.export(Version(version), stripes, Arc::new(write_stripe)).await.map(|()| true),
+                None => site.export_cached(stripes, Arc::new(write_stripe)).await,
+            }
+        })?
+        .wait(py)
     }
 
     fn submit(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<String> {

@@ -1,4 +1,4 @@
-"""Follows the deadline of one round without ever blocking training."""
+"""Follows the deadline of one round."""
 
 import math
 import time
@@ -13,7 +13,22 @@ REFRESH_SECONDS = 2.0
 """How soon an early close, a pause or a moved deadline is noticed."""
 
 
+def wait_for_deadline(site: Site, round_number: int, round_info: RoundInfo) -> bool:
+    """Return True once the round has closed, or False once it has begun another period because it was empty."""
+    least_remaining_seconds = math.inf
+    while round_info.open_round <= round_number:
+        remaining_seconds = round_info.get_remaining_seconds(round_number)
+        if remaining_seconds > least_remaining_seconds + round_info.duration_seconds / 4:
+            return False
+        least_remaining_seconds = min(least_remaining_seconds, remaining_seconds)
+        time.sleep(min(REFRESH_SECONDS, round_info.duration_seconds / 20))
+        round_info = site.get_round()
+    return True
+
+
 class Deadline:
+    """Never blocks training."""
+
     def __init__(self, site: Site, round_number: int) -> None:
         self._site = site
         self._round_number = round_number
@@ -23,11 +38,8 @@ class Deadline:
         self._due_at = self._compute_due_time()
 
     def _compute_due_time(self) -> float:
-        if self.round_info.open_round > self._round_number:
-            return -math.inf
-        remaining_seconds = self.round_info.remaining_seconds
         # The cluster answered after the query began, so this is never later than the real deadline.
-        return math.inf if remaining_seconds is None else self._queried_at + remaining_seconds
+        return self._queried_at + self.round_info.get_remaining_seconds(self._round_number)
 
     def get_remaining_seconds(self) -> float:
         """Return zero once the round has closed, and infinity while rounds are paused."""

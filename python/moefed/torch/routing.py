@@ -1,4 +1,4 @@
-"""Hooks that load an expert before it runs, and count the tokens that trained it.
+"""Hooks that count the tokens that trained each expert.
 
 Tokens are counted when the backward pass reaches the expert's output. An evaluation pass has no backward pass, and
 under gradient checkpointing only one of the two forward passes has, so neither needs to be detected.
@@ -8,7 +8,7 @@ tokens, it counts if its gradient is not zero, which excludes padding that does 
 """
 
 import inspect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -18,7 +18,7 @@ from torch.nn import Module
 from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import ModelMismatchError
-from moefed.torch.working_copy import WorkingCopy
+from moefed.torch.binding import ModelBinding
 
 MANUAL_ADVICE = 'pass routing="manual" and call Site.record_routing before the experts run'
 INDEX_DTYPES = (torch.int64, torch.int32)
@@ -48,10 +48,10 @@ class MaskTracker:
         return self._mask if self._mask is not None and len(self._mask) == token_count else None
 
 
-class RoutingObserver:
-    def __init__(self, working_copy: WorkingCopy) -> None:
-        self._working_copy = working_copy
-        self._binding = working_copy.binding
+class TokenCounter:
+    def __init__(self, binding: ModelBinding) -> None:
+        self._binding = binding
+        self.reset_counts()
         self._handles: list[RemovableHandle] = []
         self._mask_trackers: dict[Module, MaskTracker] = {}
 
@@ -59,34 +59,25 @@ class RoutingObserver:
         while self._handles:
             self._handles.pop().remove()
 
-    def guard_parameters(self) -> None:
-        """Make the backward pass fail if it reaches an expert that was used without being loaded."""
-        experts_by_path: dict[str, dict[int, int | None]] = defaultdict(dict)
-        for expert, group in enumerate(self._binding.layout.experts):
-            for location in (self._binding.locations[part.name] for part in group.parts):
-                if location.get_tensor().requires_grad:
-                    experts_by_path[location.path][expert] = location.row
-        for path, rows in experts_by_path.items():
-            self._guard_parameter(path, rows)
+    def reset_counts(self) -> None:
+        self._token_counts: Counter[int] = Counter()
+        self._has_forward_run = False
 
-    def _guard_parameter(self, path: str, rows: Mapping[int, int | None]) -> None:
-        """`rows` maps each expert to its index on axis 0 of the parameter, or to None if it owns all of it."""
+    def read_counts(self) -> dict[int, int]:
+        return dict(sorted((+self._token_counts).items()))
 
-        def check_gradient(gradient: Tensor | None) -> None:
-            outdated_experts = rows.keys() - self._working_copy.loaded_experts
-            if gradient is None or self._working_copy.snapshot is None or not outdated_experts:
-                return
-            is_trained = gradient.reshape(len(rows), -1).any(1).tolist()
-            for expert in outdated_experts:
-                if is_trained[rows[expert] or 0]:
-                    raise ModelMismatchError(
-                        f"parameter {path} received a gradient for expert {expert}, which was not loaded for this "
-                        f"version because no token was seen to reach it; call TrainingRound.load_experts, or "
-                        f"{MANUAL_ADVICE}"
-                    )
+    peek_counts = read_counts
 
-        parameter = self._binding.model.get_parameter(path)
-        self._handles.append(parameter.register_hook(check_gradient))  # type: ignore[no-untyped-call]
+    def has_forward_run(self) -> bool:
+        return self._has_forward_run
+
+    def _record_forward(self, arguments: Arguments, keywords: Keywords) -> None:
+        self._has_forward_run = True
+
+    def record_routing(self, experts: Tensor, is_training: bool, mask: Tensor | None) -> None:
+        self._has_forward_run = True
+        if is_training:
+            self._token_counts.update((experts if mask is None else experts[mask.bool()]).reshape(-1).tolist())
 
     def observe_modules(self) -> None:
         """Hook the module that dispatches a layer's tokens where there is one, and each expert's module elsewhere."""
@@ -145,15 +136,12 @@ class RoutingObserver:
         ]
 
     def _observe_expert(self, expert: int, module: Module) -> None:
-        def load_expert(arguments: Arguments, keywords: Keywords) -> None:
-            tokens = _find_tensor([*arguments, *keywords.values()])
-            if tokens is None or tokens.numel() > 0:
-                self._working_copy.load_experts([expert])
-
         def count_tokens(gradient: Tensor) -> dict[int, int]:
             return {expert: int(_find_trained_tokens(gradient).sum())}
 
-        self._add_hooks(module, load_expert, lambda _, __, output: self._count_in_backward(output, count_tokens))
+        self._add_hooks(
+            module, self._record_forward, lambda _, __, output: self._count_in_backward(output, count_tokens)
+        )
 
     def _observe_dispatcher(self, path: str, experts: Sequence[int]) -> None:
         mask_tracker = self._track_mask(path)
@@ -174,9 +162,6 @@ class RoutingObserver:
             pairs = zip(rows.tolist(), counts.tolist(), strict=True)
             return {experts[row]: count for row, count in pairs if 0 <= row < len(experts)}
 
-        def load_experts(arguments: Arguments, keywords: Keywords) -> None:
-            self._working_copy.load_experts(count_selection(read_selection(arguments, keywords)))
-
         def schedule_count(arguments: Arguments, keywords: Keywords, output: Any) -> Any:
             indexes = read_selection(arguments, keywords)
             mask = mask_tracker.get_mask(len(indexes)) if mask_tracker else None
@@ -189,7 +174,7 @@ class RoutingObserver:
 
         module = self._binding.model.get_submodule(path)
         is_one_hot = _is_switch_dispatcher(module)
-        self._add_hooks(module, load_experts, schedule_count)
+        self._add_hooks(module, self._record_forward, schedule_count)
 
     def _track_mask(self, path: str) -> MaskTracker | None:
         """Track the innermost enclosing module that takes `input_ids` and `attention_mask`.
@@ -212,7 +197,7 @@ class RoutingObserver:
         if tensor is output:
             # The hook of a view is lost if the model then modifies the view in place.
             tensor = output = tensor.clone()
-        token_counts, is_counted = self._working_copy.token_counts, False
+        token_counts, is_counted = self._token_counts, False
 
         def add_counts(gradient: Tensor | None) -> None:
             nonlocal is_counted

@@ -1,28 +1,27 @@
 """One round of training: from the load of a version to the receipt of its submission."""
 
-import logging
+import functools
 import time
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from moefed._arguments import InputArgument
+from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
-from moefed.receipts import Receipt
-from moefed.site import Site
+from moefed.receipts import Receipt, Status
 from moefed.snapshot import Snapshot
 from moefed.torch.deadline import Deadline
-from moefed.torch.upload_planner import Selection, UploadPlanner
-from moefed.torch.working_copy import WorkingCopy
+from moefed.torch.session import ClusterSession
+from moefed.torch.submission import SubmissionBuilder
+from moefed.torch.upload_planner import Selection
 from moefed.upload import Upload
 
-LOGGER = logging.getLogger("moefed")
-UPLOAD_TIME_FACTOR = 1.15
-"""Allows for a link that is slower than when it was measured."""
 STEP_TIME_DECAY = 0.9
-"""A slow step, such as one that downloads an expert, raises the reserve for the next few dozen steps."""
+"""A slow step raises the reserve for the next few dozen steps."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class RoundReceipt(Receipt):
     selection: Selection
     """What was uploaded, and what was left out."""
@@ -31,45 +30,83 @@ class RoundReceipt(Receipt):
 class TrainingRound:
     """Yielded by `Site.iterate_rounds`. It is valid until the site loads another version."""
 
-    def __init__(
-        self,
-        site: Site,
-        snapshot: Snapshot,
-        working_copy: WorkingCopy,
-        planner: UploadPlanner,
-        previous_upload: Upload | None,
-    ) -> None:
+    def __init__(self, session: ClusterSession, snapshot: Snapshot) -> None:
         self.snapshot = snapshot
         self.base_version = snapshot.version
+        self.working_set = session.working_set
+        """The experts that hold `base_version`. Only they can be uploaded."""
         self.upload: Upload | None = None
-        self._site = site
-        self._working_copy = working_copy
-        self._token_counts = working_copy.token_counts
-        self._planner = planner
-        self._previous_upload = previous_upload
-        self._deadline = Deadline(site, snapshot.version + 1)
+        self._session = session
+        self._planner = session.planner
+        self._deadline = Deadline(session.client, snapshot.version + 1)
+        self._window_seconds = self._get_available_seconds()
+        self._is_background: bool | None = None
+        self._submitted_counts: dict[int, int] | None = None
         self._selection: Selection | None = None
+        self._input: InputArgument | None = None
         self._checked_at: float | None = None
         self._step_seconds = 0.0
 
     def load_experts(self, experts: Iterable[int] | None = None) -> None:
-        """Load `experts`, by default all, now. Code that reads their weights before they run needs this."""
+        """Add `experts`, by default all, to the working set. After the first forward pass they must be in it."""
         self._check_is_current()
-        self._working_copy.load_experts(range(len(self._site.layout.experts)) if experts is None else experts)
+        self._session.extend_working_set(self.snapshot, experts)
+        if self.working_set != self._session.working_set:
+            self.working_set, self._window_seconds = self._session.working_set, self._get_available_seconds()
 
     def _check_is_current(self) -> None:
-        if self._working_copy.snapshot is not self.snapshot:
+        if self._session.snapshot is not self.snapshot:
             raise InvalidInputError(f"the training on version {self.base_version} was replaced by a later load")
 
+    def _get_available_seconds(self) -> float:
+        return min(self._deadline.get_remaining_seconds(), self._deadline.round_info.duration_seconds)
+
     def get_token_counts(self) -> dict[int, int]:
-        """Return the tokens that have trained each expert in this round."""
-        return dict(sorted((+self._token_counts).items()))
+        """Return the tokens that have trained each expert in this round. It synchronizes with the model's device."""
+        if self._submitted_counts is not None:
+            return dict(self._submitted_counts)
+        self._check_is_current()
+        return self._session.working_copy.counter.read_counts()
 
     def get_selection(self) -> Selection:
-        """Return what was submitted, or what would be submitted now."""
-        max_count = self._deadline.round_info.max_token_count
-        counts = {expert: min(count, max_count) for expert, count in self.get_token_counts().items()}
-        return self._selection or self._planner.select_experts(counts)
+        """Return what was submitted, or an estimate of what would be submitted now."""
+        return self._selection or self._select_experts(self.get_token_counts(), bool(self._is_background))
+
+    def _rank_experts(self, token_counts: Mapping[int, int], is_background: bool) -> tuple[list[int], float]:
+        """Return the experts that can be uploaded, by their tokens since their last upload, and the planned bytes."""
+        carried_tokens, planner = self._session.get_carried_tokens(), self._planner
+        used_experts = (token_counts.keys() | carried_tokens.keys()) - planner.excluded_experts
+        waiting_tokens = self._session.history.waiting_tokens | carried_tokens
+        waiting_tokens.update(token_counts)
+        experts = sorted(used_experts & self.working_set, key=lambda expert: (-waiting_tokens[expert], expert))
+        round_seconds = self._deadline.round_info.duration_seconds
+        used_bytes = planner.count_bytes(used_experts)
+        return experts, planner.plan_bytes(used_bytes, round_seconds, self._window_seconds, is_background)
+
+    def _select_experts(
+        self, token_counts: Mapping[int, int], is_background: bool, has_progress: Callable[[int], bool] | None = None
+    ) -> Selection:
+        planner, carried_tokens = self._planner, self._session.get_carried_tokens()
+        candidates, max_bytes = self._rank_experts(token_counts, is_background)
+        if not is_background:
+            max_bytes = planner.adjust_bytes(max_bytes, self._get_available_seconds())
+        experts = planner.take_experts(filter(has_progress or (lambda _: True), candidates), max_bytes)
+        examined_experts = set(candidates[: candidates.index(experts[-1]) + 1] if experts else candidates)
+        total_tokens = carried_tokens + Counter(token_counts)
+        outside_experts = token_counts.keys() - self.working_set
+
+        def select_counts(selected_experts: Iterable[int]) -> dict[int, int]:
+            return {expert: token_counts[expert] for expert in sorted(selected_experts)}
+
+        return Selection(
+            tokens={expert: min(total_tokens[expert], self._deadline.round_info.max_token_count) for expert in experts},
+            carried_tokens={expert: total_tokens[expert] for expert in candidates if expert not in examined_experts},
+            omitted_tokens=select_counts(token_counts.keys() - outside_experts - set(candidates)),
+            outside_tokens=select_counts(outside_experts),
+            unchanged_tokens=select_counts(examined_experts - set(experts)),
+            delta_bytes=planner.count_bytes(experts),
+            link_seconds=planner.estimate_link_seconds(planner.count_bytes(experts)),
+        )
 
     def has_time_left(self, *, background: bool = False) -> bool:
         """Return whether one more training step, and then the upload, would end before the round's deadline.
@@ -78,20 +115,20 @@ class TrainingRound:
         a site that starts late still has something to submit. With `background`, no time is reserved for the link.
         """
         now, checked_at = time.monotonic(), self._checked_at
-        self._checked_at = now
+        self._checked_at, self._is_background = now, background
         if checked_at is None:
             return True
         self._step_seconds = max(now - checked_at, STEP_TIME_DECAY * self._step_seconds)
-        selection = self.get_selection()
-        upload_seconds = self._planner.estimate_preparation_seconds(selection)
-        if not background:
-            upload_seconds += selection.link_seconds
-        reserved_seconds = self._step_seconds + UPLOAD_TIME_FACTOR * upload_seconds
-        return self._deadline.get_remaining_seconds() > reserved_seconds + self._planner.policy.margin_seconds
+        planner, token_counts = self._planner, self._session.working_copy.counter.peek_counts()
+        experts = planner.take_experts(*self._rank_experts(token_counts, background))
+        reserved_seconds = planner.estimate_reserved_seconds(planner.count_bytes(experts), background)
+        return self._deadline.get_remaining_seconds() > self._step_seconds + reserved_seconds
 
     def submit(self) -> RoundReceipt:
         """Upload the selected experts and the gate, and return the receipt. A second call returns the same one."""
-        receipt = self.submit_in_background().wait()
+        receipt = self._start_upload(bool(self._is_background)).wait()
+        if self._session.snapshot is self.snapshot:
+            self._session.finish_upload()
         return RoundReceipt(**vars(receipt), selection=self.get_selection())
 
     def submit_in_background(self) -> Upload:
@@ -99,25 +136,69 @@ class TrainingRound:
 
         It first waits for the previous round's upload, so that one upload runs at a time.
         """
+        return self._start_upload(self._is_background is not False)
+
+    def _start_upload(self, is_background: bool) -> Upload:
         if self.upload is not None:
             return self.upload
         self._check_is_current()
-        selection = self.get_selection()
-        if selection.omitted_tokens and not selection.tokens:
-            raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {selection.omitted_tokens}")
-        if not selection.tokens:
-            raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
-        if self._previous_upload is not None:
-            self._previous_upload.wait()
-        policy, started_at = self._planner.policy, time.monotonic()
-        tensors = self._working_copy.binding.export_tensors(selection.tokens)
-        self.upload = self._site._start_upload(
-            InputArgument(
-                self.base_version, tensors, selection.tokens, policy.encoding, policy.privacy, subtracts_base=True
+        session = self._session
+        # An interrupted call may have spooled its input, so the next call repeats that input.
+        if self._input is None:
+            session.finish_upload()
+        started_at = time.monotonic()
+        with session.working_copy.binding.cache_reads():
+            self._input = self._input or self._build_input(is_background)
+        if self._input.tokens:
+            try:
+                self.upload = session.start_upload(self._input)
+            except InvalidInputError:
+                self._input = self._selection = self._submitted_counts = None
+                raise
+        else:
+            session.skip_submission(self.base_version)
+            self.upload = Upload(
+                Receipt(Status.WITHHELD, "", session.client.name, self.base_version, None, None, None), 0
             )
-        )
-        self._selection = selection
+        self._input, selection = None, self.get_selection()
         self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - started_at)
+        served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._planner.excluded_experts}
+        session.history.record_round(self.get_token_counts(), self.working_set, served_experts)
         if selection.omitted_tokens:
             LOGGER.warning("the upload policy leaves out these experts and token counts: %s", selection.omitted_tokens)
+        if selection.unchanged_tokens:
+            LOGGER.warning(
+                "these experts and token counts have a zero delta and are not sent: %s", selection.unchanged_tokens
+            )
         return self.upload
+
+    def _build_input(self, is_background: bool) -> InputArgument:
+        """Select the experts, and commit what is not sent to the carry store. The input may have no expert."""
+        session, policy, token_counts = self._session, self._planner.policy, self.get_token_counts()
+        if not token_counts:
+            raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
+        if token_counts.keys() <= self._planner.excluded_experts:
+            raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
+        current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
+        binding = session.working_copy.binding
+        builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts)
+        has_progress = functools.cache(builder.has_progress)
+        selection = self._select_experts(token_counts, is_background, has_progress)
+        if selection.unchanged_tokens and not selection.tokens:
+            raise InvalidInputError(
+                f"training changed none of the experts that have tokens: {selection.unchanged_tokens}; check that they "
+                "are in the optimizer and not frozen, that it took a step, and that adapters are merged"
+            )
+        if selection.tokens:
+            # Clipping and noise, which the samples lack, leave the lossless encoding little to compress.
+            is_incompressible = policy.privacy is not None and policy.encoding == "lossless"
+            encoding = "raw" if is_incompressible else policy.encoding
+            self._planner.encoded_fraction = builder.measure_encoded_fraction(list(selection.tokens), encoding)
+            selection = self._select_experts(token_counts, is_background, has_progress)
+        tensors = builder.export_tensors(selection)
+        base_version = self.base_version if selection.tokens else None
+        session.carry.write_progress(builder.iterate_carry_updates(selection), base_version)
+        self._selection, self._submitted_counts = selection, token_counts
+        return InputArgument(
+            self.base_version, tensors, selection.tokens, policy.encoding, policy.privacy, subtracts_base=True
+        )

@@ -142,6 +142,10 @@ impl Cache {
         self.index.lock().find_entry(key).map(|entry| entry.is_verified)
     }
 
+    pub fn find_newest(&self, stripe: StripeIndex, format: WeightsFormat) -> Option<StripeKey> {
+        self.index.lock().entries.get(&stripe)?.iter().map(|entry| entry.key).rfind(|key| key.format == format)
+    }
+
     /// Returns the most recent other weights of the same stripe and format.
     pub fn find_held(&self, key: StripeKey) -> Option<StripeKey> {
         let index = self.index.lock();

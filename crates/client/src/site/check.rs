@@ -151,7 +151,7 @@ async fn check_link(connection: &Arc<Connection>) -> Result<LinkCheck> {
 }
 
 /// Returns bytes per second, from ever larger transfers until one is long enough to hide the round trips.
-async fn measure_rate(connection: &Arc<Connection>, direction: Direction) -> Result<f64> {
+pub(super) async fn measure_rate(connection: &Arc<Connection>, direction: Direction) -> Result<f64> {
     // Random bytes, because a VPN may compress its traffic.
     let mut body = vec![0; TEST_BODY_BYTES];
     blake3::Hasher::new().finalize_xof().fill(&mut body);

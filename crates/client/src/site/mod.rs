@@ -10,6 +10,7 @@ mod check;
 mod early_upload;
 mod encoder;
 mod largest_delta;
+mod link_budget;
 mod maintenance;
 mod prepare;
 mod spool;
@@ -151,6 +152,10 @@ impl Site {
 
     pub fn get_name(&self) -> &str {
         &self.config.site
+    }
+
+    pub fn get_state_directory(&self) -> &Path {
+        &self.config.state_directory
     }
 
     /// Returns the model's layout, which is fetched once in the life of the state directory.

@@ -1,0 +1,136 @@
+"""Progress that a site has trained and not yet sent, on the site's disk.
+
+Invariants:
+- The index names the files that count. A file is durable before the index names it, and is never modified.
+- A submission's changes to the store are durable before it is spooled, and take effect if and only if the cluster
+  acknowledges it. Until `settle_submission`, the index also keeps the entries from before those changes. Carried
+  progress is therefore merged exactly once, whenever the process ends.
+"""
+
+import uuid
+import zipfile
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from moefed._state_files import LOGGER, convert_os_errors, read_record, replace_file, sync_directory, write_record
+from moefed.errors import InvalidInputError, StorageError
+
+FORMAT_VERSION = 1
+
+Key: TypeAlias = int | str
+"""An expert's index, or a name for a part of the gate."""
+Entries: TypeAlias = dict[Key, tuple[str, int]]
+"""The file name and the token count of each key."""
+
+
+@dataclass(frozen=True)
+class Progress:
+    deltas: dict[str, NDArray[np.float32]] = field(default_factory=dict)
+    token_count: int = 0
+    record_sets: dict[str, NDArray[Any]] = field(default_factory=dict)
+    """Named sets of what shaped the deltas, each a sorted array without duplicates."""
+
+    def __add__(self, other: "Progress") -> "Progress":
+        deltas, record_sets = self.deltas | other.deltas, self.record_sets | other.record_sets
+        for name in self.deltas.keys() & other.deltas.keys():
+            deltas[name] = self.deltas[name] + other.deltas[name]
+        for name in self.record_sets.keys() & other.record_sets.keys():
+            record_sets[name] = np.union1d(self.record_sets[name], other.record_sets[name])
+        return Progress(deltas, self.token_count + other.token_count, record_sets)
+
+
+class CarryStore:
+    def __init__(self, state_directory: Path) -> None:
+        self._directory = state_directory / "carry"
+        self._index_path = self._directory / "index.json"
+        index = read_record(self._index_path, FORMAT_VERSION)
+        self.pending_base_version: int | None = index.get("pending_base_version")
+        """The base version of the submission that awaits `settle_submission`."""
+        self._entries = self._verify_entries(index.get("entries", []))
+        self._previous_entries = self._verify_entries(index.get("previous_entries", []))
+
+    def _verify_entries(self, items: list[Any]) -> Entries:
+        entries: Entries = {}
+        for key, (file_name, token_count) in items:
+            if _is_intact(self._directory / file_name):
+                entries[key] = file_name, token_count
+            else:
+                LOGGER.warning("discarding the damaged carried progress of %r, with %d tokens", key, token_count)
+        return entries
+
+    def get_token_counts(self) -> dict[Key, int]:
+        return {key: token_count for key, (_, token_count) in self._entries.items()}
+
+    def read_progress(self, key: Key, *, includes_deltas: bool = True) -> Progress:
+        """Return empty progress if none is carried for `key`."""
+        if key not in self._entries:
+            return Progress()
+        file_name, token_count = self._entries[key]
+        groups: dict[str, dict[str, NDArray[Any]]] = {"deltas": {}, "record_sets": {}}
+        try:
+            with np.load(self._directory / file_name) as archive:
+                for member in archive:
+                    group, name = member.split("/", 1)
+                    if includes_deltas or group != "deltas":
+                        groups[group][name] = archive[member]
+        except (OSError, EOFError, ValueError, zipfile.BadZipFile) as error:
+            raise StorageError(f"cannot read {self._directory / file_name} ({error}); open the site again") from error
+        return Progress(groups["deltas"], token_count, groups["record_sets"])
+
+    def write_progress(self, updates: Iterable[tuple[Key, Progress | None]], base_version: int | None = None) -> None:
+        """Replace the progress of each key, or remove it for None, atomically. `updates` is consumed one at a time.
+
+        With `base_version`, the updates belong to the submission for that base, which the caller spools next.
+        """
+        assert self.pending_base_version is None, "the previous submission is not settled"
+        entries = dict(self._entries)
+        for key, progress in updates:
+            entries.pop(key, None)
+            if progress is not None:
+                entries[key] = self._write_file(progress), progress.token_count
+        if entries != self._entries:
+            self._write_index(entries, {} if base_version is None else self._entries, base_version)
+
+    def settle_submission(self, is_acknowledged: bool) -> None:
+        """Keep or undo the pending updates. Call it only once no spooled submission for their base is undecided."""
+        if self.pending_base_version is not None:
+            self._write_index(self._entries if is_acknowledged else self._previous_entries, {}, None)
+
+    def _write_file(self, progress: Progress) -> str:
+        members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}
+        for name, delta in progress.deltas.items():
+            if not np.isfinite(delta).all():
+                raise InvalidInputError(f"the delta of tensor {name} is not finite")
+            members[f"deltas/{name}"] = delta
+        if not self._directory.exists():
+            with convert_os_errors():
+                self._directory.mkdir(mode=0o700)
+                sync_directory(self._directory.parent)
+        file_name = f"{uuid.uuid4().hex}.npz"
+        with replace_file(self._directory / file_name) as file:
+            np.savez(file, **members)
+        return file_name
+
+    def _write_index(self, entries: Entries, previous_entries: Entries, base_version: int | None) -> None:
+        fields = {"entries": list(entries.items()), "previous_entries": list(previous_entries.items())}
+        write_record(self._index_path, FORMAT_VERSION, {**fields, "pending_base_version": base_version})
+        self._entries, self._previous_entries, self.pending_base_version = entries, previous_entries, base_version
+        file_names = {file_name for file_name, _ in [*entries.values(), *previous_entries.values()]}
+        with convert_os_errors():
+            for path in self._directory.iterdir():
+                if path != self._index_path and path.name not in file_names:
+                    path.unlink()
+
+
+def _is_intact(path: Path) -> bool:
+    with convert_os_errors():
+        try:
+            with zipfile.ZipFile(path) as archive:
+                return archive.testzip() is None
+        except (FileNotFoundError, zipfile.BadZipFile):
+            return False

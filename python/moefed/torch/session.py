@@ -1,0 +1,147 @@
+"""A site's exchanges with the cluster that span rounds: versions in, submissions out.
+
+Invariants:
+- The model is written only before a round's first forward pass. The gate and `working_set` then hold the version of
+  `snapshot`, and every other expert holds the newest version in the site's cache.
+- At most one submission is undecided, and the carry store is settled before the next one is built.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
+from datetime import timedelta
+
+from moefed._arguments import InputArgument
+from moefed._state_files import LOGGER
+from moefed.carry import CarryStore
+from moefed.errors import InvalidInputError
+from moefed.receipts import Receipt
+from moefed.site import Site
+from moefed.snapshot import Snapshot
+from moefed.torch.deadline import wait_for_deadline
+from moefed.torch.upload_planner import UploadPlanner
+from moefed.torch.working_copy import Arrays, WorkingCopy
+from moefed.torch.working_set import RoutingHistory, download_working_set
+from moefed.upload import Upload
+
+UPLOAD_POLL_INTERVAL = timedelta(seconds=0.5)
+MIN_REMAINING_SHARE = 0.25
+"""A site that is ready when less than this share of a round remains waits for the next round."""
+
+
+class ClusterSession:
+    def __init__(
+        self, client: Site, working_copy: WorkingCopy, planner: UploadPlanner, working_set: Iterable[int] | None
+    ) -> None:
+        self.client = client
+        self.working_copy = working_copy
+        self.planner = planner
+        self.carry = CarryStore(client.state_directory)
+        self.history = RoutingHistory(client)
+        self.snapshot: Snapshot | None = None
+        self.working_set: frozenset[int] = frozenset()
+        self._all_experts = range(len(client.layout.experts))
+        self._fixed_working_set = None if working_set is None else set(map(client.layout.check_expert, working_set))
+        self._is_frozen_loaded = False
+        self._min_version = 0
+        self._withheld_version: int | None = None
+        self._upload: Upload | None = None
+
+    def resume_submissions(self) -> list[Receipt]:
+        """Finish the interrupted submissions, and continue after the last version that the site contributed to."""
+        resumed_receipts = self.client.resume_submissions()
+        self._upload = self._withheld_version = None
+        receipts = self.client.list_receipts()
+        acknowledged_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged]
+        self.carry.settle_submission(self.carry.pending_base_version in acknowledged_bases)
+        duplicate_bases = [receipt.base_version for receipt in receipts if receipt.original]
+        self._min_version = max(acknowledged_bases + duplicate_bases, default=-1) + 1
+        return resumed_receipts
+
+    def get_carried_tokens(self) -> Counter[int]:
+        return Counter({key: count for key, count in self.carry.get_token_counts().items() if isinstance(key, int)})
+
+    def load_next_version(self) -> Snapshot:
+        """Wait for a round that the site can take part in, and load its version."""
+        if self._upload is not None and self._wait_for_upload_or_version(self._upload):
+            self.finish_upload()
+        snapshot = self.client.sync(self.client.list_missing_experts(), min_version=self._min_version)
+        self.planner.measure_unknown_uplink()
+        round_info, round_number = self.client.get_round(), snapshot.version + 1
+        is_ending = round_info.get_remaining_seconds(round_number) < MIN_REMAINING_SHARE * round_info.duration_seconds
+        must_wait = is_ending or snapshot.version == self._withheld_version
+        if must_wait and wait_for_deadline(self.client, round_number, round_info):
+            snapshot = self.client.sync([], min_version=round_number)
+        working_set = self._fixed_working_set
+        if working_set is None:
+            priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())
+            working_set = download_working_set(
+                self.client, snapshot, priorities, round_info.duration_seconds, self.planner.get_uplink_mbps()
+            )
+        self._load_snapshot(snapshot, working_set)
+        self._min_version, self._withheld_version = snapshot.version + 1, None
+        return snapshot
+
+    def _wait_for_upload_or_version(self, upload: Upload) -> bool:
+        """Return True if the upload ended first. The version may depend on it, so its failure must end the wait."""
+        query = None
+        while not upload.is_done():
+            query = query or self.client._start_round_query(self._min_version)
+            if query.wait(UPLOAD_POLL_INTERVAL) is not None:
+                return False
+        return True
+
+    def load_latest(self, min_version: int) -> int:
+        snapshot = self.client.sync(min_version=min_version)
+        self._load_snapshot(snapshot, self._all_experts)
+        return snapshot.version
+
+    def _load_snapshot(self, snapshot: Snapshot, working_set: Collection[int]) -> None:
+        def read_groups() -> Iterator[Arrays]:
+            yield snapshot.read_gate()
+            for expert in self._all_experts:
+                yield snapshot.read_expert(expert) if expert in working_set else snapshot.read_cached_expert(expert)
+
+        self.snapshot = None
+        snapshot.fetch_experts(working_set)
+        if not self._is_frozen_loaded:
+            self.working_copy.load_frozen(snapshot.read_frozen())
+            self._is_frozen_loaded = True
+        self.working_copy.load_groups(read_groups())
+        self.snapshot, self.working_set = snapshot, frozenset(working_set)
+
+    def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:
+        requested_experts = map(self.client.layout.check_expert, self._all_experts if experts is None else experts)
+        new_experts = sorted(set(requested_experts) - self.working_set)
+        if not new_experts:
+            return
+        if self.working_copy.counter.has_forward_run():
+            raise InvalidInputError(
+                f"experts {new_experts} are outside the working set; call load_experts before the round's first "
+                "forward pass, or Site.load_latest between rounds"
+            )
+        snapshot.fetch_experts(new_experts)
+        self.working_copy.load_groups(map(snapshot.read_expert, new_experts))
+        self.working_set = self.working_set.union(new_experts)
+
+    def start_upload(self, submission_input: InputArgument) -> Upload:
+        self._upload = self.client._start_upload(submission_input)
+        return self._upload
+
+    def skip_submission(self, base_version: int) -> None:
+        """If no other site submits either, no version is published, so the next round may have the same base."""
+        self._min_version = self._withheld_version = base_version
+
+    def finish_upload(self) -> None:
+        """Wait for the receipt of the undecided submission, if there is one, and settle the carry store with it."""
+        if self._upload is not None:
+            receipt = self._upload.wait()
+            self.carry.settle_submission(receipt.is_acknowledged)
+            self._upload = None
+            if not receipt.is_acknowledged:
+                message = "submission %s was refused (%s). %s"
+                LOGGER.warning(message, receipt.submission_id, receipt.reason, receipt.next_step)
+        elif self.carry.pending_base_version is not None:
+            # `start_upload` was interrupted, before or after it completed the spool.
+            min_version = self._min_version
+            self.resume_submissions()
+            self._min_version = min_version

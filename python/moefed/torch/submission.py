@@ -1,0 +1,122 @@
+"""Divides a round's training, and the progress carried into it, between the submission and the carry store."""
+
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from moefed._arguments import Encoding, TensorArgument, convert_delta
+from moefed.carry import CarryStore, Key, Progress
+from moefed.site import Site
+from moefed.snapshot import Snapshot
+from moefed.torch.binding import ModelBinding
+from moefed.torch.upload_planner import Selection
+
+Arrays = dict[str, NDArray[np.float32]]
+
+SAMPLED_EXPERT_COUNT = 4
+SAMPLED_WORD_COUNT = 8192
+"""The elements of each sampled tensor that are encoded to predict the size of a submission."""
+
+
+class SubmissionBuilder:
+    """Reads the model as it is at submission. `token_counts` are this round's, of the experts in the working set."""
+
+    def __init__(
+        self, site: Site, snapshot: Snapshot, binding: ModelBinding, carry: CarryStore, token_counts: Mapping[int, int]
+    ) -> None:
+        self._site = site
+        self._snapshot = snapshot
+        self._binding = binding
+        self._carry = carry
+        self._token_counts = token_counts
+
+    def _compute_deltas(self, base: Arrays) -> Arrays:
+        """Return the model's values minus those that it held when `base` was loaded into it."""
+        deltas = {name: np.zeros_like(array) for name, array in base.items()}
+        for name, trained in self._binding.read_parts(base).items():
+            loaded = torch.from_numpy(base[name]).to(trained.dtype)
+            # An unchanged infinity has a zero delta.
+            deltas[name] = torch.where(trained == loaded, 0, trained.float() - loaded.float()).numpy()
+        return deltas
+
+    @cached_property
+    def _gate_base(self) -> Arrays:
+        return self._snapshot.read_gate()
+
+    @cached_property
+    def _router_deltas(self) -> Arrays:
+        routers = (part for part in self._site.layout.gate.parts if part.role == "router")
+        return self._compute_deltas({part.name: self._gate_base[part.name] for part in routers})
+
+    def _iterate_router_rows(self, expert: int) -> Iterator[tuple[str, slice]]:
+        for part in self._site.layout.gate.parts:
+            row = expert - (part.first_expert or 0)
+            if part.role == "router" and 0 <= row < part.shape[0]:
+                yield part.name, slice(row, row + 1)
+
+    def _compute_expert_deltas(self, expert: int) -> Arrays:
+        """Statistics are left out: they change without training, and only their current value may be sent."""
+        base, parts = self._snapshot.read_expert(expert), self._site.layout.experts[expert].parts
+        return self._compute_deltas({part.name: base[part.name] for part in parts if not part.is_statistic})
+
+    def has_progress(self, expert: int) -> bool:
+        is_carried = expert in self._carry.get_token_counts()
+        return is_carried or any(delta.any() for delta in self._compute_expert_deltas(expert).values())
+
+    def _read_progress(self, expert: int) -> Progress:
+        """Return the carried progress plus this round's, of the expert and of its row of each router."""
+        if expert not in self._token_counts:
+            return self._carry.read_progress(expert)
+        rows = {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
+        progress = Progress(self._compute_expert_deltas(expert) | rows, self._token_counts[expert])
+        return self._carry.read_progress(expert) + progress
+
+    def measure_encoded_fraction(self, experts: Sequence[int], encoding: Encoding) -> float:
+        """Predict the encoded size of the gate and `experts`, as a fraction of their float32 size, from samples."""
+        layout = self._site.layout
+        sampled_experts = experts[:: -(-len(experts) // SAMPLED_EXPERT_COUNT)]
+        bases = itertools.chain([self._gate_base], map(self._snapshot.read_expert, sampled_experts))
+        gate_fraction, *fractions = (self._measure_group(base, encoding) for base in bases)
+        word_counts = layout.gate.word_count, sum(layout.experts[expert].word_count for expert in experts)
+        return float(np.average([gate_fraction, sum(fractions) / len(fractions)], weights=word_counts))
+
+    def _measure_group(self, base: Arrays, encoding: Encoding) -> float:
+        encoded_bytes = 0.0
+        for name, array in base.items():
+            start = max(0, array.size - SAMPLED_WORD_COUNT) // 2
+            delta = self._compute_deltas({name: array})[name]
+            deltas, weights = (values.reshape(-1)[start:][:SAMPLED_WORD_COUNT] for values in (delta, array))
+            sample_bytes = self._site._measure_encoded_bytes(deltas, weights, encoding)
+            encoded_bytes += sample_bytes * max(1, array.size / SAMPLED_WORD_COUNT)
+        # Each sample has a header, of which a stripe of many small tensors has one.
+        return min(1.0, encoded_bytes / sum(array.nbytes for array in base.values()))
+
+    def export_tensors(self, selection: Selection) -> list[TensorArgument]:
+        """Return the weights to submit. Only tensors that carried progress changes are copied.
+
+        They are weights rather than deltas because the lossless encoding is shortest for a difference of two weights.
+        """
+        weights: Arrays = {}
+        router_deltas = {name: delta.copy() for name, delta in self._router_deltas.items()}
+        for expert in selection.tokens.keys() & self._carry.get_token_counts().keys():
+            deltas, base = self._read_progress(expert).deltas, self._snapshot.read_expert(expert)
+            weights |= {name: base[name] + deltas[name] for name in base.keys() & deltas.keys()}
+            for name, row in self._iterate_router_rows(expert):
+                router_deltas[name][row] = deltas[name]
+        for expert in selection.carried_tokens:
+            for name, row in self._iterate_router_rows(expert):
+                router_deltas[name][row] = 0
+        for name, delta in router_deltas.items():
+            if not np.array_equal(delta, self._router_deltas[name]):
+                weights[name] = self._gate_base[name] + delta
+        tensors = self._binding.export_tensors(selection.tokens)
+        return [convert_delta(it.name, weights[it.name]) if it.name in weights else it for it in tensors]
+
+    def iterate_carry_updates(self, selection: Selection) -> Iterator[tuple[Key, Progress | None]]:
+        yield from ((expert, None) for expert in selection.tokens)
+        for expert in selection.carried_tokens.keys() & self._token_counts.keys():
+            yield expert, self._read_progress(expert) if self.has_progress(expert) else None

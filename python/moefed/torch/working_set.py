@@ -1,0 +1,77 @@
+"""Chooses and downloads the working set: the experts that hold a round's version. See journal/link-budget.md."""
+
+import time
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from moefed._state_files import read_record, write_record
+from moefed.site import BYTES_PER_MEGABIT, Site
+from moefed.snapshot import Snapshot
+from moefed.torch.upload_planner import MIN_BUDGET_SECONDS, TYPICAL_ENCODED_FRACTION
+
+HISTORY_FORMAT_VERSION = 1
+MIN_DOWNLOAD_SHARE = 0.15
+"""The share of a round for downloading experts, unless the downlink would then carry fewer than the uplink."""
+TRANSFER_SHARE = 0.5
+"""The share of a round that the two directions of a symmetric link divide."""
+BATCH_SHARES = (0.3, 1.0)
+"""The share of the remaining budget for each batch of downloads. The first measures the rate for the second."""
+ASSUMED_DOWNLINK_MBPS = 100.0
+
+
+class RoutingHistory:
+    """Where the site's tokens went, in its state directory."""
+
+    def __init__(self, site: Site) -> None:
+        self._path = site.state_directory / "routing-history.json"
+        fields = read_record(self._path, HISTORY_FORMAT_VERSION)
+        self.recent_tokens: Counter[int] = Counter(dict(fields.get("recent_tokens", [])))
+        """Each expert's tokens, halved with every later round."""
+        self.waiting_tokens: Counter[int] = Counter(dict(fields.get("waiting_tokens", [])))
+        """Each expert's tokens since its last upload. The experts take turns in this order."""
+
+    def record_round(
+        self, token_counts: Mapping[int, int], working_set: Collection[int], served_experts: Collection[int]
+    ) -> None:
+        """`served_experts` need no turn: they were sent, or are excluded or unchanged."""
+        self.recent_tokens = Counter({expert: count // 2 for expert, count in self.recent_tokens.items()})
+        self.recent_tokens += Counter(token_counts)
+        for expert in self.waiting_tokens:
+            if expert in working_set and expert not in token_counts:
+                self.waiting_tokens[expert] //= 2
+        self.waiting_tokens += Counter(token_counts)
+        for expert in served_experts:
+            del self.waiting_tokens[expert]
+        fields = {"recent_tokens": [*self.recent_tokens.items()], "waiting_tokens": [*self.waiting_tokens.items()]}
+        write_record(self._path, HISTORY_FORMAT_VERSION, fields)
+
+
+def download_working_set(
+    site: Site, snapshot: Snapshot, priorities: Counter[int], round_seconds: float, uplink_mbps: float
+) -> set[int]:
+    """Download the changed experts that fit the budget, and return every expert that the cache holds at this version.
+
+    If not all fit, experts come in order of `priorities`. One without a priority is skipped, unless none has one.
+    """
+    groups = site.layout.experts
+    downlink_mbps = site.get_downlink_mbps() or ASSUMED_DOWNLINK_MBPS
+    round_share = max(MIN_DOWNLOAD_SHARE, TRANSFER_SHARE * uplink_mbps / (uplink_mbps + downlink_mbps))
+    due_at = time.monotonic() + max(MIN_BUDGET_SECONDS, round_share * round_seconds)
+    seconds_per_word = 4 * TYPICAL_ENCODED_FRACTION / (downlink_mbps * BYTES_PER_MEGABIT)
+    queue = sorted(snapshot.list_outdated_experts(), key=lambda expert: -priorities[expert])
+    for batch_share in BATCH_SHARES:
+        batch: list[int] = []
+        started_at, word_count = time.monotonic(), 0
+        max_word_count = (due_at - started_at) / seconds_per_word
+        if sum(groups[expert].word_count for expert in queue) <= batch_share * max_word_count:
+            queue = []
+        for expert in queue:
+            is_full = word_count + groups[expert].word_count > batch_share * max_word_count
+            if (priorities and not priorities[expert]) or (is_full and (batch or batch_share == 1)):
+                break
+            batch.append(expert)
+            word_count += groups[expert].word_count
+        if batch:
+            snapshot.fetch_experts(batch)
+            queue, seconds_per_word = queue[len(batch) :], (time.monotonic() - started_at) / word_count
+    return set(range(len(groups))) - set(queue)
