@@ -15,6 +15,7 @@ use crate::error::{CheckpointError, Result};
 use crate::presets::Preset;
 use crate::reader::{Checkpoint, StoredTensor};
 use crate::rules::{Backbone, LayoutFile, Rule, RuleMatch, RuleRole, compile_preset};
+use crate::ties::{ALIAS_KEY_PREFIX, Ties};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Model layout", about = None, long_about = None)]
@@ -78,8 +79,11 @@ impl Checkpoint {
             return Err(LayoutError(format!("no tensor is an expert's; {}", self.suggest_presets())).into());
         }
         let backbone = options.backbone.or(file.backbone);
-        let assignments = self.tensors.iter().map(|(name, tensor)| assign_role(name, tensor, &rules, backbone));
-        let assignments = assignments.collect::<Result<Vec<_>>>()?;
+        let ties = self.resolve_ties(file.tied)?;
+        let assignments = self.assign_roles(&rules, backbone, &ties)?;
+        let mut metadata = self.metadata.clone();
+        metadata.retain(|key, _| !key.starts_with(ALIAS_KEY_PREFIX));
+        metadata.extend(ties.into_iter().map(|(alias, source)| (format!("{ALIAS_KEY_PREFIX}{alias}"), source)));
         let layers = number_layers(&assignments, preset.is_some_and(|preset| preset != Preset::Default))?;
         let first_experts: BTreeMap<&str, _> = layers.iter().map(|layer| (&*layer.name, layer.first_expert)).collect();
         let mut striping = Striping::default();
@@ -89,15 +93,28 @@ impl Checkpoint {
             expert_count: layers.iter().map(|layer| layer.expert_count).sum(),
             striping,
             tensors: assignments.iter().map(|assignment| assignment.to_tensor_info(&first_experts)).collect(),
-            metadata: self.metadata.clone(),
+            metadata,
             statistics: assignments.iter().filter(|entry| entry.is_statistic).map(|entry| entry.name.into()).collect(),
         };
         let reasons = assignments.into_iter().map(|assignment| assignment.reason).collect();
         Ok(Inspection { layout: spec.try_into()?, layers, reasons })
     }
 
+    /// Leaves out the aliases in `ties`, which need no role but must not have another than their source.
+    fn assign_roles(&self, rules: &[Rule], backbone: Option<Backbone>, ties: &Ties) -> Result<Vec<Assignment<'_>>> {
+        for (alias, source) in ties {
+            let role = assign_role(source, &self.tensors[source], rules, backbone)?.role;
+            if assign_role(alias, &self.tensors[alias], rules, None).is_ok_and(|assignment| assignment.role != role) {
+                let message = format!("is tied to {source}, so a rule must not give it another role than {role:?}");
+                return Err(CheckpointError::invalid_tensor(alias, message));
+            }
+        }
+        let tensors = self.tensors.iter().filter(|(name, _)| !ties.contains_key(*name));
+        tensors.map(|(name, tensor)| assign_role(name, tensor, rules, backbone)).collect()
+    }
+
     fn has_match(&self, rule: &Rule) -> bool {
-        self.tensors.keys().any(|name| rule.match_name(name).is_some())
+        self.tensors.iter().any(|(name, tensor)| rule.match_tensor(name, &tensor.shape).is_some())
     }
 
     fn has_experts(&self, rules: &[Rule]) -> bool {
@@ -107,10 +124,27 @@ impl Checkpoint {
     fn suggest_presets(&self) -> String {
         let presets = Preset::value_variants().iter().filter(|preset| self.has_experts(&compile_preset(**preset)));
         match presets.map(|preset| format!("--preset {preset}")).collect::<Vec<_>>() {
-            options if options.is_empty() => {
-                "name the tensors experts.<index>.* and gate.*, or pass a layout file with --layout".into()
-            }
+            options if options.is_empty() => self.explain_missing_experts(),
             options => format!("the names match {}", options.join(" or ")),
+        }
+    }
+
+    fn explain_missing_experts(&self) -> String {
+        let has_expert_index = |name: &str| {
+            let components = name.split_once("experts.").map(|(_, suffix)| suffix.split(['.', '_']));
+            components.map(|mut components| components.any(|component| component.parse::<u64>().is_ok()))
+        };
+        let has_fused_tensor = self.tensors.values().any(|tensor| tensor.shape.len() == 3);
+        let mut matrices = self.tensors.iter().filter(|(_, tensor)| tensor.shape.len() == 2 && !has_fused_tensor);
+        match matrices.find(|(name, _)| has_expert_index(name) == Some(false)) {
+            Some((name, tensor)) => format!(
+                "{name} of shape {:?} seems to concatenate its layer's experts in one matrix, as DBRX does, which is \
+                 not supported: an expert must have its own tensors, or one index on axis 0",
+                tensor.shape
+            ),
+            None => "name the tensors experts.<index>.* and gate.*, or pass a layout file with --layout that gives \
+                     them the role expert, or fused_experts if an expert is one index on axis 0, as in Doge's tables"
+                .into(),
         }
     }
 
@@ -146,7 +180,7 @@ fn assign_role<'a>(
 ) -> Result<Assignment<'a>> {
     let find_match = |is_statistic: bool| {
         let mut rules = rules.iter().filter(|rule| (rule.role == RuleRole::Statistic) == is_statistic);
-        rules.find_map(|rule| Some((rule, rule.match_name(name)?)))
+        rules.find_map(|rule| Some((rule, rule.match_tensor(name, &tensor.shape)?)))
     };
     let matched = find_match(false).or_else(|| find_match(true));
     let (role, captures, reason) = match (matched, backbone) {
@@ -199,7 +233,8 @@ fn number_layers(assignments: &[Assignment<'_>], requires_router: bool) -> Resul
     for (name, members) in members {
         let expert_count = count_layer_experts(&members)?;
         if requires_router && members.iter().all(|member| member.role != RuleRole::Router) {
-            let message = "is in a layer without a router; give the router a rule in a layout file";
+            let message = "is in a layer without a router; give the router a rule in a layout file. If no tensor has \
+                           the layer's experts as its axis 0, describe the experts there and use no preset";
             return Err(CheckpointError::invalid_tensor(members[0].name, message));
         }
         if expert_count > u64::from(MAX_EXPERT_COUNT - first_expert) {

@@ -1,16 +1,32 @@
 //! Checks that a set of deltas is exactly what its token counts require, so that nothing is dropped silently.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::{Group, ModelLayout, TensorInfo, TensorRole, TokenCounts};
 
 use crate::error::{CheckpointError, Result};
 use crate::parts::list_group_parts;
 use crate::reader::Checkpoint;
+use crate::ties::iterate_ties;
 
 impl Checkpoint {
     /// Checks names, shapes and dtypes: the tensors of the gate and of the experts in `tokens`, and no others.
+    /// The alias of a tied tensor may repeat the delta of its source.
     pub fn check_deltas(&self, layout: &ModelLayout, tokens: &TokenCounts) -> Result<()> {
+        let (ties, mut deltas): (BTreeMap<_, _>, _) = (iterate_ties(layout).collect(), self.clone());
+        for (name, tensor) in &self.tensors {
+            let (alias, row) = name.split_at(name.rfind('[').filter(|_| name.ends_with(']')).unwrap_or(name.len()));
+            let Some(source) = ties.get(alias).map(|source| format!("{source}{row}")) else { continue };
+            if !self.tensors.get(&source).map_or(Ok(false), |source| source.has_same_values(tensor))? {
+                let message = format!("is tied to {source}, so their deltas must be equal; give only that of {source}");
+                return Err(CheckpointError::invalid_tensor(name, message));
+            }
+            deltas.tensors.remove(name);
+        }
+        deltas.check_untied_deltas(layout, tokens)
+    }
+
+    fn check_untied_deltas(&self, layout: &ModelLayout, tokens: &TokenCounts) -> Result<()> {
         let checked = tokens.iterate_experts().try_for_each(|expert| layout.check_expert(expert));
         checked.map_err(|error| CheckpointError::InvalidTokens(format!("the token counts name {error}")))?;
         // A misspelt name is both unknown and missing. The name that the user wrote is the more useful one.

@@ -16,6 +16,7 @@ use serde::Deserialize;
 
 use crate::error::{CheckpointError, Result};
 use crate::reader::{Checkpoint, Storage, StoredTensor};
+use crate::ties::read_tied_vocabulary_size;
 
 /// The limit that the safetensors format sets on a header. It also applies to an index.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
@@ -39,15 +40,17 @@ struct ShardIndex {
 
 pub(crate) fn open_checkpoint(path: &Path) -> Result<Checkpoint> {
     let path = if path.is_dir() { find_checkpoint_file(path)? } else { path.to_owned() };
-    if path.extension().is_some_and(|extension| extension == "json") {
-        return open_shards(&path);
-    }
     let shard_name = Regex::new(r"-[0-9]+-of-0*([2-9]|[1-9][0-9]+)\.safetensors$").expect("the pattern is valid");
     if shard_name.is_match(&path.to_string_lossy()) {
         let message = format!("this is one shard of a checkpoint; pass its *{INDEX_SUFFIX} file");
         return Err(CheckpointError::invalid_file(&path, message));
     }
-    open_file(&path)
+    let is_index = path.extension().is_some_and(|extension| extension == "json");
+    let checkpoint = if is_index { open_shards(&path)? } else { open_file(&path)? };
+    Ok(Checkpoint {
+        tied_vocabulary_size: read_tied_vocabulary_size(&path.with_file_name("config.json")),
+        ..checkpoint
+    })
 }
 
 /// Reads a UTF-8 file of at most `max_bytes`, without its byte order mark.
@@ -67,7 +70,12 @@ pub(crate) fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
 fn find_checkpoint_file(directory: &Path) -> Result<PathBuf> {
     let entries = directory.read_dir().and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
     let entries = entries.map_err(CheckpointError::from_read(directory))?;
-    let names: BTreeSet<String> = entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
+    let mut names: BTreeSet<String> = entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
+    // `from_pretrained` reads only these names, and a release may hold a second copy for another runtime.
+    let is_standard = |name: &String| name == "model.safetensors" || name == "model.safetensors.index.json";
+    if names.iter().any(is_standard) {
+        names.retain(is_standard);
+    }
     let has_index = names.iter().any(|name| name.ends_with(INDEX_SUFFIX));
     let is_candidate = |name: &&String| {
         name.ends_with(INDEX_SUFFIX) || name.ends_with(".safetensors") && !(has_index && name.contains("-of-"))
@@ -148,7 +156,8 @@ fn open_file(path: &Path) -> Result<Checkpoint> {
         };
         tensors.insert(name, tensor);
     }
-    Ok(Checkpoint { tensors, metadata: header.metadata().clone().into_iter().flatten().collect() })
+    let metadata = header.metadata().clone().into_iter().flatten().collect();
+    Ok(Checkpoint { tensors, metadata, tied_vocabulary_size: None })
 }
 
 fn describe_foreign_file(prefix: [u8; 8]) -> String {

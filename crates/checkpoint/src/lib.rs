@@ -10,6 +10,7 @@ mod parts;
 mod presets;
 mod reader;
 mod rules;
+mod ties;
 mod writer;
 
 pub use assignment::{Inspection, LayoutOptions, MoeLayer};
@@ -18,6 +19,7 @@ pub use parts::{TensorPart, list_group_parts};
 pub use presets::Preset;
 pub use reader::{Checkpoint, Storage, StoredTensor};
 pub use rules::Backbone;
+pub use ties::iterate_ties;
 pub use writer::{CheckpointWriter, ExportDtype, ExportOptions};
 
 #[cfg(not(target_endian = "little"))]

@@ -31,9 +31,13 @@ impl<'a> TensorPart<'a> {
     }
 
     pub fn get_name(&self) -> String {
+        self.format_name(&self.tensor.name)
+    }
+
+    pub(crate) fn format_name(&self, tensor_name: &str) -> String {
         match self.row {
-            Some(row) => format!("{}[{row}]", self.tensor.name),
-            None => self.tensor.name.clone(),
+            Some(row) => format!("{tensor_name}[{row}]"),
+            None => tensor_name.into(),
         }
     }
 

@@ -31,21 +31,28 @@ impl Preset {
                 &[("experts.{expert}.*", Expert), ("gate.weight", Router), ("gate.bias", Router), ("gate.*", Shared)]
             }
             Self::Mixtral => &[("{layer}.experts.{expert}.w*", Expert), ("{layer}.gate.weight", Router)],
-            Self::QwenMoe | Self::Olmoe => {
-                &[("{layer}.experts.{expert}.*_proj.*", Expert), ("{layer}.gate.weight", Router)]
-            }
+            Self::QwenMoe | Self::Olmoe => &[
+                ("{layer}.experts.{expert}.*_proj.*", Expert),
+                ("{layer}.router.gate.weight", Router),
+                ("{layer}.router.weight", Router),
+                ("{layer}.gate.wg.weight", Router),
+                ("{layer}.gate.weight", Router),
+            ],
             Self::Switch => &[("{layer}.experts.expert_{expert}.*", Expert), ("{layer}.router.classifier.*", Router)],
             Self::Fused => &[
                 ("{layer}.experts.gate_up_proj*", FusedExperts),
                 ("{layer}.experts.gate_proj*", FusedExperts),
                 ("{layer}.experts.up_proj*", FusedExperts),
                 ("{layer}.experts.down_proj*", FusedExperts),
+                ("{layer}.experts.fc*.weight", FusedExperts),
+                ("{layer}.experts.w*_weight", FusedExperts),
                 ("{layer}.input_linear.weight", FusedExperts),
                 ("{layer}.output_linear.weight", FusedExperts),
                 ("{layer}.gate.weight", Router),
                 ("{layer}.router.weight", Router),
                 ("{layer}.router.bias", Router),
                 ("{layer}.router.layer.weight", Router),
+                ("{layer}.router.proj.weight", Router),
             ],
         }
     }

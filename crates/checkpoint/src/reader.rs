@@ -68,16 +68,18 @@ fn subtract_base(value: &mut f32, base: f32) {
 pub struct Checkpoint {
     pub(crate) tensors: BTreeMap<String, StoredTensor>,
     pub(crate) metadata: BTreeMap<String, String>,
+    /// The vocabulary size, if a config.json beside the checkpoint ties the word embeddings.
+    pub(crate) tied_vocabulary_size: Option<u64>,
 }
 
 impl Checkpoint {
-    /// Opens a safetensors file, a `*.safetensors.index.json`, or a directory that holds exactly one of either.
+    /// Opens a safetensors file, a `*.safetensors.index.json`, or a directory that holds either.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         crate::files::open_checkpoint(path.as_ref())
     }
 
     pub fn from_tensors(tensors: BTreeMap<String, StoredTensor>) -> Self {
-        Self { tensors, metadata: BTreeMap::new() }
+        Self { tensors, ..Self::default() }
     }
 
     /// Fills `output`, which must have the stripe's `parameter_count`. Merged tensors are widened to f32; the stripes
@@ -122,9 +124,15 @@ impl Checkpoint {
         let stripe = layout.get_stripe(stripe_index);
         for slice in &stripe.slices {
             let pairs = output[slice.stripe_range.clone()].iter_mut().zip(&base[slice.stripe_range.clone()]);
+            // A statistic is merged by its value, which the nodes recover from the exact base.
+            let is_weight = slice.statistic.is_none();
             match self.find_part(TensorPart::new(layout, slice.tensor_index, stripe.group))?.1.dtype {
-                Dtype::F16 => pairs.for_each(|(value, base)| subtract_base(value, f16::from_f32(*base).to_f32())),
-                Dtype::Bf16 => pairs.for_each(|(value, base)| subtract_base(value, bf16::from_f32(*base).to_f32())),
+                Dtype::F16 if is_weight => {
+                    pairs.for_each(|(value, base)| subtract_base(value, f16::from_f32(*base).to_f32()))
+                }
+                Dtype::Bf16 if is_weight => {
+                    pairs.for_each(|(value, base)| subtract_base(value, bf16::from_f32(*base).to_f32()))
+                }
                 _ => pairs.for_each(|(value, base)| subtract_base(value, *base)),
             }
         }

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use crate::error::{CheckpointError, Result};
 use crate::files::read_text;
 use crate::presets::Preset;
+use crate::ties::Ties;
 
 const MAX_LAYOUT_FILE_BYTES: u64 = 1 << 20;
 const MAX_RULE_COUNT: usize = 256;
@@ -50,6 +51,8 @@ pub(crate) struct Rule {
     pub pattern: String,
     pub role: RuleRole,
     regex: Regex,
+    /// Set for a preset's fused weights, because Granite's dense `shared_mlp` has matrices of the same names.
+    requires_three_axes: bool,
 }
 
 /// What a rule captured from a tensor's name.
@@ -83,13 +86,13 @@ impl TryFrom<RuleSpec> for Rule {
             .replace(r"\{layer\}", "(?<layer>.+?)")
             .replace(r"\{expert\}", "(?<expert>[0-9]+)");
         let regex = Regex::new(&format!("(?s)^{expression}$")).map_err(|error| error.to_string())?;
-        Ok(Self { pattern, role, regex })
+        Ok(Self { pattern, role, regex, requires_three_axes: false })
     }
 }
 
 impl Rule {
-    pub fn match_name<'a>(&self, name: &'a str) -> Option<RuleMatch<'a>> {
-        let captures = self.regex.captures(name)?;
+    pub fn match_tensor<'a>(&self, name: &'a str, shape: &[u64]) -> Option<RuleMatch<'a>> {
+        let captures = self.regex.captures(name).filter(|_| !self.requires_three_axes || shape.len() == 3)?;
         Some(RuleMatch {
             layer: captures.name("layer").map_or("", |layer| layer.as_str()),
             expert: captures.name("expert").map_or(0, |digits| digits.as_str().parse().unwrap_or(u64::MAX)),
@@ -99,7 +102,9 @@ impl Rule {
 
 pub(crate) fn compile_preset(preset: Preset) -> Vec<Rule> {
     let specs = preset.list_patterns().iter().map(|&(pattern, role)| RuleSpec { pattern: pattern.into(), role });
-    specs.map(|spec| spec.try_into().expect("the presets' patterns are valid")).collect()
+    let rules = specs.map(|spec| Rule::try_from(spec).expect("the presets' patterns are valid"));
+    let is_fused_weight = |rule: &Rule| rule.role == RuleRole::FusedExperts && rule.pattern.ends_with(".weight");
+    rules.map(|rule| Rule { requires_three_axes: is_fused_weight(&rule), ..rule }).collect()
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -111,6 +116,7 @@ pub(crate) struct LayoutFile {
     pub backbone: Option<Backbone>,
     #[serde(default, rename = "rule")]
     pub rules: Vec<Rule>,
+    pub tied: Option<Ties>,
 }
 
 impl LayoutFile {

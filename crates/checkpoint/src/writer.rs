@@ -17,6 +17,7 @@ use tempfile::NamedTempFile;
 
 use crate::error::{CheckpointError, Result};
 use crate::parts::{TensorPart, list_group_parts};
+use crate::ties::{ALIAS_KEY_PREFIX, iterate_ties};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum ExportDtype {
@@ -37,7 +38,8 @@ pub struct ExportOptions {
 /// The position of a tensor part in the file's data section.
 struct Region {
     dtype: Dtype,
-    offset: u64,
+    /// One for the part, and one for each of its aliases.
+    offsets: Vec<u64>,
     length: u64,
 }
 
@@ -110,8 +112,8 @@ impl CheckpointWriter {
         let write_bytes = |offset: u64, bytes: &[u8]| {
             // The last word of a frozen tensor may end in padding.
             let bytes = &bytes[..bytes.len().min((region.length - offset) as usize)];
-            let result = self.file.as_file().write_all_at(bytes, self.data_offset + region.offset + offset);
-            result.map_err(CheckpointError::from_write(&self.path))
+            let write_copy = |start: &u64| self.file.as_file().write_all_at(bytes, self.data_offset + start + offset);
+            region.offsets.iter().try_for_each(write_copy).map_err(CheckpointError::from_write(&self.path))
         };
         match (part.tensor.role.is_merged(), region.dtype) {
             (true, Dtype::Bf16) => {
@@ -169,20 +171,26 @@ fn build_header(layout: &ModelLayout, mut parts: Vec<TensorPart<'_>>, export_dty
     };
     parts.sort_by_key(|part| std::cmp::Reverse(get_dtype(part).get_element_bytes()));
     let mut entries = serde_json::Map::new();
-    if !layout.get_spec().metadata.is_empty() {
-        entries.insert("__metadata__".into(), json!(layout.get_spec().metadata));
+    let mut metadata = layout.get_spec().metadata.clone();
+    metadata.retain(|key, _| !key.starts_with(ALIAS_KEY_PREFIX));
+    if !metadata.is_empty() {
+        entries.insert("__metadata__".into(), json!(metadata));
     }
+    let mut aliases = BTreeMap::<&str, Vec<&str>>::new();
+    iterate_ties(layout).for_each(|(alias, source)| aliases.entry(source).or_default().push(alias));
     let mut regions = BTreeMap::new();
     let mut offset = 0;
     for part in parts {
         let (dtype, shape) = (get_dtype(&part), part.get_shape());
         let length = shape.iter().fold(dtype.get_element_bytes(), |length, extent| length.saturating_mul(*extent));
-        entries.insert(
-            part.get_name(),
-            json!({"dtype": dtype, "shape": shape, "data_offsets": [offset, offset + length]}),
-        );
-        regions.insert((part.tensor_index, part.row), Region { dtype, offset, length });
-        offset += length;
+        let (name, mut offsets) = (part.tensor.name.as_str(), Vec::new());
+        for name in std::iter::once(&name).chain(aliases.get(name).into_iter().flatten()) {
+            let entry = json!({"dtype": dtype, "shape": shape, "data_offsets": [offset, offset + length]});
+            entries.insert(part.format_name(name), entry);
+            offsets.push(offset);
+            offset += length;
+        }
+        regions.insert((part.tensor_index, part.row), Region { dtype, offsets, length });
     }
     let mut json = serde_json::Value::Object(entries).to_string().into_bytes();
     json.resize(json.len().next_multiple_of(8), b' ');

@@ -31,6 +31,7 @@ fn write_index(directory: &TestDirectory, weight_map: &BTreeMap<String, String>)
 fn sharded_checkpoint_opens_by_index_and_by_directory() {
     let (directory, tensors) = (TestDirectory::new(), create_default_model(Dtype::BF16));
     let index_path = write_index(&directory, &write_shards(&directory, &tensors));
+    directory.write_file("consolidated.safetensors", "a copy for another runtime");
     for path in [&index_path, directory.0.path()] {
         let checkpoint = Checkpoint::open(path).unwrap();
         let layout = checkpoint.build_layout(&Default::default()).unwrap();

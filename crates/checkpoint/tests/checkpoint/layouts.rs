@@ -48,6 +48,7 @@ fn presets_number_experts_across_layers_in_numeric_order() {
     for (preset, block, expert_name, router_name) in [
         (Preset::Mixtral, "model.layers.L.block_sparse_moe", "experts.N.w2.weight", "gate.weight"),
         (Preset::QwenMoe, "model.layers.L.mlp", "experts.N.gate_proj.weight", "gate.weight"),
+        (Preset::QwenMoe, "model.layers.L.mlp", "experts.N.up_proj.weight", "router.gate.weight"),
         (Preset::Olmoe, "model.layers.L.mlp", "experts.N.down_proj.weight", "gate.weight"),
         (Preset::Switch, "encoder.block.L.layer.1.mlp", "experts.expert_N.wi.weight", "router.classifier.weight"),
     ] {
@@ -74,9 +75,23 @@ fn presets_number_experts_across_layers_in_numeric_order() {
 }
 
 #[test]
+fn dense_matrices_with_the_names_of_fused_experts_are_backbone() {
+    let shapes: [(&str, &[usize]); 3] = [
+        ("moe.input_linear.weight", &[2, 6, 3]),
+        ("moe.router.layer.weight", &[2, 3]),
+        ("shared_mlp.input_linear.weight", &[6, 3]),
+    ];
+    let checkpoint = open_tensors(&create_tensors(Dtype::F32, &shapes)).unwrap();
+    let inspection = checkpoint.inspect(&create_options(Preset::Fused, Some(Backbone::Shared))).unwrap();
+    assert_eq!(inspection.layout.get_expert_count(), 2);
+    assert_eq!(get_role(&inspection, "shared_mlp.input_linear.weight"), TensorRole::Shared);
+}
+
+#[test]
 fn inconsistent_layers_are_refused() {
     let (default, mixtral) = (LayoutOptions::default(), create_options(Preset::Mixtral, Some(Backbone::Shared)));
-    let cases: [(&[&str], _, _); 6] = [
+    let cases: [(&[&str], _, _); 7] = [
+        (&["ffn.experts.mlp.w1", "ffn.router.layer.weight"], &default, "concatenate its layer's experts"),
         (&["gate.weight", "experts.0.a", "experts.2.a"], &default, "experts.2.a follows a gap: expert 1"),
         (&["gate.weight", "experts.0.a", "experts.99999999999999999999.a"], &default, "follows a gap"),
         (&["gate.weight", "experts.0.a"], &default, "gate.weight has shape [2, 3], expected axis 0"),

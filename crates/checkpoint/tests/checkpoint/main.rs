@@ -6,3 +6,4 @@ mod files;
 mod fixtures;
 mod fuzz;
 mod layouts;
+mod ties;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use moefed_checkpoint::{Checkpoint, Inspection, LayoutOptions, MoeLayer};
+use moefed_checkpoint::{Checkpoint, Inspection, LayoutOptions, MoeLayer, iterate_ties};
 use moefed_protocol::{Group, ModelLayout, TensorInfo, TensorRole};
 use serde::Serialize;
 
@@ -42,6 +42,8 @@ struct ModelReport<'a> {
     frozen_bytes: u64,
     layers: &'a [MoeLayer],
     tensors: Vec<TensorReport<'a>>,
+    /// Maps each alias, which is not in `tensors`, to its source.
+    tied: BTreeMap<&'a str, &'a str>,
 }
 
 impl InspectCommand {
@@ -74,6 +76,7 @@ fn build_report(Inspection { layout, layers, reasons }: &Inspection) -> ModelRep
         frozen_bytes: count_group_bytes(layout, Group::Frozen),
         layers,
         tensors: tensors.collect(),
+        tied: iterate_ties(layout).collect(),
     }
 }
 
@@ -101,6 +104,10 @@ fn format_report(report: &ModelReport<'_>) -> String {
             (*reason).into(),
         ]
     });
+    let alias_rows = report
+        .tied
+        .iter()
+        .map(|(alias, source)| [alias, "-", "-", "-", "tied", source].map(|text| text.escape_debug().to_string()));
     let routers: BTreeMap<_, _> = (report.tensors.iter().map(|report| report.tensor))
         .filter_map(|tensor| match tensor.role {
             TensorRole::Router { first_expert } => Some((first_expert, tensor.name.escape_debug().to_string())),
@@ -122,7 +129,7 @@ fn format_report(report: &ModelReport<'_>) -> String {
     ];
     let group_rows = group_rows.map(|(name, bytes, transfer)| [name.into(), format_bytes(bytes), transfer.into()]);
     [
-        format_table(["TENSOR", "DTYPE", "SHAPE", "SIZE", "ROLE", "REASON"], tensor_rows),
+        format_table(["TENSOR", "DTYPE", "SHAPE", "SIZE", "ROLE", "REASON"], tensor_rows.chain(alias_rows)),
         format_table(["LAYER", "EXPERTS", "ROUTER"], layer_rows),
         format_table(["GROUP", "UNENCODED SIZE", "TRANSFER"], group_rows),
         format!("{} experts in {} stripes.", report.expert_count, report.stripe_count),
