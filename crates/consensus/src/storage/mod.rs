@@ -5,6 +5,8 @@
 //! inspection. A record with a valid checksum that this release cannot read is an error, and nothing is changed.
 
 mod archive;
+#[cfg(test)]
+mod conformance;
 mod disk;
 mod log_segments;
 mod log_state;
