@@ -1,14 +1,50 @@
-//! A rolling upgrade of the nodes under load, from `MOEFED_PREVIOUS_BINARY` to `MOEFED_UPGRADE_BINARY`. The binary under
-//! test is the default of both, and runs every site and operator command.
+//! A rolling upgrade under load of a cluster that the previous release provisioned and created.
+//!
+//! `MOEFED_PREVIOUS_BINARY` replaces the result of scripts/build-previous-release, and `MOEFED_UPGRADE_BINARY` replaces the
+//! binary under test on the nodes.
 
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use moefed_provision::NodeProcess;
+use futures::{StreamExt, stream};
+use moefed_client::Admin;
+use moefed_platform::{HttpsOptions, load_config};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::config::AdminConfig;
+use moefed_protocol::{ErrorCode, FeatureLevel, Version};
+use moefed_provision::{LocalCluster, LocalClusterOptions, NodeProcess};
+use moefed_server::NodeTuning;
+use serde_json::Value;
 
-use crate::support::{BINARY, EXPERT_COUNT, Moefed, TestCluster, wait_until};
+use crate::support::{BINARY, EXPERT_COUNT, Moefed, TestCluster, send_request, wait_until};
 
+const NODE_COUNT: usize = 5;
 const SITE_COUNT: u32 = 4;
+
+fn get_previous_binary() -> PathBuf {
+    let build_binary = || {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous-release");
+        let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
+        assert!(output.status.success(), "{script} failed");
+        String::from_utf8(output.stdout).unwrap().trim_end().into()
+    };
+    std::env::var_os("MOEFED_PREVIOUS_BINARY").unwrap_or_else(build_binary).into()
+}
+
+fn start_previous_cluster(binary: &Path) -> TestCluster {
+    let directory = tempfile::tempdir().unwrap();
+    TestCluster::save_initial_model(&directory);
+    let mut start = Moefed::with_binary(binary, &format!("cluster start --nodes {NODE_COUNT} --round-duration 1h"))
+        .with_option("--data-dir", directory.path())
+        .with_option("--model", directory.path().join("model.safetensors"))
+        .spawn();
+    let first_line = BufReader::new(start.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first_line.starts_with("ready"), "{first_line}");
+    start.terminate();
+    TestCluster::new(LocalCluster::start_nodes(LocalClusterOptions::new(binary, directory.path())).unwrap(), directory)
+}
 
 /// Publishes and verifies one round, to which all sites submit concurrently.
 fn run_round(cluster: &mut TestCluster) {
@@ -28,44 +64,158 @@ fn run_round(cluster: &mut TestCluster) {
         assert_eq!(cluster.submit(submission, "accepted"), receipt);
     }
     cluster.close_round();
+    cluster.sync_site(&format!("site-00{}", first_expert % SITE_COUNT));
+}
+
+/// Owns the node processes, while another thread runs rounds.
+struct Operator<'a> {
+    directory: PathBuf,
+    admin: Admin,
+    runtime: tokio::runtime::Runtime,
+    nodes: Vec<NodeProcess>,
+    verified_version: &'a AtomicU64,
+}
+
+impl Operator<'_> {
+    fn get_node_directory(&self, index: usize) -> PathBuf {
+        self.directory.join(format!("nodes/node-{index}"))
+    }
+
+    fn run_command(&self, arguments: &str) -> Value {
+        Moefed::new(arguments).with_option("--config", self.directory.join("admin.toml")).expect_json(0)
+    }
+
+    fn start_node(&self, index: usize, binary: &Path) -> NodeProcess {
+        let node = NodeProcess::new(binary.into(), self.get_node_directory(index));
+        node.start().unwrap();
+        node
+    }
+
+    fn stop_node(&self, index: usize) {
+        self.nodes[index].terminate().unwrap();
+        wait_until("the node to exit", || {
+            self.nodes[index].reap().inspect(|status| assert!(status.success())).is_some()
+        });
+        let version = self.verified_version.load(Ordering::Relaxed);
+        wait_until("a round to end without the node", || self.verified_version.load(Ordering::Relaxed) > version);
+    }
+
+    fn resume_node(&mut self, index: usize, binary: &Path) {
+        self.nodes[index] = self.start_node(index, binary);
+        self.wait_until_ready();
+        self.compare_node_records();
+    }
+
+    fn wipe_node(&self, index: usize) {
+        std::fs::remove_dir_all(self.get_node_directory(index).join("data")).unwrap();
+    }
+
+    fn wait_until_ready(&self) {
+        wait_until("every node to be ready", || {
+            self.run_command("status")["nodes"].as_array().unwrap().iter().all(|node| node["ready"] == true)
+        });
+    }
+
+    /// The previous release may have no state digest, so each node is asked for records that its own ledger wrote.
+    fn compare_node_records(&self) {
+        let config: AdminConfig = load_config(self.directory.join("admin.toml")).unwrap();
+        let version = self.verified_version.load(Ordering::Relaxed);
+        for path in [&format!("rounds/{version}"), "rounds/1", "actions", "sites/site-000/receipts?to_version=0"] {
+            let bodies = Vec::from_iter(config.connection.addresses.iter().map(|address| {
+                let mut body = Value::Null;
+                wait_until(&format!("{address} to answer {path}"), || {
+                    let request = http::Request::get(format!("https://{address}/v1/{path}"))
+                        .header("authorization", format!("Bearer {}", config.auditor_token.as_ref().unwrap().0));
+                    let options =
+                        HttpsOptions { ca_file: Some(self.directory.join("ca.pem")), ..HttpsOptions::default() };
+                    body = serde_json::from_str(&send_request(request, options).unwrap()).unwrap();
+                    body.get("code").is_none()
+                });
+                body
+            }));
+            assert_eq!(bodies, vec![bodies[0].clone(); NODE_COUNT], "{path}");
+        }
+    }
+
+    /// Fills the log with failing actions until every node has replaced its snapshot, which an empty node then needs.
+    fn force_snapshots(&self) {
+        let read_snapshot =
+            |index| std::fs::read(self.get_node_directory(index).join("data/ledger/raft-0/snapshot")).ok();
+        let previous_snapshots = Vec::from_iter((0..NODE_COUNT).map(read_snapshot));
+        let entries = stream::iter(0..NodeTuning::default().consensus.snapshot_entry_count);
+        self.runtime.block_on(entries.for_each_concurrent(32, async |_| {
+            let error = self.admin.execute(AdminAction::PinVersion { version: Version(1 << 40) }).await.unwrap_err();
+            assert_eq!(error.get_api_code(), Some(ErrorCode::NotFound), "{error}");
+        }));
+        wait_until("new snapshots", || (0..NODE_COUNT).all(|index| read_snapshot(index) != previous_snapshots[index]));
+    }
+
+    fn upgrade_nodes(&mut self, old_binary: &Path, new_binary: &Path) {
+        self.force_snapshots();
+        let last_index = NODE_COUNT - 1;
+        for index in 0..last_index {
+            self.stop_node(index);
+            if index == 0 {
+                // A new node gets the snapshot and the archive from old nodes.
+                self.wipe_node(index);
+            }
+            self.resume_node(index, new_binary);
+            self.run_command(&format!("settings set --max-token-count {}", 1_000_000_000 + index));
+        }
+
+        // An old node gets them from new nodes. The level waits for it, also while it is down.
+        self.force_snapshots();
+        self.stop_node(last_index);
+        self.wipe_node(last_index);
+        self.resume_node(last_index, old_binary);
+        let latest_level = u32::from(FeatureLevel::LATEST);
+        let status = self.run_command("status");
+        assert_eq!(status["feature_level"], status["nodes"][last_index]["feature_level"]);
+
+        self.stop_node(last_index);
+        self.resume_node(last_index, new_binary);
+        wait_until("the feature level to rise", || self.run_command("status")["feature_level"] == latest_level);
+        if status["feature_level"] != latest_level {
+            self.stop_node(last_index);
+            let downgraded_node = self.start_node(last_index, old_binary);
+            wait_until("the old release to stop", || {
+                downgraded_node.reap().inspect(|status| assert!(!status.success())).is_some()
+            });
+            self.resume_node(last_index, new_binary);
+        }
+    }
 }
 
 #[test]
-fn every_round_is_exact_while_each_node_in_turn_restarts_with_the_new_binary() {
-    let [old_binary, new_binary] = ["MOEFED_PREVIOUS_BINARY", "MOEFED_UPGRADE_BINARY"]
-        .map(|variable| PathBuf::from(std::env::var_os(variable).unwrap_or(BINARY.into())));
-    let mut cluster = TestCluster::start_with(|options| options.binary = old_binary.clone());
-    let admin_config_path = cluster.nodes.get_admin_config_path();
-    let names = cluster.nodes.list_node_names();
-    let directories: Vec<_> = names.iter().map(|name| cluster.get_path(&format!("nodes/{name}"))).collect();
-    // The upgrading thread must own the processes, because the other thread borrows `cluster` mutably.
+fn every_round_is_exact_and_old_clients_work_while_each_node_in_turn_restarts_with_the_new_binary() {
+    let old_binary = get_previous_binary();
+    let new_binary = PathBuf::from(std::env::var_os("MOEFED_UPGRADE_BINARY").unwrap_or(BINARY.into()));
+    let mut cluster = start_previous_cluster(&old_binary);
+    cluster.client_binaries =
+        ["admin", "site-000", "site-001", "site-002"].map(|name| (name, old_binary.clone())).into();
     cluster.nodes.stop().unwrap();
-    let mut nodes: Vec<_> = directories.iter().map(|path| NodeProcess::new(old_binary.clone(), path.clone())).collect();
-    nodes.iter().for_each(|node| node.start().unwrap());
-    cluster.wait_until_ready();
+    let (runtime, verified_version) = (tokio::runtime::Runtime::new().unwrap(), &AtomicU64::new(0));
+    let admin = runtime.block_on(async { cluster.nodes.connect_admin() }).unwrap();
+    let mut operator =
+        Operator { directory: cluster.get_path(""), admin, runtime, nodes: Vec::new(), verified_version };
+    operator.nodes = (0..NODE_COUNT).map(|index| operator.start_node(index, &old_binary)).collect();
+    operator.wait_until_ready();
 
-    let verified_version = AtomicU64::new(0);
-    let upgrade_nodes = || {
-        for (node, directory) in nodes.iter_mut().zip(directories) {
-            node.terminate().unwrap();
-            wait_until("the node to exit", || node.reap().inspect(|status| assert!(status.success())).is_some());
-            let version = verified_version.load(Ordering::Relaxed);
-            wait_until("a round to end without the node", || verified_version.load(Ordering::Relaxed) > version);
-            *node = NodeProcess::new(new_binary.clone(), directory);
-            node.start().unwrap();
-            wait_until("every node to be ready", || {
-                let status = Moefed::new("status").with_option("--config", &admin_config_path).expect_json(0);
-                status["nodes"].as_array().unwrap().iter().all(|node| node["ready"] == true)
-            });
-        }
-    };
     std::thread::scope(|scope| {
-        let upgrade = scope.spawn(upgrade_nodes);
+        let upgrade = scope.spawn(|| operator.upgrade_nodes(&old_binary, &new_binary));
         while !upgrade.is_finished() {
             run_round(&mut cluster);
             verified_version.store(cluster.get_version(), Ordering::Relaxed);
         }
     });
+    // This site is upgraded too, and keeps its state directory.
+    cluster.client_binaries.remove("site-002");
     run_round(&mut cluster);
-    cluster.sync_site("site-007");
+    for site in ["site-000", "site-002", "site-007"] {
+        cluster.sync_site(site);
+    }
+    cluster.build_site_command("site-000", "site check").expect_json(0);
+    cluster.run_admin_command("settings set --round-duration 2h");
+    assert_eq!(operator.run_command("settings show")["round_duration"], "2h");
+    wait_until("a status without problems", || operator.run_command("status")["problems"] == serde_json::json!([]));
 }

@@ -21,6 +21,8 @@ pub struct Submission {
 
 pub struct TestCluster {
     pub nodes: LocalCluster,
+    /// The binary of a site, by its name, or of `admin`. The default is the binary under test.
+    pub client_binaries: BTreeMap<&'static str, PathBuf>,
     /// The expected weights of every published version.
     pub versions: Vec<Model>,
     /// The open round's submissions, by id.
@@ -48,12 +50,30 @@ impl TestCluster {
         Self::initialize(LocalCluster::start_provisioned_nodes(options, ports).unwrap(), directory)
     }
 
-    fn initialize(nodes: LocalCluster, directory: TempDir) -> Self {
+    /// Tracks nodes that have no cluster yet, or one whose version 0 is [`Self::save_initial_model`]'s.
+    pub fn new(nodes: LocalCluster, directory: TempDir) -> Self {
+        let (model, random) = Self::save_initial_model(&directory);
+        Self {
+            nodes,
+            client_binaries: BTreeMap::new(),
+            versions: vec![model],
+            acknowledged: BTreeMap::new(),
+            random,
+            directory,
+        }
+    }
+
+    /// Writes `model.safetensors`.
+    pub fn save_initial_model(directory: &TempDir) -> (Model, StdRng) {
         let mut random = StdRng::seed_from_u64(1);
-        let versions = vec![Model::generate(&mut random, 0..EXPERT_COUNT, 0.05)];
-        let cluster = Self { nodes, versions, acknowledged: BTreeMap::new(), random, directory };
+        let model = Model::generate(&mut random, 0..EXPERT_COUNT, 0.05);
+        model.save(&directory.path().join("model.safetensors"));
+        (model, random)
+    }
+
+    fn initialize(nodes: LocalCluster, directory: TempDir) -> Self {
+        let cluster = Self::new(nodes, directory);
         let model_path = cluster.get_path("model.safetensors");
-        cluster.versions[0].save(&model_path);
         cluster.build_admin_command("cluster init").with_option("--model", model_path).expect_json(0);
         cluster.wait_until_ready();
         cluster
@@ -71,12 +91,18 @@ impl TestCluster {
         self.versions.len() as u64 - 1
     }
 
+    fn build_command(&self, client: &str, arguments: &str) -> Moefed {
+        self.client_binaries
+            .get(client)
+            .map_or_else(|| Moefed::new(arguments), |binary| Moefed::with_binary(binary, arguments))
+    }
+
     pub fn build_admin_command(&self, arguments: &str) -> Moefed {
-        Moefed::new(arguments).with_option("--config", self.nodes.get_admin_config_path())
+        self.build_command("admin", arguments).with_option("--config", self.nodes.get_admin_config_path())
     }
 
     pub fn build_site_command(&self, site: &str, arguments: &str) -> Moefed {
-        Moefed::new(arguments).with_option("--config", self.get_path(&format!("sites/{site}.toml")))
+        self.build_command(site, arguments).with_option("--config", self.get_path(&format!("sites/{site}.toml")))
     }
 
     #[track_caller]

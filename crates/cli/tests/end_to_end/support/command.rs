@@ -16,7 +16,11 @@ pub struct Moefed(pub Command);
 impl Moefed {
     /// `arguments` is split at whitespace.
     pub fn new(arguments: &str) -> Self {
-        let mut command = Command::new(BINARY);
+        Self::with_binary(BINARY, arguments)
+    }
+
+    pub fn with_binary(binary: impl AsRef<OsStr>, arguments: &str) -> Self {
+        let mut command = Command::new(binary);
         command.args(arguments.split_whitespace()).env("no_proxy", "*").env("NO_PROXY", "*");
         Self(command)
     }
