@@ -82,7 +82,7 @@ def test_model_that_differs_from_the_layout_is_refused(cluster):
     container_model.experts[3] = torch.nn.ModuleList(container_model.experts[3])
     for model, expected_text in (
         (create_plain_model(seed=0, hidden_width=5), r"experts\.0\.0\.bias has shape \[16\]"),
-        (torch.nn.Sequential(create_plain_model(seed=0)), r"no tensor gate\.bias"),
+        (torch.nn.Sequential(create_plain_model(seed=0)), "the model has no tensor"),
         (create_plain_model(seed=0).to("meta"), "meta device"),
         (larger_model, r"head\.weight is missing from the cluster's layout"),
         (tied_model, "are tied"),

@@ -1,216 +1,190 @@
-"""Hooks that count the tokens that trained each expert.
+"""Counts the tokens, and the distinct records, that trained each expert.
 
-Tokens are counted when the backward pass reaches the expert's output. An evaluation pass has no backward pass, and
-under gradient checkpointing only one of the two forward passes has, so neither needs to be detected.
-
-A token counts if the model's two-dimensional `attention_mask` marks it as real. Where no mask can be matched with the
-tokens, it counts if its gradient is not zero, which excludes padding that does not reach the loss.
+This module finds what to observe in a model. observers.py describes each call, and updates.py decides if it counts.
 """
 
 import inspect
-from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor
 from torch.nn import Module
-from torch.utils.hooks import RemovableHandle
 
-from moefed.errors import ModelMismatchError
+from moefed.errors import InvalidInputError, ModelMismatchError
+from moefed.torch.batches import BatchTracker, has_forward, list_ancestors
 from moefed.torch.binding import ModelBinding
-
-MANUAL_ADVICE = 'pass routing="manual" and call Site.record_routing before the experts run'
-INDEX_DTYPES = (torch.int64, torch.int32)
-
-Arguments = tuple[Any, ...]
-Keywords = dict[str, Any]
-
-
-class MaskTracker:
-    """Holds the `attention_mask` of the pass that is running through a module."""
-
-    def __init__(self, module: Module) -> None:
-        self._signature = inspect.signature(module.forward)
-        self._mask: Tensor | None = None
-
-    def capture_mask(self, arguments: Arguments, keywords: Keywords) -> None:
-        mask = (dict(zip(self._signature.parameters, arguments, strict=False)) | keywords).get("attention_mask")
-        self._mask = mask.reshape(-1) != 0 if isinstance(mask, Tensor) and mask.ndim == 2 else None
-
-    def restore_in_backward(self, arguments: Arguments, keywords: Keywords, output: Any) -> None:
-        """Reentrant checkpointing repeats layers during the backward pass, when other passes may have run since."""
-        mask, tensor = self._mask, _find_tensor(output)
-        if tensor is not None and tensor.requires_grad:
-            tensor.register_hook(lambda _: setattr(self, "_mask", mask))  # type: ignore[no-untyped-call]
-
-    def get_mask(self, token_count: int) -> Tensor | None:
-        return self._mask if self._mask is not None and len(self._mask) == token_count else None
+from moefed.torch.hooks import HookSet, call_observer, create_handle
+from moefed.torch.observers import (
+    INDEX_DTYPES,
+    MANUAL_ADVICE,
+    DispatcherObserver,
+    ObservedModel,
+    SortedDispatcherObserver,
+    SubsetObserver,
+    WordObserver,
+    create_manual_observer,
+)
+from moefed.torch.row_matching import RowSources
+from moefed.torch.shared_tensors import find_branches, find_vocabularies
+from moefed.torch.updates import UpdateTracker, UsageMeter
+from moefed.usage import ExpertGroup, RoundUsage, Subject, Usage
 
 
 class TokenCounter:
-    def __init__(self, binding: ModelBinding) -> None:
-        self._binding = binding
-        self.reset_counts()
-        self._handles: list[RemovableHandle] = []
-        self._mask_trackers: dict[Module, MaskTracker] = {}
+    """Keeps up to `record_limit` records and `position_limit` (record, position) pairs for each expert."""
+
+    def __init__(self, binding: ModelBinding, record_limit: int = 0, position_limit: int = 0) -> None:
+        self._binding, self._model = binding, binding.model
+        self._record_limit, self._position_limit = record_limit, position_limit
+        self._hooks = HookSet()
+        self._batches = BatchTracker(self._model, self._hooks)
+        self._observed = ObservedModel(self._model, self._hooks, self._batches, record_limit + position_limit > 0)
+        self._updates = UpdateTracker(self._batches)
+        self._meters: list[tuple[Subject, UsageMeter]] = []
+        self._sources: dict[str, RowSources] = {}
+        self._experts_by_path: dict[str, set[int]] = defaultdict(set)
+        """The experts that have tensors below each module."""
+        for expert in range(len(binding.layout.experts)):
+            for path in _collect_ancestors(location.path for location in binding.list_expert_locations(expert)):
+                self._experts_by_path[path].add(expert)
+        gate_parts = [part for part in binding.layout.gate.parts if part.name in binding.locations]
+        self._gate_ancestors = _collect_ancestors(binding.locations[part.name].path for part in gate_parts)
+        router_paths = (binding.locations[part.name].path for part in gate_parts if part.role == "router")
+        self._router_ancestors = _collect_ancestors(router_paths)
+        first_path = binding.list_expert_locations(min(self._experts_by_path[""]))[0].path
+        manual_meter = self._add_expert_meter(range(len(binding.layout.experts)))
+        self._manual_handle = create_handle(create_manual_observer(self._observed, first_path, manual_meter))
+        if self._observed.tracks_records:
+            self._observe_shared_tensors()
+        # Compiled code has no guard on hooks that a module did not have.
+        torch._dynamo.reset_code_caches()
 
     def remove_hooks(self) -> None:
-        while self._handles:
-            self._handles.pop().remove()
+        self._hooks.remove_hooks()
+        self._updates.remove_hooks()
+        for _, meter in self._meters:
+            meter.remove_hooks()
 
     def reset_counts(self) -> None:
-        self._token_counts: Counter[int] = Counter()
-        self._has_forward_run = False
-
-    def read_counts(self) -> dict[int, int]:
-        return dict(sorted((+self._token_counts).items()))
-
-    peek_counts = read_counts
+        self._hooks.has_evaluation_run.zero_()
+        self._batches.reset_batch()
+        self._updates.reset_state()
+        for _, meter in self._meters:
+            meter.reset_usage()
 
     def has_forward_run(self) -> bool:
-        return self._has_forward_run
+        return self._updates.has_pass_run or bool(self._hooks.has_evaluation_run)
 
-    def _record_forward(self, arguments: Arguments, keywords: Keywords) -> None:
-        self._has_forward_run = True
+    def add_records(self, ids: Any) -> None:
+        self._batches.add_records(ids)
+
+    def read_usage(self, may_wait: bool = True) -> RoundUsage:
+        """Without `may_wait`, it leaves out the passes that the device has not finished."""
+        for meter in list(self._updates.active_meters):
+            meter.detect_update()
+        self._updates.run_tasks(may_wait)
+        return RoundUsage([(subject, usage) for subject, meter in self._meters for usage in meter.list_usages()])
+
+    def read_counts(self) -> dict[int, int]:
+        return self.read_usage().token_counts
+
+    def peek_counts(self) -> dict[int, int]:
+        return self.read_usage(may_wait=False).token_counts
 
     def record_routing(self, experts: Tensor, is_training: bool, mask: Tensor | None) -> None:
-        self._has_forward_run = True
-        if is_training:
-            self._token_counts.update((experts if mask is None else experts[mask.bool()]).reshape(-1).tolist())
+        if experts.dtype not in INDEX_DTYPES:
+            raise InvalidInputError(f"experts has dtype {experts.dtype}, expected int64 or int32")
+        if mask is not None and mask.shape != experts.shape[: mask.ndim]:
+            raise InvalidInputError(f"mask has shape {list(mask.shape)}, expected a prefix of {list(experts.shape)}")
+        if not is_training or experts.numel() == 0:
+            return
+        if experts.ndim < 2 or (mask is not None and mask.ndim == experts.ndim):
+            experts = experts[..., None]
+        selection = experts.reshape(-1, experts.shape[-1])
+        if mask is not None:
+            mask = (mask.reshape(-1, 1) != 0).expand(-1, len(selection) // mask.numel()).flatten()
+        call_observer(self._manual_handle, [selection, mask])
 
     def observe_modules(self) -> None:
         """Hook the module that dispatches a layer's tokens where there is one, and each expert's module elsewhere."""
-        owners = self._map_module_owners()
         dispatchers: dict[str, dict[int, int]] = defaultdict(dict)
-        for expert, group in enumerate(self._binding.layout.experts):
-            locations = [self._binding.locations[part.name] for part in group.parts]
-            fused_rows = {(location.path.rpartition(".")[0], location.row) for location in locations}
-            path, row = fused_rows.pop()
-            if row is not None and not fused_rows and _has_forward(locations[0].module):
-                dispatchers[path][row] = expert
-                continue
-            path = self._find_expert_module(expert, [location.path for location in locations], owners)
-            parent_path, _, name = path.rpartition(".")
-            if _is_switch_dispatcher(self._binding.model.get_submodule(parent_path)):
-                dispatchers[parent_path][int(name.removeprefix("expert_"))] = expert
+        for expert in sorted(self._experts_by_path[""]):
+            path, row = self._find_expert_module(expert)
+            if row is None:
+                SubsetObserver(
+                    self._observed, path, self._add_expert_meter([expert]), self._find_sources(path), is_expert=True
+                )
             else:
-                self._observe_expert(expert, self._binding.model.get_submodule(path))
+                dispatchers[path][row] = expert
+        holders: dict[int, list[str]] = defaultdict(list)
+        for path, module in self._model.named_modules():
+            for parameter in module.parameters(recurse=False):
+                holders[id(parameter)].append(path)
         for path, experts in dispatchers.items():
-            self._observe_dispatcher(path, [experts[row] for row in range(len(experts))])
+            module = self._model.get_submodule(path)
+            meter = self._add_expert_meter([experts[row] for row in sorted(experts)])
+            if type(module).__name__ == "Llama4TextExperts":
+                SortedDispatcherObserver(self._observed, path, meter).observe_repeated_tokens(len(experts))
+            elif type(getattr(module, "input_linear", None)).__name__.endswith("ParallelExperts"):
+                observer = SortedDispatcherObserver(self._observed, f"{path}.input_linear", meter)
+                observer.observe_sorting_router(module.router)
+            else:
+                # An encoder and a decoder may share their experts' parameters.
+                for tied_path in holders.get(id(next(module.parameters(recurse=False), None)), [path]):
+                    DispatcherObserver(self._observed, tied_path, meter, _is_switch_dispatcher(module))
 
-    def _map_module_owners(self) -> dict[str, set[int | None]]:
-        """Map each module's path to the experts that have tensors below it; None stands for the gate."""
-        layout = self._binding.layout
-        owners: dict[str, set[int | None]] = defaultdict(set)
-        for owner, group in [(None, layout.gate), *enumerate(layout.experts)]:
-            for part in group.parts:
-                for path in _list_ancestors(self._binding.locations[part.name].path):
-                    owners[path].add(owner)
-        return owners
+    def _observe_shared_tensors(self) -> None:
+        trunk = {path for path, experts in self._experts_by_path.items() if experts == self._experts_by_path[""]}
+        branches = find_branches(self._binding, self._experts_by_path, trunk)
+        sources = RowSources(self._model, "", [], self._hooks, self._batches) if branches else None
+        for branch in branches:
+            SubsetObserver(self._observed, branch.path, self._add_meter(branch, 1), sources, is_expert=False)
+        for vocabulary, size in find_vocabularies(self._binding):
+            meter = self._add_meter(vocabulary, size + vocabulary.is_linear)
+            WordObserver(self._observed, vocabulary.path, meter, vocabulary.is_linear)
 
-    def _find_expert_module(self, expert: int, tensor_paths: list[str], owners: Mapping[str, set[int | None]]) -> str:
-        """Return the outermost callable module that holds all of the expert's tensors, and no other merged ones."""
-        for path in _list_ancestors(tensor_paths[0]):
-            holds_all = all(tensor_path.startswith(f"{path}.") for tensor_path in tensor_paths)
-            if holds_all and owners[path] == {expert} and _has_forward(self._binding.model.get_submodule(path)):
-                return path
+    def _add_expert_meter(self, experts: Sequence[int]) -> UsageMeter:
+        return self._add_meter(ExpertGroup(tuple(experts)), len(experts))
+
+    def _add_meter(self, subject: Subject, size: int) -> UsageMeter:
+        meter = UsageMeter(self._updates, partial(Usage, size, self._record_limit, self._position_limit))
+        self._meters.append((subject, meter))
+        return meter
+
+    def _find_expert_module(self, expert: int) -> tuple[str, int | None]:
+        """Return the path of the expert's dispatcher and its index there, or the path of its own module and None."""
+        locations = self._binding.list_expert_locations(expert)
+        common_paths = set.intersection(*(set(list_ancestors(location.path)) for location in locations))
+        paths = sorted((path for path in common_paths if has_forward(self._model.get_submodule(path))), key=len)
+        if paths and all(location.row is not None for location in locations):
+            return paths[-1], locations[0].row
+        for path in paths:
+            if self._experts_by_path[path] == {expert} and path not in self._gate_ancestors:
+                parent_path, _, name = path.rpartition(".")
+                parent, number = self._model.get_submodule(parent_path), re.search("[0-9]+$", name)
+                takes_indexes = "top_k_index" in inspect.signature(parent.forward).parameters
+                is_dispatched = takes_indexes or _is_switch_dispatcher(parent)
+                return (parent_path, int(number[0])) if number and is_dispatched else (path, None)
         raise ModelMismatchError(
-            f"no module with a forward method holds only {tensor_paths[0]}'s expert; {MANUAL_ADVICE}"
+            f"no module with a forward method holds only {locations[0].path}'s expert; {MANUAL_ADVICE}"
         )
 
-    def _add_hooks(
-        self,
-        module: Module,
-        before: Callable[[Arguments, Keywords], None],
-        after: Callable[[Arguments, Keywords, Any], Any],
-    ) -> None:
-        # `copy.deepcopy` gives a copy of the model the same hooks, which must ignore it.
-        self._handles += [
-            module.register_forward_pre_hook(
-                lambda called, *inputs: before(*inputs) if called is module else None, with_kwargs=True
-            ),
-            module.register_forward_hook(
-                lambda called, *inputs: after(*inputs) if called is module else None, with_kwargs=True
-            ),
-        ]
-
-    def _observe_expert(self, expert: int, module: Module) -> None:
-        def count_tokens(gradient: Tensor) -> dict[int, int]:
-            return {expert: int(_find_trained_tokens(gradient).sum())}
-
-        self._add_hooks(
-            module, self._record_forward, lambda _, __, output: self._count_in_backward(output, count_tokens)
-        )
-
-    def _observe_dispatcher(self, path: str, experts: Sequence[int]) -> None:
-        mask_tracker = self._track_mask(path)
-
-        def read_selection(arguments: Arguments, keywords: Keywords) -> Tensor:
-            """Return the layer's expert indexes as [tokens, k]. The index `len(experts)` means no expert."""
-            values = [*arguments, *keywords.values()][1:]
-            tensors = (value for value in values if isinstance(value, Tensor))
-            indexes = next((tensor for tensor in tensors if tensor.dtype in INDEX_DTYPES), None)
-            if indexes is None:
-                raise ModelMismatchError(f"module {path!r} was called without expert indexes; {MANUAL_ADVICE}")
-            if is_one_hot:
-                return torch.where(indexes.any(-1), indexes.argmax(-1), len(experts))
-            return indexes.reshape(-1, indexes.shape[-1]) if indexes.ndim > 1 else indexes[:, None]
-
-        def count_selection(indexes: Tensor) -> dict[int, int]:
-            rows, counts = indexes.unique(return_counts=True)  # type: ignore[no-untyped-call]
-            pairs = zip(rows.tolist(), counts.tolist(), strict=True)
-            return {experts[row]: count for row, count in pairs if 0 <= row < len(experts)}
-
-        def schedule_count(arguments: Arguments, keywords: Keywords, output: Any) -> Any:
-            indexes = read_selection(arguments, keywords)
-            mask = mask_tracker.get_mask(len(indexes)) if mask_tracker else None
-
-            def count_tokens(gradient: Tensor) -> dict[int, int]:
-                is_real = gradient.reshape(len(indexes), -1).any(1) if mask is None else mask
-                return count_selection(indexes[is_real.to(indexes.device)])
-
-            return self._count_in_backward(output, count_tokens)
-
-        module = self._binding.model.get_submodule(path)
-        is_one_hot = _is_switch_dispatcher(module)
-        self._add_hooks(module, self._record_forward, schedule_count)
-
-    def _track_mask(self, path: str) -> MaskTracker | None:
-        """Track the innermost enclosing module that takes `input_ids` and `attention_mask`.
-
-        In an encoder-decoder model that is the encoder or the decoder, each with its own mask.
-        """
-        for module in map(self._binding.model.get_submodule, reversed(_list_ancestors(path))):
-            if {"input_ids", "attention_mask"} <= inspect.signature(module.forward).parameters.keys():
-                if module not in self._mask_trackers:
-                    tracker = self._mask_trackers[module] = MaskTracker(module)
-                    self._add_hooks(module, tracker.capture_mask, tracker.restore_in_backward)
-                return self._mask_trackers[module]
-        return None
-
-    def _count_in_backward(self, output: Any, count_tokens: Callable[[Tensor], dict[int, int]]) -> Any:
-        """Add the counts, once, when `output` receives its gradient. Return the output that the model must use."""
-        tensor = _find_tensor(output)
-        if tensor is None or not tensor.requires_grad or tensor.numel() == 0:
-            return output
-        if tensor is output:
-            # The hook of a view is lost if the model then modifies the view in place.
-            tensor = output = tensor.clone()
-        token_counts, is_counted = self._token_counts, False
-
-        def add_counts(gradient: Tensor | None) -> None:
-            nonlocal is_counted
-            if not is_counted and gradient is not None:
-                is_counted = True
-                token_counts.update(count_tokens(gradient))
-
-        tensor.register_hook(add_counts)
-        return output
-
-
-def _has_forward(module: Module) -> bool:
-    return type(module).forward is not Module.forward
+    def _find_sources(self, path: str) -> RowSources | None:
+        """Return the sources of the innermost block around `path` that has a router."""
+        if not self._observed.tracks_records:
+            return None
+        block = max(self._router_ancestors.intersection(list_ancestors(path)), key=len, default="")
+        if block not in self._sources:
+            names = (name for name, _ in self._model.get_submodule(block).named_children())
+            children = [
+                child for name in names if (child := f"{block}.{name}".lstrip(".")) not in self._experts_by_path
+            ]
+            self._sources[block] = RowSources(self._model, block, children, self._hooks, self._batches)
+        return self._sources[block]
 
 
 def _is_switch_dispatcher(module: Module) -> bool:
@@ -218,18 +192,5 @@ def _is_switch_dispatcher(module: Module) -> bool:
     return type(module).__name__ == "SwitchTransformersExperts"
 
 
-def _list_ancestors(path: str) -> list[str]:
-    """Return the paths of the modules that enclose `path`, starting with the root's, which is empty."""
-    names = path.split(".")
-    return [".".join(names[:length]) for length in range(len(names))]
-
-
-def _find_tensor(value: Any) -> Tensor | None:
-    """Return `value` if it is a tensor, or else the first tensor among its items."""
-    items = value.values() if isinstance(value, Mapping) else value if isinstance(value, tuple | list) else [value]
-    return next((item for item in items if isinstance(item, Tensor)), None)
-
-
-def _find_trained_tokens(gradient: Tensor) -> Tensor:
-    """Return whether each token has a gradient. The last axis holds features, except in a batch of images."""
-    return gradient.flatten(1).any(1) if gradient.ndim > 3 else gradient.any(-1)
+def _collect_ancestors(paths: Iterable[str]) -> set[str]:
+    return {ancestor for path in paths for ancestor in list_ancestors(path)}

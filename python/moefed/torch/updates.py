@@ -1,0 +1,313 @@
+"""Decides which forward passes trained a module: those whose gradient reached its parameters and was then applied.
+
+- A pass that gives the parameters no gradient never counts: evaluation, a frozen module, `autograd.grad` of an input.
+- If a torch.optim optimizer steps on the `.grad` that autograd left, the passes accumulated in it count.
+- Otherwise the gradients are applied out of sight, as with master weights or a manual sum. Every pass then counts,
+  except those in evaluation mode or with a differentiable input, in a round that also has passes without.
+
+The bookkeeping runs on the host, in order, as copies from the device complete. Nothing here waits for the device.
+"""
+
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeAlias
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch.utils.weak import WeakIdKeyDictionary
+
+from moefed.errors import InvalidInputError
+from moefed.torch.batches import MISSING_RECORDS, BatchTracker
+from moefed.torch.hooks import GradientReceiver, copy_to_host
+from moefed.usage import Flags, Indexes, Keys, Usage
+
+TokenLocator: TypeAlias = Callable[[Indexes, int], tuple[Keys, Indexes | None]]
+
+TRAINING_PRIORITY = (True, True)
+
+
+@dataclass
+class ForwardPass:
+    """One call of a module. Its tensors are on the host."""
+
+    token_count: int
+    selection: Tensor | None
+    """Each token's choices: [tokens, k] indexes, of which one out of range is a placeholder, or a multi-hot matrix.
+    None chooses index 0."""
+    mask: Tensor | None
+    """The real tokens. Without it, those are the tokens with a non-zero gradient."""
+    locate_tokens: TokenLocator | None
+    mask_indexes: Tensor | None = None
+    """Each token's index in `mask`, if the module receives them in another order."""
+    priority: tuple[bool, bool] = TRAINING_PRIORITY
+    """Whether the model was in training mode, and whether no input was differentiable."""
+    counted_tokens: dict[Usage, Flags] = field(default_factory=dict)
+
+    def measure_usage(self, is_real: Flags, has_gradient: Flags, total: Usage, usage: Usage) -> Usage:
+        """Fill `usage` from the tokens in `is_real`, without the records that `total` no longer needs."""
+        size = len(usage.token_counts)
+        selection = np.zeros((self.token_count, 1), np.int64) if self.selection is None else self.selection.numpy()
+        if selection.dtype == bool or (selection.shape[1] == size > 2 and selection.max() <= 1):
+            selection = np.where(selection > 0, np.arange(size), size)
+        # Index `size` collects the padding and the placeholders.
+        selection = np.where((selection >= 0) & (selection < size) & is_real[:, None], selection, size)
+        usage.token_counts += np.bincount(selection.reshape(-1), minlength=size)[:size]
+        if self.locate_tokens is None:
+            return usage
+        is_needed = np.append(~(total.records.is_full & total.positions.is_full), False)
+        tokens, choices = np.nonzero(is_needed[selection] & has_gradient[:, None])
+        if len(tokens):
+            try:
+                keys, positions = self.locate_tokens(tokens, self.token_count)
+            except InvalidInputError as error:
+                usage.error = str(error)
+                return usage
+            indexes = selection[tokens, choices].astype(np.int64)
+            is_incomplete = ~total.records.is_full[indexes]
+            usage.records.add_keys(indexes[is_incomplete], keys[is_incomplete])
+            if positions is not None:
+                usage.positions.add_keys(indexes, keys + positions)
+        return usage
+
+
+class HostQueue:
+    """Runs tasks in order, each once its device has finished the work that was launched before it."""
+
+    def __init__(self) -> None:
+        self._tasks: deque[tuple[torch.Event | None, Callable[[], None]]] = deque()
+
+    def add_task(self, task: Callable[[], None], device: torch.device | None = None) -> None:
+        is_on_host = device is None or device.type == "cpu"
+        self._tasks.append((None if is_on_host else torch.accelerator.current_stream(device).record_event(), task))
+
+    def run_tasks(self, may_wait: bool = False) -> None:
+        while self._tasks:
+            event = self._tasks[0][0]
+            if event is not None and may_wait:
+                event.synchronize()
+            elif event is not None and not event.query():
+                return
+            self._tasks.popleft()[1]()
+
+
+class UpdateTracker:
+    """The state that a model's meters share."""
+
+    def __init__(self, batches: BatchTracker) -> None:
+        self.batches = batches
+        self.reset_state()
+        # A step with a closure runs its passes between the two hooks.
+        observe_step = torch.compiler.disable(self._observe_step)
+        self._handles = [
+            register_optimizer_step_pre_hook(observe_step),
+            register_optimizer_step_post_hook(observe_step),
+        ]
+
+    def reset_state(self) -> None:
+        self.queue = HostQueue()
+        self.active_meters: dict[UsageMeter, None] = {}
+        """The meters with gradients that no optimizer has applied."""
+        self.highest_priority = (False, False)
+        self.last_backward_id = self._finished_backward_id = -1
+        self.error: str | None = None
+        self.has_pass_run = False
+        self.optimized_ids: set[int] = set()
+        """The parameters that an optimizer has stepped."""
+
+    def remove_hooks(self) -> None:
+        for handle in self._handles:
+            handle.remove()
+
+    def _observe_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        if not self.active_meters:
+            return
+        if self._finished_backward_id != self.last_backward_id:
+            self._finished_backward_id = self.last_backward_id
+            self.batches.finish_step()
+        parameter_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
+        self.optimized_ids |= parameter_ids
+        for meter in list(self.active_meters):
+            meter.observe_step(parameter_ids)
+        self.run_tasks()
+
+    def run_tasks(self, may_wait: bool = False) -> None:
+        """Raise an error, once, if a pass that trained the model could not be assigned to records."""
+        self.queue.run_tasks(may_wait)
+        error, self.error = self.error, None
+        if error is not None:
+            raise InvalidInputError(error)
+
+
+@dataclass
+class _ParameterState:
+    """A parameter as the last backward pass left it."""
+
+    parameter: Tensor
+    version: int
+    gradient: Callable[[], Tensor | None] = lambda: None
+    gradient_version: int = 0
+
+
+class UsageMeter:
+    """Adds up the passes that trained one module."""
+
+    def __init__(self, tracker: UpdateTracker, create_usage: Callable[[], Usage]) -> None:
+        self._tracker, self._create_usage = tracker, create_usage
+        self._handles: Any = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
+        self.reset_usage()
+
+    def reset_usage(self) -> None:
+        self._applied = self._create_usage()
+        self._accumulated = self._create_usage()
+        """The passes whose gradients are in `.grad`."""
+        self._unapplied = self._create_usage()
+        """The passes of `_priority` since the last update, whether or not `.grad` was cleared."""
+        self._priority = (False, False)
+        self._backward_id = -1
+        self._reached_passes: list[tuple[ForwardPass, Tensor | None]] = []
+        """The passes whose output has a gradient in the running backward pass."""
+        self._states: dict[int, _ParameterState] = {}
+        self.remove_hooks()
+
+    def remove_hooks(self) -> None:
+        while self._handles:
+            for handle in self._handles.popitem()[1]:
+                handle.remove()
+
+    def needs_records(self, has_positions: bool) -> bool:
+        return not (
+            self._applied.records.is_full.all() and (not has_positions or self._applied.positions.is_full.all())
+        )
+
+    def watch_pass(self, forward_pass: ForwardPass, parameters: Iterable[Tensor]) -> GradientReceiver | None:
+        """Return the receiver of the output's gradient. Adapters and FSDP change `parameters` between passes."""
+        self.detect_update()
+        self._tracker.has_pass_run = True
+        self._tracker.run_tasks()
+        trainable_parameters = [parameter for parameter in parameters if parameter.requires_grad]
+        for parameter in trainable_parameters:
+            if parameter not in self._handles:
+                handles = self._handles[parameter] = [parameter.register_hook(self._receive_parameter_gradient)]
+                if parameter.is_leaf:
+                    handles.append(parameter.register_post_accumulate_grad_hook(self._remember_gradient))
+            if parameter.is_leaf and id(parameter) not in self._states:
+                self._states[id(parameter)] = _ParameterState(parameter, parameter._version)
+        return partial(self._receive_output_gradient, forward_pass) if trainable_parameters else None
+
+    def add_pass(self, forward_pass: ForwardPass, device: torch.device, checks_range: bool = False) -> None:
+        """Count a pass without waiting for its gradient."""
+        tracker, size = self._tracker, len(self._applied.token_counts)
+
+        def count_pass() -> None:
+            indexes = forward_pass.selection
+            if checks_range and indexes is not None and (indexes.min() < 0 or indexes.max() >= size):
+                raise InvalidInputError(f"experts spans {indexes.min()} to {indexes.max()}, expected 0 to {size - 1}")
+            self._count_pass(forward_pass, None)
+
+        tracker.has_pass_run = True
+        tracker.queue.add_task(count_pass, device)
+        self._finish_update(is_direct=True)
+        tracker.run_tasks()
+
+    def _receive_output_gradient(self, forward_pass: ForwardPass, gradient: Tensor) -> None:
+        torch.autograd.Variable._execution_engine.queue_callback(self._reached_passes.clear)
+        has_gradient = None
+        is_gradient_needed = forward_pass.mask is None or forward_pass.locate_tokens is not None
+        if is_gradient_needed and gradient.numel() % forward_pass.token_count == 0:
+            has_gradient = copy_to_host(gradient.detach().reshape(forward_pass.token_count, -1).any(1))
+        self._reached_passes.append((forward_pass, has_gradient))
+
+    def _receive_parameter_gradient(self, gradient: Tensor | None) -> None:
+        if gradient is None:
+            return
+        passes, self._reached_passes, tracker = self._reached_passes, [], self._tracker
+        if (backward_id := torch._C._current_graph_task_id()) != self._backward_id:
+            self._backward_id = tracker.last_backward_id = backward_id
+            self._detect_cleared_gradients()
+        for forward_pass, has_gradient in passes:
+            tracker.active_meters[self] = None
+            is_training = forward_pass.priority == TRAINING_PRIORITY
+            if is_training and forward_pass.locate_tokens and not tracker.batches.has_received_records:
+                raise InvalidInputError(MISSING_RECORDS)
+            tracker.highest_priority = max(tracker.highest_priority, forward_pass.priority)
+            tracker.queue.add_task(partial(self._count_pass, forward_pass, has_gradient), gradient.device)
+
+    def _remember_gradient(self, parameter: Tensor) -> None:
+        if (gradient := parameter.grad) is not None:
+            state = _ParameterState(parameter, parameter._version, weakref.ref(gradient), gradient._version)
+            self._states[id(parameter)] = state
+
+    def _detect_cleared_gradients(self) -> None:
+        """Forget the accumulated passes after a `zero_grad`. Only one that works in place needs the values."""
+        if self not in self._tracker.active_meters:
+            return
+        gradients = [(grad, state) for state in self._states.values() if (grad := state.parameter.grad) is not None]
+        if any(grad.is_sparse or grad._version == state.gradient_version for grad, state in gradients):
+            return
+        flags = [copy_to_host(gradient.any()) for gradient, _ in gradients]
+
+        def forget_passes() -> None:
+            if not any(flags):
+                self._accumulated = self._create_usage()
+
+        self._tracker.queue.add_task(forget_passes, gradients[0][0].device if gradients else None)
+
+    def observe_step(self, parameter_ids: set[int]) -> None:
+        states = [state for key, state in self._states.items() if key in parameter_ids]
+        if states:
+            if self._backward_id != self._tracker.last_backward_id or all(it.parameter.grad is None for it in states):
+                self._detect_cleared_gradients()
+            self._finish_update(all(it.parameter.grad is None or it.parameter.grad is it.gradient() for it in states))
+
+    def detect_update(self) -> None:
+        """Notice an update that no torch.optim optimizer made."""
+        is_active = self in self._tracker.active_meters
+        if is_active and any(state.parameter._version != state.version for state in self._states.values()):
+            self._finish_update(is_direct=False)
+        elif not is_active:
+            self._states = {}
+
+    def _finish_update(self, is_direct: bool) -> None:
+        tracker = self._tracker
+        tracker.active_meters.pop(self, None)
+        tracker.queue.add_task(partial(self._apply_passes, is_direct, tracker.highest_priority))
+        self._states = {}
+
+    def _count_pass(self, forward_pass: ForwardPass, gradient_flags: Tensor | None) -> None:
+        has_gradient = np.ones(forward_pass.token_count, bool) if gradient_flags is None else gradient_flags.numpy()
+        mask, mask_indexes = forward_pass.mask, forward_pass.mask_indexes
+        is_real = has_gradient if mask is None else (mask if mask_indexes is None else mask[mask_indexes]).numpy()
+        if forward_pass.priority > self._priority:
+            self._priority, self._unapplied = forward_pass.priority, self._create_usage()
+        whole_pass = forward_pass.measure_usage(is_real, has_gradient, self._applied, self._create_usage())
+        for usage in (self._accumulated, self._unapplied)[: 1 + (forward_pass.priority == self._priority)]:
+            # Several backward passes through one forward pass count each token once.
+            if (is_counted := forward_pass.counted_tokens.get(usage)) is None:
+                usage.add_usage(whole_pass)
+                forward_pass.counted_tokens[usage] = is_real
+            else:
+                is_new = is_real & ~is_counted
+                usage.add_usage(forward_pass.measure_usage(is_new, has_gradient, self._applied, self._create_usage()))
+                forward_pass.counted_tokens[usage] = is_real | is_counted
+
+    def _apply_passes(self, is_direct: bool, priority: tuple[bool, bool]) -> None:
+        if is_direct or self._priority == priority:
+            usage = self._accumulated if is_direct else self._unapplied
+            self._tracker.error = self._tracker.error or usage.error
+            if usage.error is None:
+                self._applied.add_usage(usage)
+        self._accumulated, self._unapplied = self._create_usage(), self._create_usage()
+
+    def list_usages(self) -> list[Usage]:
+        """Return what the finished tasks have counted. Without an optimizer, an update may have gone unnoticed."""
+        has_optimizer = not self._tracker.optimized_ids.isdisjoint(self._states)
+        if has_optimizer or self._priority < self._tracker.highest_priority:
+            return [self._applied]
+        if self._unapplied.error is not None:
+            raise InvalidInputError(self._unapplied.error)
+        return [self._applied, self._unapplied]

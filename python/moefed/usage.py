@@ -1,0 +1,199 @@
+"""The tokens and the distinct records that trained each expert.
+
+A record is known by a 40-bit hash of its identifier, and a set keeps only as many of the smallest hashes as its floor
+requires. Sets therefore have a bounded size and merge in any order, and a hash collision can only lower a count.
+"""
+
+import hashlib
+import numbers
+import uuid
+from collections import Counter
+from collections.abc import Iterable, Mapping, Set
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from moefed.errors import InvalidInputError
+
+Keys: TypeAlias = NDArray[np.int64]
+Indexes: TypeAlias = NDArray[np.int64]
+Flags: TypeAlias = NDArray[np.bool_]
+RecordSets: TypeAlias = dict[str, Keys]
+
+KEY_BITS = 40
+KEY_MASK = 2**KEY_BITS - 1
+MAX_WORD_DENSITY = 0.25
+
+
+def hash_identifiers(ids: Any) -> Keys:
+    """Return an array of the shape of `ids`. An integer and its decimal string are the same identifier."""
+    ids = ids.tolist() if hasattr(ids, "tolist") else ids
+    if isinstance(ids, str | bytes | Set | Mapping) or not isinstance(ids, Iterable):
+        raise InvalidInputError(f"ids has type {type(ids).__name__}, expected a sequence with one identifier per row")
+    identifiers = np.array(list(ids), dtype=object)
+    if identifiers.ndim > 2:
+        raise InvalidInputError(f"ids has shape {list(identifiers.shape)}, expected [rows] or [rows, positions]")
+    return np.array([_hash_identifier(value) for value in identifiers.flat], np.int64).reshape(identifiers.shape)
+
+
+def _hash_identifier(identifier: Any) -> int:
+    identifier = identifier.tolist() if hasattr(identifier, "tolist") else identifier
+    if isinstance(identifier, bool) or not isinstance(identifier, str | bytes | numbers.Integral | uuid.UUID):
+        raise InvalidInputError(f"ids contains a {type(identifier).__name__}, expected str, bytes, int or UUID values")
+    encoded = identifier if isinstance(identifier, bytes) else str(identifier).encode(errors="surrogatepass")
+    return int.from_bytes(hashlib.blake2b(encoded, digest_size=KEY_BITS // 8).digest())
+
+
+def rank_duplicates(values: NDArray[np.int64]) -> Indexes:
+    """Return, for each element of `values`, the number of equal elements before it."""
+    order = np.argsort(values, kind="stable")
+    ranks = np.empty_like(order)
+    ranks[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
+    return ranks
+
+
+class KeySets:
+    """A set of at most `limit` keys for each of `set_count` indexes, as one sorted array of (index, key) entries."""
+
+    def __init__(self, set_count: int, limit: int) -> None:
+        self._set_count, self._limit = set_count, limit
+        self._entries: Keys = np.empty(0, np.int64)
+        self._additions: list[Keys] = []
+        self._addition_count = 0
+        self.is_full: Flags = np.full(set_count, limit == 0)
+        """May lag behind the latest additions."""
+
+    def add_keys(self, indexes: Indexes, keys: Keys) -> None:
+        self._add_entries([indexes << KEY_BITS | keys & KEY_MASK])
+
+    def add_sets(self, other: "KeySets") -> None:
+        self._add_entries([other._entries, *other._additions])
+
+    def _add_entries(self, arrays: list[Keys]) -> None:
+        # Sorting waits until the size has doubled, which keeps the cost per key logarithmic.
+        if self._addition_count > len(self._entries):
+            self._merge_additions()
+        self._additions += filter(len, arrays)
+        self._addition_count += sum(map(len, arrays))
+
+    def _merge_additions(self) -> None:
+        if self._additions:
+            entries = np.sort(np.concatenate([self._entries, *self._additions]))
+            entries = entries[np.diff(entries, prepend=-1) != 0]
+            self._entries = entries[rank_duplicates(entries >> KEY_BITS) < self._limit]
+            self._additions, self._addition_count = [], 0
+            self.is_full = self.count_keys() >= self._limit
+
+    def count_keys(self) -> Indexes:
+        self._merge_additions()
+        return np.bincount(self._entries >> KEY_BITS, minlength=self._set_count)
+
+    def get_keys(self, index: int) -> Keys:
+        self._merge_additions()
+        start, end = np.searchsorted(self._entries, [index << KEY_BITS, (index + 1) << KEY_BITS])
+        return self._entries[start:end] & KEY_MASK
+
+
+class Usage:
+    """Token counts, records and (record, position) pairs for the `size` experts, or words, of one module."""
+
+    def __init__(self, size: int, record_limit: int, position_limit: int) -> None:
+        self.token_counts: Indexes = np.zeros(size, np.int64)
+        self.records = KeySets(size, record_limit)
+        self.positions = KeySets(size, position_limit)
+        self.error: str | None = None
+        """Why some tokens could not be assigned to records."""
+
+    def add_usage(self, other: "Usage") -> None:
+        self.token_counts += other.token_counts
+        self.records.add_sets(other.records)
+        self.positions.add_sets(other.positions)
+        self.error = self.error or other.error
+
+
+@dataclass(frozen=True)
+class ExpertGroup:
+    """Index `i` of the usage is expert `experts[i]`."""
+
+    experts: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Branch:
+    """A module whose shared tensors are `names`. Only some of the records may reach it."""
+
+    path: str
+    names: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Vocabulary:
+    """Index `i` of the usage is a word. `axes` pairs each tensor that has an element per word with that axis."""
+
+    path: str
+    axes: tuple[tuple[str, int], ...]
+    is_linear: bool
+    """Whether the words are a linear layer's non-zero inputs. The usage then has a last index for all tokens."""
+
+
+Subject: TypeAlias = ExpertGroup | Branch | Vocabulary
+
+
+@dataclass
+class RoundUsage:
+    """What one process trained in a round. Adding those of several ranks sums the tokens and unites the records."""
+
+    usages: list[tuple[Subject, Usage]] = field(default_factory=list)
+
+    def __add__(self, other: "RoundUsage") -> "RoundUsage":
+        return RoundUsage(self.usages + other.usages)
+
+    @property
+    def token_counts(self) -> dict[int, int]:
+        counts: Counter[int] = Counter()
+        for subject, usage in self.usages:
+            if isinstance(subject, ExpertGroup):
+                counts.update(dict(zip(subject.experts, usage.token_counts.tolist(), strict=True)))
+        return dict(sorted((+counts).items()))
+
+    @cached_property
+    def _indexes(self) -> dict[int | Subject, list[tuple[Usage, int]]]:
+        indexes: dict[int | Subject, list[tuple[Usage, int]]] = {}
+        for subject, usage in self.usages:
+            for index, key in enumerate(subject.experts if isinstance(subject, ExpertGroup) else [subject]):
+                if usage.token_counts[index]:
+                    indexes.setdefault(key, []).append((usage, index))
+        return indexes
+
+    def get_record_sets(self, *keys: int | Branch) -> RecordSets:
+        """Return the records, and the (record, position) pairs, that reached any of the experts or branches `keys`."""
+        indexes = [entry for key in keys for entry in self._indexes.get(key, ())]
+        return {
+            "records": _unite_keys([usage.records.get_keys(index) for usage, index in indexes]),
+            "positions": _unite_keys([usage.positions.get_keys(index) for usage, index in indexes]),
+        }
+
+    def find_rare_words(self, min_records: int) -> dict[Vocabulary, Flags]:
+        """Return, for each word, whether it occurred in fewer than `min_records` records."""
+        totals: dict[Vocabulary, Usage] = {}
+        for subject, usage in self.usages:
+            if isinstance(subject, Vocabulary):
+                totals.setdefault(subject, Usage(len(usage.token_counts), min_records, 0)).add_usage(usage)
+        rare_words = {}
+        for vocabulary, usage in totals.items():
+            record_counts, token_counts = usage.records.count_keys(), usage.token_counts
+            if not vocabulary.is_linear:
+                rare_words[vocabulary] = record_counts < min_records
+                continue
+            # A feature that many of the tokens have is no word, unless nearly all of them belong to a few records.
+            is_word = token_counts[:-1] < MAX_WORD_DENSITY * token_counts[-1]
+            is_word |= record_counts[:-1] < MAX_WORD_DENSITY * record_counts[-1]
+            rare_words[vocabulary] = is_word & (record_counts[:-1] < min_records)
+        return rare_words
+
+
+def _unite_keys(arrays: list[Keys]) -> Keys:
+    return arrays[0] if len(arrays) == 1 else np.unique(np.concatenate([np.empty(0, np.int64), *arrays]))
