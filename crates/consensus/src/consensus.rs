@@ -20,6 +20,9 @@ pub struct ConsensusStatus {
     /// `None` while this node hears no leader, or leads without a quorum.
     pub leader: Option<u32>,
     pub is_leader: bool,
+    /// This node hears the leader, but its proposals or read barriers get no response.
+    #[serde(default)]
+    pub is_forwarding_stalled: bool,
     /// The node has caught up, holds the whole archive, is in its desired role, and sees no membership change in
     /// progress. It is then safe to restart the next node.
     pub has_settled_role: bool,
@@ -99,10 +102,17 @@ impl<M: StateMachine> Consensus<M> {
         self.node.leader.leader_id.subscribe()
     }
 
-    /// A leader that is in `node_ids` transfers its leadership to a voter that is not. It affects timing only.
-    /// A node that does not lead forgets the set, which would be out of date in a later term.
-    pub fn set_slow_nodes(&self, node_ids: BTreeSet<u32>) {
-        *self.node.slow_node_ids.lock() = node_ids;
+    /// Returns the voters that can take over the leadership. It is empty unless this node leads.
+    pub fn list_successors(&self) -> BTreeSet<u32> {
+        self.node.list_successors()
+    }
+
+    /// Does nothing unless this node leads. If `node_id` does not take over, an election follows.
+    pub async fn transfer_leadership(&self, node_id: u32) {
+        if let Some(raft) = self.node.raft.get() {
+            // `monitor_leadership` handles a stopped Raft.
+            let _ = raft.trigger().transfer_leader(node_id).await;
+        }
     }
 
     /// While this node leads, `node_ids` relay no entries to other nodes. It affects timing only.
@@ -116,6 +126,7 @@ impl<M: StateMachine> Consensus<M> {
         let mut status = ConsensusStatus {
             leader,
             is_leader: leader == Some(node.config.node_id),
+            is_forwarding_stalled: node.is_forwarding_stalled(),
             waiting_for: if leader.is_none() { node.recovery.list_awaited_nodes() } else { Vec::new() },
             term: storage.log.get_ballot().map_or(0, |ballot| ballot.term),
             applied_index: storage.state.get_applied_index(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use moefed_record::{decode_message, encode_message};
 use openraft::ReadPolicy;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
 use crate::peer::{GetReadIndex, Propose, Request};
@@ -106,7 +106,13 @@ impl<M: StateMachine> Node<M> {
                 return execute_locally().await;
             }
             let contact = self.leader.get_contact().expect("another leader is known only from its messages");
-            self.network.client.send_request(&contact.address, Some(leader_id), request, request_timeout).await
+            let (unanswered_since, lane) = (&self.leader.unanswered_since, request.get_lane());
+            unanswered_since.lock().entry(lane).or_insert_with(Instant::now);
+            let response =
+                self.network.client.send_request(&contact.address, Some(leader_id), request, request_timeout);
+            let response = response.await?;
+            unanswered_since.lock().remove(&lane);
+            Ok(response)
         };
         let mut leader = self.leader.leader_id.subscribe();
         let mut last_cause = None;
@@ -134,6 +140,12 @@ impl<M: StateMachine> Node<M> {
                 None => self.describe_missing_leader(),
             })
         })
+    }
+
+    /// A node that is recovering while a leader contacts it has a stalled request too: that for its fence.
+    pub fn is_forwarding_stalled(&self) -> bool {
+        let is_overdue = |sent_at: &Instant| sent_at.elapsed() >= self.config.tuning.election_timeout / 2;
+        self.raft.get().is_none() || self.leader.unanswered_since.lock().values().any(is_overdue)
     }
 
     fn describe_missing_leader(&self) -> String {

@@ -1,10 +1,11 @@
 //! Who leads, as far as this node knows, and when this node campaigns. Everything here affects timing only, except
 //! that a node below its floor never campaigns.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use moefed_platform::process;
+use moefed_platform::{Lane, process};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub(crate) struct LeaderTracker {
     /// `None` while the leader is silent, or is this node and lacks a quorum.
     pub leader_id: watch::Sender<Option<u32>>,
     contact: Mutex<Option<LeaderContact>>,
+    /// When the first request was sent to the leader on each lane, since its last success there.
+    pub unanswered_since: Mutex<BTreeMap<Lane, Instant>>,
 }
 
 impl LeaderTracker {
@@ -51,6 +54,7 @@ impl LeaderTracker {
 
     fn set_leader(&self, leader_id: Option<u32>) {
         if self.leader_id.send_if_modified(|current| std::mem::replace(current, leader_id) != leader_id) {
+            self.unanswered_since.lock().clear();
             tracing::info!(?leader_id, "the ledger's leader changed");
         }
     }

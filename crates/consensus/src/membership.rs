@@ -60,7 +60,6 @@ impl<M: StateMachine> Node<M> {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if !raft.is_leader() {
-                self.slow_node_ids.lock().clear();
                 continue;
             }
             let metrics = raft.metrics().borrow_watched().clone();
@@ -141,15 +140,13 @@ impl<M: StateMachine> Node<M> {
         }
         let desired = self.storage.state.read_machine(|machine, _| machine.list_members());
         plan_step(membership, &desired, self.config.node_id, current_ids)
-            .or_else(|| self.find_faster_voter(membership, current_ids).map(Step::TransferLeadership))
     }
 
-    /// Returns `None` unless this node is slow.
-    fn find_faster_voter(&self, membership: &Membership, current_ids: &BTreeSet<u32>) -> Option<u32> {
-        let slow_node_ids = self.slow_node_ids.lock();
-        if !slow_node_ids.contains(&self.config.node_id) {
-            return None;
-        }
-        membership.voter_ids().find(|node_id| current_ids.contains(node_id) && !slow_node_ids.contains(node_id))
+    /// Returns the other voters that respond to this leader and have caught up.
+    pub fn list_successors(&self) -> BTreeSet<u32> {
+        let Some(raft) = self.raft.get() else { return BTreeSet::new() };
+        let metrics = raft.metrics().borrow_watched().clone();
+        let other_voter_ids = metrics.membership_config.voter_ids().filter(|node_id| *node_id != self.config.node_id);
+        &self.list_current_nodes(&metrics) & &other_voter_ids.collect()
     }
 }

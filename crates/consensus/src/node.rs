@@ -36,7 +36,6 @@ pub(crate) struct Node<M: StateMachine> {
     pub raft: OnceLock<RaftHandle<M>>,
     /// Whether this process has reached its floor durably and has passed a read barrier.
     pub has_caught_up: AtomicBool,
-    pub slow_node_ids: Mutex<BTreeSet<u32>>,
     pub excluded_parent_ids: Mutex<BTreeSet<u32>>,
     pub barrier_batcher: ReadIndexBatcher,
     pub quorum_check_batcher: ReadIndexBatcher,
@@ -72,7 +71,6 @@ impl<M: StateMachine> Node<M> {
             leader: LeaderTracker::default(),
             raft: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),
-            slow_node_ids: Mutex::default(),
             excluded_parent_ids: Mutex::default(),
             barrier_batcher: ReadIndexBatcher::default(),
             quorum_check_batcher: ReadIndexBatcher::default(),

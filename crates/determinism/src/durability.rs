@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use moefed_ledger::Ledger;
-use moefed_protocol::{Hash, NodeId, StripeIndex};
+use moefed_protocol::{Hash, NodeId, StripeIndex, Version};
 use moefed_shard::LedgerView;
 
 use crate::world::World;
@@ -18,6 +18,8 @@ const PAYLOAD_ALIGNMENT: usize = 512;
 #[derive(Default)]
 pub struct DurabilityState {
     applied_index: u64,
+    /// The latest version that any node has applied.
+    pub latest_version: Version,
     /// The blobs checked so far, each with the placement epoch of its stripe.
     checked_blobs: BTreeSet<(StripeIndex, u64, Hash)>,
 }
@@ -36,6 +38,7 @@ pub async fn watch_ledger(world: &World, view: Arc<dyn LedgerView>) {
 
 fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
+    state.latest_version = ledger.get_latest_version();
     let committed = ledger.iterate_submissions().filter(|(_, record)| record.round.is_some());
     let chunks = committed.flat_map(|(_, record)| &record.manifest.chunks);
     let chunks = chunks.map(|chunk| ("chunk", chunk.stripe, chunk.hash, chunk.length as usize));

@@ -11,6 +11,7 @@ use moefed_test_cluster::OPERATOR;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::links::{LinkFault, break_links};
 use crate::machine::Machine;
 use crate::scenario::choose_subset;
 use crate::world::World;
@@ -42,6 +43,10 @@ pub enum Fault {
     PauseBeforeProposal,
     Partition,
     OneWayPartition,
+    /// Breaks some links of the leader.
+    PartialPartition,
+    /// Connections between the leader or another node and some hosts open in one direction only.
+    OneWayConnections,
     LossyNetwork,
     SlowDisk,
     ClockSkew,
@@ -70,6 +75,8 @@ impl Fault {
         Self::PauseBeforeProposal,
         Self::Partition,
         Self::OneWayPartition,
+        Self::PartialPartition,
+        Self::OneWayConnections,
         Self::LossyNetwork,
         Self::SlowDisk,
         Self::ClockSkew,
@@ -174,6 +181,15 @@ impl Injector {
             }
             Fault::Partition | Fault::OneWayPartition => {
                 self.partition_network(node, fault == Fault::OneWayPartition);
+                sleep(duration).await;
+                world.network.heal_partitions();
+            }
+            Fault::PartialPartition | Fault::OneWayConnections => {
+                let [leader, _] = world.request_monitor.wait_for_request("/peer/consensus/append").await;
+                match fault {
+                    Fault::PartialPartition => break_links(world, &leader, LinkFault::PACKETS),
+                    _ => break_links(world, world.choose_item(&[&leader, &node.host]), LinkFault::CONNECTIONS),
+                }
                 sleep(duration).await;
                 world.network.heal_partitions();
             }

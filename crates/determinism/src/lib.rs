@@ -1,13 +1,15 @@
 //! Runs the real node and the real clients in the deterministic simulation, under seeded faults.
 //!
 //! A seed chooses a [`scenario`]. The [`world`] runs its nodes, [`site`]s and [`operator`] while [`faults`] are
-//! injected, and [`durability`] watches the disks. Then the faults stop, the cluster must make progress, and [`checker`] compares the recorded [`history`]
-//! with an independent recomputation of the [`model`]. docs/testing.md describes the fault model.
+//! injected, and [`durability`] watches the disks. Then the faults stop, the cluster must recover and then make progress
+//! with broken [`links`], and [`checker`] compares the recorded [`history`] with an independent recomputation of the
+//! [`model`]. docs/testing.md describes the fault model.
 
 mod checker;
 mod durability;
 mod faults;
 mod history;
+mod links;
 mod machine;
 mod model;
 mod operator;
@@ -87,6 +89,7 @@ async fn run_world(world: &Arc<World>) {
         let last_round = world.history.lock().get_last_acknowledged_round();
         admin.wait_for_version(last_round).await?;
         operator::wait_until_settled(world, &admin).await?;
+        links::check_progress(world, &admin).await?;
         checker::check_history(world, &admin).await
     };
     let result = timeout(RECOVERY_TIMEOUT, recover).await;

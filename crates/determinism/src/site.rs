@@ -154,8 +154,9 @@ impl Trainer {
         let (world, simulation) = (&self.world, &self.world.simulation);
         let encoding = world.choose_item(&[Encoding::Lossless, Encoding::Lossless, Encoding::Raw, Encoding::Bf16]);
         let mut state = self.state.lock();
-        // The low bits number the site's inputs.
-        let choose_count = || (simulation.choose_index(1 << 10) << 12 | (state.inputs.len() + 1)) as u32;
+        // The low bits number the inputs.
+        let input_number = world.history.lock().inputs.len() + 1;
+        let choose_count = || (simulation.choose_index(1 << 10) << 12 | input_number) as u32;
         let tokens = TokenCounts(experts.into_iter().map(|expert| (expert, choose_count())).collect());
         let deltas = Parameters::generate(simulation, 0.001, encoding == Encoding::Bf16);
         let input = Input { site: self.get_name().into(), base_version, tokens, encoding, deltas };

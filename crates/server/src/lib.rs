@@ -11,6 +11,7 @@ mod cluster_view;
 mod controller;
 mod dashboard;
 mod divergence;
+mod links;
 mod metrics;
 mod node;
 mod peer;

@@ -18,7 +18,7 @@ use crate::api::HttpError;
 use crate::cluster_view::ClusterView;
 use crate::node::NodeContext;
 use crate::replicated_ledger::convert_consensus_error;
-use crate::status;
+use crate::{links, status};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum NodeRequest {
@@ -28,6 +28,13 @@ pub(crate) enum NodeRequest {
     Probe,
     /// Answered with the cluster's status, for a node that has no quorum.
     BuildStatus,
+    /// Answered with the result of [`links::list_linked_nodes`].
+    ListLinks,
+    /// Answered with the result of [`links::ping_node`].
+    PingNode(NodeId),
+    Ping {
+        is_consensus_lane: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +95,9 @@ async fn execute_request(context: &NodeContext, request: NodeRequest) -> Vec<u8>
             context.update_shard_health();
             encode_message(&status::build_report(context))
         }
+        NodeRequest::ListLinks => encode_message(&links::list_linked_nodes(context).await),
+        NodeRequest::PingNode(node) => encode_message(&links::ping_node(context, node).await),
+        NodeRequest::Ping { .. } => encode_message(&()),
         NodeRequest::Probe => encode_message(&status::build_probe(context).await),
         NodeRequest::BuildStatus => encode_message(&status::build_local_status(context).await),
     }
@@ -104,8 +114,9 @@ pub(crate) async fn call_node<R: DeserializeOwned>(
         if node.id == context.config.node_id {
             return Ok(execute_boxed(context, request).await.into());
         }
+        let is_consensus_lane = matches!(request, NodeRequest::Ping { is_consensus_lane: true });
         let request = http::Request::post(format!("https://{}/peer/node/request", node.peer_address))
-            .extension(Lane::Control)
+            .extension(if is_consensus_lane { Lane::Consensus } else { Lane::Control })
             .body(encode_message(&Envelope { recipient: node.id, request }).into())
             .map_err(|error| CallError::Protocol(error.to_string()))?;
         let response = context.transport.send(request).await?;

@@ -1,10 +1,15 @@
 use std::time::Duration;
 
-use moefed_consensus::{ConsensusError, MAX_COMMAND_BYTES};
+use moefed_consensus::{Consensus, ConsensusError, MAX_COMMAND_BYTES};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Command, get_host, wait_until};
 use crate::run_seeds;
+
+async fn transfer_leadership(cluster: &Cluster, successor_id: usize) {
+    let transfer = |node: Consensus<_>| async move { node.transfer_leadership(successor_id as u32).await };
+    cluster.call_node(cluster.get_leader(), transfer).await.unwrap();
+}
 
 #[test]
 fn requests_to_a_paused_leader_move_to_its_successor() {
@@ -66,18 +71,30 @@ fn neither_a_returning_follower_nor_slow_disks_cause_an_election() {
 }
 
 #[test]
-fn a_formerly_slow_leader_keeps_the_leadership_when_it_gets_it_back() {
+fn a_former_leader_keeps_the_leadership_when_it_gets_it_back() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 3).create(3).await;
         let first_id = cluster.get_leader();
         for successor_id in [(first_id + 1) % 3, first_id] {
-            let slow_ids = (0..3).filter(|node_id| *node_id != successor_id as u32).collect();
-            cluster.get_node(cluster.get_leader()).unwrap().consensus.set_slow_nodes(slow_ids);
+            transfer_leadership(&cluster, successor_id).await;
             wait_until("the successor leads", || cluster.get_status(successor_id).is_leader).await;
             let term = cluster.get_status(successor_id).term;
             sleep(Duration::from_secs(10)).await;
             assert_eq!((cluster.get_leader(), cluster.get_status(successor_id).term), (successor_id, term));
         }
+    });
+}
+
+#[test]
+fn an_election_follows_a_transfer_to_a_crashed_voter() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 4).create(3).await;
+        let [leader_id, crashed_id, other_id] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
+        cluster.crash_node(crashed_id);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.get_node(leader_id).unwrap().consensus.list_successors(), [other_id as u32].into());
+        transfer_leadership(&cluster, crashed_id).await;
+        cluster.add_values(leader_id, 3).await;
     });
 }
 

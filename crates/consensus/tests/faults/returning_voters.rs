@@ -76,6 +76,31 @@ fn a_rolling_restart_needs_no_operator_while_one_voter_stays_dead() {
     });
 }
 
+/// The leader and the restarted voter are in the same state as if the third voter had died before the restart.
+#[test]
+fn a_voter_whose_disk_matches_the_running_leader_waits_for_the_third_voter() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let old_leader_id = cluster.get_leader();
+        sleep(Duration::from_secs(1)).await;
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
+        cluster.isolate_node(old_leader_id);
+        cluster.add_values((old_leader_id + 1) % 3, 3).await;
+        let missing_id = cluster.get_status((old_leader_id + 1) % 3).leader.unwrap() as usize;
+        let voter_id = 3 - missing_id - old_leader_id;
+        cluster.cut_power([missing_id, voter_id]);
+        // The requests that the partition delays must expire, or they would depose the old leader.
+        sleep(Duration::from_secs(15)).await;
+        cluster.disks[voter_id].restore_snapshot(&images[voter_id]);
+        cluster.network.heal_partitions();
+        cluster.start_node(voter_id).await;
+        assert!(!cluster.try_add_value(old_leader_id).await);
+        assert_eq!(cluster.get_status(voter_id).waiting_for, [missing_id as u32]);
+        cluster.start_node(missing_id).await;
+        cluster.check_running_nodes().await;
+    });
+}
+
 #[test]
 fn two_rolled_back_voters_wait_for_the_only_holder_of_an_entry() {
     run_seeds(10, async |simulation| {

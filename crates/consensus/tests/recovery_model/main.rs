@@ -160,6 +160,12 @@ fn resuming_with_four_of_five_voters_loses_an_entry_after_a_single_rollback() {
     assert_search_finds_violation(Protocol { restart_limit: 1, ..FIVE_VOTERS }, Weakening::PollAllButOne, SAFETY);
 }
 
+/// The missing voter may have been elected with a vote that the restarted one has forgotten.
+#[test]
+fn resuming_beside_a_running_leader_without_the_third_voter_loses_an_entry_after_a_single_rollback() {
+    assert_search_finds_violation(Protocol { restart_limit: 1, ..THREE_VOTERS }, Weakening::TrustRunningLeader, SAFETY);
+}
+
 #[test]
 fn comparing_the_logs_of_learners_blocks_elections() {
     assert_search_finds_violation(VOTER_REPLACEMENT, Weakening::CompareLearnerLogs, REACHABLE_FLOOR);

@@ -23,6 +23,8 @@ pub enum Weakening {
     /// Accept the report of a process that started during the poll.
     PollOnce,
     PollAllButOne,
+    /// Poll only a leader that has never stopped, if the disk has its ballot and all of its log.
+    TrustRunningLeader,
     /// Poll the voters, but not a learner whose promotion may be in some log.
     PollVotersOnly,
     ReportFlushedLogOnly,
@@ -253,7 +255,13 @@ impl Protocol {
     fn resume_on_poll(&self, state: &mut State, node: usize) -> Option<()> {
         let Phase::Polling { reporters, ballot, floor, required, .. } = state.nodes[node].phase else { return None };
         let missing_limit = u32::from(self.is_weakened(Weakening::PollAllButOne));
-        (required != 0 && (required & !reporters).count_ones() <= missing_limit)
+        let campaign = &state.campaigns[ballot as usize];
+        let matches_leader = self.is_weakened(Weakening::TrustRunningLeader)
+            && campaign.is_active
+            && campaign.has_won
+            && campaign.owner.is_some_and(|leader| contains_node(reporters, leader as usize))
+            && (state.nodes[node].ballot, state.nodes[node].log) == (ballot, campaign.log);
+        (matches_leader || (required != 0 && (required & !reporters).count_ones() <= missing_limit))
             .then(|| self.resume_node(state, node, ballot, floor))
     }
 

@@ -59,8 +59,16 @@ struct Topology {
     listeners: BTreeMap<String, (SimulatedProcess, Weak<Handler>)>,
     /// The destination hosts that each source host cannot reach.
     blocked_routes: BTreeMap<String, BTreeSet<String>>,
+    /// The hosts to which each source host cannot connect.
+    blocked_connections: BTreeMap<String, BTreeSet<String>>,
     limited_links: BTreeMap<String, LimitedLink>,
     faults: NetworkFaults,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum MessageKind {
+    Request,
+    Reply,
 }
 
 /// One queue for all messages to and from a host.
@@ -144,6 +152,12 @@ impl SimulatedNetwork {
         self.0.topology.lock().blocked_routes.entry(source_host.into()).or_default().insert(destination_host.into());
     }
 
+    /// Stops the requests of `source_host` to `destination_host`, but not its replies, as a stateful firewall does.
+    pub fn block_connections(&self, source_host: &str, destination_host: &str) {
+        let mut topology = self.0.topology.lock();
+        topology.blocked_connections.entry(source_host.into()).or_default().insert(destination_host.into());
+    }
+
     /// Stops the traffic between two hosts in both directions.
     pub fn partition_hosts(&self, first_host: &str, second_host: &str) {
         self.block_route(first_host, second_host);
@@ -152,15 +166,27 @@ impl SimulatedNetwork {
 
     pub fn heal_partitions(&self) {
         self.0.topology.lock().blocked_routes.clear();
+        self.0.topology.lock().blocked_connections.clear();
         self.0.heal_signal.notify_waiters();
     }
 
-    fn is_blocked(&self, source_host: &str, destination_host: &str) -> bool {
-        self.0.topology.lock().blocked_routes.get(source_host).is_some_and(|hosts| hosts.contains(destination_host))
+    fn is_blocked(&self, kind: MessageKind, source_host: &str, destination_host: &str) -> bool {
+        let is_listed = |blocked: &BTreeMap<String, BTreeSet<String>>| {
+            blocked.get(source_host).is_some_and(|hosts| hosts.contains(destination_host))
+        };
+        let topology = self.0.topology.lock();
+        is_listed(&topology.blocked_routes)
+            || (kind == MessageKind::Request && is_listed(&topology.blocked_connections))
     }
 
     /// Waits for the transit of one message. Returns false when the sender should see it fail.
-    async fn carry_message(&self, source_host: &str, destination_host: &str, byte_count: usize) -> bool {
+    async fn carry_message(
+        &self,
+        kind: MessageKind,
+        source_host: &str,
+        destination_host: &str,
+        byte_count: usize,
+    ) -> bool {
         for host in [source_host, destination_host] {
             let departure =
                 self.0.topology.lock().limited_links.get_mut(host).map(|link| link.enqueue_message(byte_count));
@@ -175,7 +201,7 @@ impl SimulatedNetwork {
             self.wait_for_failure_detection().await;
             return false;
         }
-        while self.is_blocked(source_host, destination_host) {
+        while self.is_blocked(kind, source_host, destination_host) {
             if timeout(KEEP_ALIVE_TIMEOUT, self.0.heal_signal.notified()).await.is_err() {
                 return false;
             }
@@ -193,7 +219,7 @@ impl SimulatedNetwork {
     /// dropped if the connection breaks.
     async fn deliver_request(self, source_host: Arc<str>, request: Request<Bytes>, mut reply: ReplySender) {
         let address = request.uri().authority().expect("a request has an authority").clone();
-        if !self.carry_message(&source_host, address.host(), request.body().len()).await {
+        if !self.carry_message(MessageKind::Request, &source_host, address.host(), request.body().len()).await {
             return drop(reply.send(Err(TransportError::Interrupted(format!("{address}: request lost")))));
         }
         let listener = self.0.topology.lock().listeners.get(address.as_str()).cloned();
@@ -249,7 +275,7 @@ impl Transport for SimulatedTransport {
             return Err(TransportError::Interrupted(format!("{address}: the server has ended")));
         };
         let response = result?;
-        if !network.carry_message(address.host(), &self.host, response.body().len()).await {
+        if !network.carry_message(MessageKind::Reply, address.host(), &self.host, response.body().len()).await {
             return Err(TransportError::Interrupted(format!("{address}: reply lost")));
         }
         if let Some(progress) = progress {

@@ -137,8 +137,6 @@ impl Controller {
         if view.slow_nodes.nodes != previous_view.slow_nodes.nodes {
             tracing::info!(nodes = ?view.slow_nodes.nodes, "the slow nodes changed");
         }
-        // No reported node is a successor, so the leadership does not alternate when all nodes are overloaded.
-        self.context.ledger.consensus.set_slow_nodes(view.slow_nodes.iterate_reported().map(|node| node.0).collect());
         self.context.ledger.consensus.set_excluded_parents(view.slow_nodes.nodes.iter().map(|node| node.0).collect());
         let view = Arc::new(view);
         for node in recipients {

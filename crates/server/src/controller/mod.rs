@@ -4,6 +4,7 @@
 //! both believe they lead cannot cause a wrong result.
 
 mod heartbeats;
+mod leadership;
 mod membership;
 mod rounds;
 
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 
 use self::heartbeats::NodeHealth;
 use crate::node::NodeContext;
+use crate::status::NodeReport;
 
 struct Controller {
     context: NodeContext,
@@ -31,6 +33,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         publication_delay: Mutex::default(),
     });
     spawn_essential(controller.clone().run_heartbeats());
+    spawn_essential(controller.clone().run_leadership());
     spawn_essential(controller.clone().run_rounds());
     spawn_essential(controller.run_membership());
 }
@@ -38,6 +41,17 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
 impl Controller {
     fn is_leader(&self) -> bool {
         *self.context.ledger.consensus.subscribe_leader().borrow() == Some(self.context.config.node_id.0)
+    }
+
+    /// Applies `read` to the latest report of each node that is up.
+    fn map_reports<T>(&self, read: impl Fn(&NodeReport) -> T) -> BTreeMap<NodeId, T> {
+        let health_by_node = self.health.lock();
+        health_by_node.iter().filter_map(|(node, health)| Some((*node, read(health.get_current_report()?)))).collect()
+    }
+
+    fn has_stripe_majorities(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
+        let ledger = &self.context.ledger;
+        ledger.read(|ledger| ledger.get_placement().stripes.iter().all(|stripe| stripe.has_majority(&is_available)))
     }
 
     async fn wait_until_leader(&self) {

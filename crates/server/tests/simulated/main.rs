@@ -10,6 +10,7 @@ mod cluster;
 mod early_chunks;
 mod faults;
 mod fuzz;
+mod links;
 mod log_index;
 mod membership;
 mod monitoring;

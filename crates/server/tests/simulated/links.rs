@@ -1,0 +1,83 @@
+//! Faults of the leader's links that leave it a Raft quorum.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn format_host(index: u32) -> String {
+    format!("node-{index}")
+}
+
+/// Checks that a round is published within `PROGRESS_TIMEOUT`, and that its leader then stays. Returns that leader.
+async fn verify_progress(cluster: &TestCluster) -> u32 {
+    let publish = async { (cluster.submit_accepted(0).await, cluster.admin.close_round().await.unwrap()) };
+    let (receipt, version) = timeout(PROGRESS_TIMEOUT, publish).await.expect("no version within PROGRESS_TIMEOUT");
+    cluster.verify_version(version, &[receipt]).await;
+    let leader = cluster.find_leader().await;
+    for _ in 0..3 {
+        cluster.run_round().await;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.find_leader().await, leader);
+    }
+    leader
+}
+
+#[test]
+fn leader_that_accepts_no_connections_is_replaced() {
+    for node_count in [3, 5, 9] {
+        run_with_cluster(ClusterOptions { node_count, ..Default::default() }, async |cluster| {
+            let leader = cluster.find_leader().await;
+            for host in (0..node_count).map(format_host).chain(["site-0", "site-1", "operator"].map(String::from)) {
+                cluster.network.block_connections(&host, &format_host(leader));
+            }
+            assert_ne!(verify_progress(&cluster).await, leader);
+        });
+    }
+}
+
+#[test]
+fn leader_that_is_cut_off_from_two_replicas_of_a_stripe_is_replaced() {
+    // Of nine nodes, 6 and 7 are learners.
+    for (node_count, cut_nodes) in [(5, [1, 2]), (9, [6, 7])] {
+        run_with_cluster(ClusterOptions { node_count, ..Default::default() }, async |cluster| {
+            let leader = cluster.find_leader().await;
+            for node in cut_nodes {
+                assert_ne!(node, leader);
+                cluster.network.partition_hosts(&format_host(leader), &format_host(node));
+            }
+            assert_ne!(verify_progress(&cluster).await, leader);
+        });
+    }
+}
+
+#[test]
+fn voter_that_restarts_while_cut_off_from_the_leader_rejoins_when_rounds_need_it() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let leader = cluster.find_leader().await;
+        let [restarted, crashed] = [1, 2].map(|offset| (leader + offset) % 5);
+        cluster.network.block_connections(&format_host(restarted), &format_host(leader));
+        cluster.start_node(restarted).await;
+        cluster.get_node(crashed).process.crash();
+        assert_ne!(verify_progress(&cluster).await, leader);
+    });
+}
+
+#[test]
+fn leader_stays_if_its_links_suffice_or_no_voter_has_better_ones() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let leader = cluster.find_leader().await;
+        let followers = [1, 2].map(|offset| (leader + offset) % 5);
+        cluster.network.block_connections(&format_host(followers[0]), &format_host(leader));
+        assert_eq!(verify_progress(&cluster).await, leader);
+        followers.into_iter().for_each(|index| cluster.get_node(index).process.crash());
+        cluster.wait_for_problem("no majority of replicas").await;
+        for _ in 0..10 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(cluster.find_leader().await, leader);
+        }
+    });
+}
