@@ -26,7 +26,7 @@ fn choose_resources(simulation: &Simulation) -> NodeResources {
     let sizes = [(0, 1 << 30), (1000, 2000), (1 << 30, 1 << 30), (1 << 30, 2000)];
     let (sum_memory_bytes, buffer_memory_bytes) = choose_item(simulation, &sizes);
     NodeResources {
-        sum_memory_bytes,
+        sum_memory_bytes: Some(sum_memory_bytes),
         buffer_memory_bytes,
         reserved_disk_bytes: 32 << 10,
         repair_bytes_per_second: choose_item(simulation, &[2000, 200 << 20]),

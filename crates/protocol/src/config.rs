@@ -49,7 +49,8 @@ impl fmt::Debug for Token {
 #[serde(default, deny_unknown_fields)]
 pub struct NodeResources {
     /// Memory for running sums, at 16 bytes a parameter. Stripes beyond it are summed when their round closes.
-    pub sum_memory_bytes: u64,
+    /// The node's cgroup or machine determines the default, which is also the maximum.
+    pub sum_memory_bytes: Option<u64>,
     /// Memory for the cache, request bodies and responses together; docs/sizing.md has the details. The default is not
     /// written, because earlier releases refuse a file with this key.
     #[serde(skip_serializing_if = "is_default_buffer_memory")]
@@ -74,7 +75,7 @@ fn is_default_buffer_memory(size_bytes: &u64) -> bool {
 impl Default for NodeResources {
     fn default() -> Self {
         Self {
-            sum_memory_bytes: 12 << 30,
+            sum_memory_bytes: None,
             buffer_memory_bytes: 288 << 20,
             upload_memory_bytes: 192 << 20,
             download_memory_bytes: 512 << 20,

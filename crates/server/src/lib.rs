@@ -12,6 +12,7 @@ mod controller;
 mod dashboard;
 mod divergence;
 mod links;
+mod memory_limit;
 mod metrics;
 mod node;
 mod peer;

@@ -82,7 +82,7 @@ impl Shard {
         let shard = Self {
             node_id,
             blobs: Arc::new(Blobs::new(node_id, store.clone(), ledger.clone(), peers.clone(), cache)),
-            sums: Arc::new(Sums::new(resources.sum_memory_bytes)),
+            sums: Arc::new(Sums::new(resources.sum_memory_bytes.unwrap_or(u64::MAX))),
             publisher: Arc::default(),
             reporter: Arc::default(),
             magnitudes: Arc::default(),

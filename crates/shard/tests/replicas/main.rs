@@ -12,7 +12,7 @@ use moefed_protocol::{ErrorCode, Hash, NodeId};
 use moefed_store::BlobKey;
 
 async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cluster {
-    let has_sums = resources.sum_memory_bytes > 0;
+    let has_sums = resources.sum_memory_bytes != Some(0);
     let mut cluster = Cluster::start(resources).await;
     let mut on_time = Vec::new();
     for (site, token_count, delta) in [("a", 1, 0.5), ("b", u32::MAX, -0.125), ("c", 1 << 31, 0.75)] {
@@ -41,7 +41,8 @@ async fn chunk_added_on_arrival_counts_only_in_the_round_of_its_commit() {
 #[tokio::test]
 async fn sums_beyond_the_memory_budget_give_the_same_version() {
     let cluster =
-        check_straggler_lands_in_the_next_round(NodeResources { sum_memory_bytes: 0, ..Default::default() }).await;
+        check_straggler_lands_in_the_next_round(NodeResources { sum_memory_bytes: Some(0), ..Default::default() })
+            .await;
     assert!(cluster.shards.iter().all(|shard| shard.get_report().sum_bytes == 0));
 }
 
@@ -286,7 +287,7 @@ async fn download_is_stored_only_if_its_weights_were_not_cached() {
 
 #[tokio::test]
 async fn blocked_round_names_its_chunk_and_publishes_after_another_upload() {
-    let mut cluster = Cluster::start(NodeResources { sum_memory_bytes: 0, ..Default::default() }).await;
+    let mut cluster = Cluster::start(NodeResources { sum_memory_bytes: Some(0), ..Default::default() }).await;
     cluster.isolate_nodes(&[2]);
     let submission = cluster.upload_submission("a", 1, 0.5).await;
     cluster.commit_submission(&submission).await;
