@@ -118,23 +118,21 @@ impl<M: StateMachine> Node<M> {
         let mut last_cause = None;
         let attempts = async {
             loop {
-                let Some(leader_id) = leader.wait_for(Option::is_some).await.ok().and_then(|id| *id) else {
-                    unreachable!("the node owns the sender")
-                };
+                let leader_id = self.leader.wait_for_leader(&self.config.tuning).await?;
                 let result = tokio::select! {
                     biased;
                     result = call_once(leader_id) => result,
                     _ = leader.wait_for(|id| id.is_some_and(|id| id != leader_id)) => continue,
                 };
                 match result {
-                    Ok(response) => return response,
+                    Ok(response) => return Some(response),
                     Err(error) => last_cause = Some(error.into_cause()),
                 }
                 sleep(RETRY_INTERVAL).await;
             }
         };
         let outcome = timeout(request_timeout, attempts).await;
-        outcome.map_err(|_| {
+        outcome.ok().flatten().ok_or_else(|| {
             ConsensusError::Unavailable(match self.leader.get_leader() {
                 Some(id) => last_cause.unwrap_or(format!("no response from leader {id} within {request_timeout:?}")),
                 None => self.describe_missing_leader(),

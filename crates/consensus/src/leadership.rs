@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use crate::StateMachine;
 use crate::node::{Node, RaftHandle};
 use crate::raft_types::{Ballot, LogId};
+use crate::{StateMachine, Tuning};
 
 /// Limits the growth of the wait after consecutive failed elections to 16 times.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
@@ -33,6 +33,8 @@ pub(crate) struct LeaderTracker {
     /// `None` while the leader is silent, or is this node and lacks a quorum.
     pub leader_id: watch::Sender<Option<u32>>,
     contact: Mutex<Option<LeaderContact>>,
+    /// `None` until this process has known a leader.
+    changed_at: Mutex<Option<Instant>>,
     /// When the first request was sent to the leader on each lane, since its last success there.
     pub unanswered_since: Mutex<BTreeMap<Lane, Instant>>,
 }
@@ -52,9 +54,20 @@ impl LeaderTracker {
         *self.leader_id.borrow()
     }
 
+    /// Returns `None` once the leader has been lost for longer than an election takes. This node is then probably cut
+    /// off, and its callers should try another.
+    pub async fn wait_for_leader(&self, tuning: &Tuning) -> Option<u32> {
+        let max_wait = self.changed_at.lock().map_or(tuning.request_timeout, |changed_at| {
+            tuning.election_timeout.saturating_sub(changed_at.elapsed()) + tuning.heartbeat_interval
+        });
+        let mut leader_id = self.leader_id.subscribe();
+        *timeout(max_wait, leader_id.wait_for(Option::is_some)).await.ok()?.ok()?
+    }
+
     fn set_leader(&self, leader_id: Option<u32>) {
         if self.leader_id.send_if_modified(|current| std::mem::replace(current, leader_id) != leader_id) {
             self.unanswered_since.lock().clear();
+            *self.changed_at.lock() = Some(Instant::now());
             tracing::info!(?leader_id, "the ledger's leader changed");
         }
     }

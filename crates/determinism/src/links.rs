@@ -9,7 +9,6 @@ use moefed_client::{Admin, ClientError};
 use moefed_protocol::status::ClusterStatus;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::operator::describe_cluster;
 use crate::scenario::choose_subset;
 use crate::site::start_site;
 use crate::world::World;
@@ -81,10 +80,8 @@ pub async fn check_progress(world: &Arc<World>, admin: &Admin) -> Result<(), Cli
     nodes.iter().for_each(|node| {
         break_links(world, node, world.choose_item(&[LinkFault::CONNECTIONS, LinkFault::PACKETS]));
     });
-    if let Err(cause) = run_round(world).await {
-        let cluster = describe_cluster(admin).await;
-        world.report_violation(format!("progress with broken links of {nodes:?}: {cause}; {cluster}"));
-    }
+    let request = format!("a round with broken links of {nodes:?}");
+    run_round(world).await.map_err(|cause| ClientError::Unavailable { request, timeout: PROGRESS_TIMEOUT, cause })?;
     world.network.heal_partitions();
     Ok(())
 }

@@ -23,8 +23,9 @@ pub(crate) const DOWN_TICK_COUNT: u32 = 4;
 /// Replaces [`DOWN_TICK_COUNT`] for a congested node. Sites send their chunks again when a node is reported down, so a
 /// false report adds load where there is already too much; see journal/ingest-scaling.md.
 const CONGESTED_DOWN_TICK_COUNT: u32 = 12;
-/// A view that no heartbeat has renewed for this many ticks is discarded.
-const VIEW_EXPIRY_TICK_COUNT: u32 = 40;
+/// A view that no heartbeat has renewed for this many ticks is discarded. A node that has heard no successor by then is
+/// probably cut off itself, and must stop telling sites that the leader is down.
+const VIEW_EXPIRY_TICK_COUNT: u32 = 14;
 const DISK_FULL_RETRY_AFTER_MS: u64 = 2000;
 
 /// Returns the number of silent ticks after which a node is down.
