@@ -2,17 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::process::run_compute;
 use moefed_protocol::api::{VersionManifest, WeightsFormat};
 use moefed_protocol::{ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
+use tokio::time::sleep;
 
 use crate::connection::{Connection, Request, build_path};
 use crate::{ClientError, Event, Result};
 
 /// A longer selection is not put in the query, where it could exceed a proxy's limit on the request line.
 const MAX_QUERY_EXPERT_COUNT: usize = 512;
+/// A hold takes effect only once its version is superseded, so this must be shorter than the retention.
+const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) type StripeHashes = BTreeMap<StripeIndex, Hash>;
 
@@ -44,6 +48,29 @@ pub(crate) async fn fetch_manifest(
     let manifest: VersionManifest = connection.request_json(connection.build_long_poll(&path, query, minimum)).await?;
     connection.observe_round(&manifest.round);
     Ok(manifest)
+}
+
+/// Runs `download` while asking the cluster to retain `version`.
+pub(crate) async fn hold_version_during<T>(
+    connection: &Arc<Connection>,
+    version: Version,
+    download: impl Future<Output = T>,
+) -> T {
+    let renew_hold = async {
+        let request = Request::post(format!("/v1/versions/{version}/hold"));
+        loop {
+            sleep(HOLD_INTERVAL).await;
+            // Nodes of release 0.1.0 lack the endpoint, and `download` itself finds out if the version is released.
+            if let Err(error) = connection.send_request(&request).await {
+                tracing::debug!(%version, %error, "cannot hold the version");
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        output = download => output,
+        never = renew_hold => never,
+    }
 }
 
 /// Returns the hashes of [`list_model_stripes`].

@@ -52,6 +52,8 @@ pub enum Fault {
     ClockSkew,
     FsyncError,
     FullDisk,
+    /// Every disk has space for the ledger only.
+    NoChunkSpace,
     Wipe,
     Rollback,
     Corruption,
@@ -82,6 +84,7 @@ impl Fault {
         Self::ClockSkew,
         Self::FsyncError,
         Self::FullDisk,
+        Self::NoChunkSpace,
         Self::Wipe,
         Self::Rollback,
         Self::Corruption,
@@ -222,6 +225,13 @@ impl Injector {
                 node.disk.set_capacity_bytes(Some(node.disk.count_used_bytes() + free_bytes));
                 sleep(duration).await;
                 node.disk.set_capacity_bytes(None);
+            }
+            Fault::NoChunkSpace => {
+                let disks = world.nodes.iter().map(|node| &node.disk);
+                let free_bytes = world.scenario.resources.reserved_disk_bytes;
+                disks.for_each(|disk| disk.set_capacity_bytes(Some(disk.count_used_bytes() + free_bytes)));
+                sleep(2 * duration).await;
+                world.nodes.iter().for_each(|node| node.disk.set_capacity_bytes(None));
             }
             Fault::SiteCrash => {
                 site.get_process()

@@ -16,7 +16,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
     assert_eq!(violations.into_inner(), [] as [String; 0]);
     let events = events.into_inner();
     let count_events = |prefix: &str| events.iter().filter(|event| event.starts_with(prefix)).count();
-    assert_eq!((count_events("fault "), count_events("action ")), (25, 9), "{events:?}");
+    assert_eq!((count_events("fault "), count_events("action ")), (26, 9), "{events:?}");
     for event in [
         "receipt Deferred",
         "receipt Refused Duplicate",

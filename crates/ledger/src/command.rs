@@ -2,6 +2,7 @@
 //!
 //! A released operation never changes its encoding, nor its effect at a released feature level.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -52,7 +53,7 @@ pub enum Operation {
     CheckDeadline {
         round: Version,
     },
-    /// Releases the chunks of `round` ahead of retention, if it is the oldest retained one and the open round is empty.
+    /// Releases the chunks of `round` ahead of retention, if [`crate::Ledger::find_releasable_round`] returns it.
     ReleaseRound {
         round: Version,
     },
@@ -62,6 +63,10 @@ pub enum Operation {
         placement_epoch: u64,
         hashes: Arc<[Hash]>,
     },
+    /// Replaces the set of versions that retention keeps because clients are downloading them.
+    HoldVersions(BTreeSet<Version>),
+    /// Forgets those of the submissions that are pending, and releases their chunks.
+    EvictSubmissions(Vec<SubmissionId>),
     ExecuteAction {
         operator: String,
         request: ActionRequest,
@@ -94,6 +99,7 @@ impl Operation {
     /// Returns the lowest feature level that has this operation and every field that is set in it.
     pub fn get_required_level(&self) -> FeatureLevel {
         match self {
+            Self::HoldVersions(_) | Self::EvictSubmissions(_) => FeatureLevel::V2,
             Self::CreateCluster(genesis) => genesis.settings.get_required_level(),
             Self::RestoreCluster(restore) => restore.backup.settings.get_required_level(),
             Self::ExecuteAction { request, .. } => get_action_level(request),

@@ -9,6 +9,7 @@ mod actions;
 pub mod archive;
 mod backup;
 mod command;
+mod eviction;
 mod feature_level;
 mod nodes;
 mod outliers;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use moefed_protocol::{ApiError, ErrorCode, Hash, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, Version};
 
 use crate::state::create_conflict;
 use crate::{Ledger, Outcome, Response};
@@ -48,11 +48,26 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns the oldest round whose chunks are retained, if no submission is waiting for a publication that would
-    /// release it. Should those chunks fill the disks, no later round could ever get a submission.
+    pub fn get_held_versions(&self) -> &BTreeSet<Version> {
+        &self.held_versions
+    }
+
+    pub(crate) fn hold_versions(&mut self, versions: BTreeSet<Version>) -> Response {
+        self.held_versions = versions;
+        self.release_expired_data();
+        Ok(Outcome::Applied)
+    }
+
+    pub fn get_oldest_round(&self) -> Option<Version> {
+        self.rounds.keys().next().copied()
+    }
+
+    /// Returns the oldest round whose chunks are retained, unless the close of the open round will free space. Should
+    /// those chunks fill the disks, no later round could ever get a submission or be published.
     pub fn find_releasable_round(&self) -> Option<Version> {
-        let is_idle = self.get_closing_round().is_none() && self.get_round(self.open_round)?.submissions.is_empty();
-        self.rounds.keys().next().copied().filter(|round| is_idle && *round <= self.latest_version)
+        let is_allowed = self.get_closing_round().is_none() || self.feature_level >= FeatureLevel::V2;
+        self.get_oldest_round()
+            .filter(|round| is_allowed && !self.is_waiting_for_close() && *round <= self.latest_version)
     }
 
     pub(crate) fn release_round_early(&mut self, round: Version) -> Response {
@@ -79,6 +94,7 @@ impl Ledger {
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
+        required_versions.extend(&self.held_versions);
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length)).min(self.min_base);
         self.versions.retain(|version, _| *version >= oldest_version || required_versions.contains(version));

@@ -45,6 +45,9 @@ pub struct Ledger {
     pub(crate) latest_version: Version,
     pub(crate) is_paused: bool,
     pub(crate) revert: Option<Revert>,
+    /// Versions that clients are downloading. Unlike pinned ones, they yield when the disks are full.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) held_versions: BTreeSet<Version>,
     pub(crate) versions: BTreeMap<Version, Arc<[Hash]>>,
     pub(crate) pinned_versions: BTreeSet<Version>,
     /// For each restore, the version that it published and the version of its backup.
@@ -93,6 +96,8 @@ impl Ledger {
             Operation::PublishRound { round, placement_epoch, hashes } => {
                 self.publish_round(round, placement_epoch, hashes, time_ms, archive)
             }
+            Operation::HoldVersions(versions) => self.hold_versions(versions),
+            Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
             Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
             Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),

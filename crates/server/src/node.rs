@@ -13,7 +13,7 @@ use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreError, StoreOptions};
 
 use crate::admission::{Admission, validate_budgets};
-use crate::api::ResponseCache;
+use crate::api::{HoldRequests, ResponseCache};
 use crate::cluster_view::ViewTracker;
 use crate::metrics::Metrics;
 use crate::replicated_ledger::ReplicatedLedger;
@@ -61,6 +61,7 @@ pub(crate) struct Components {
     pub view: ViewTracker,
     pub admission: Admission,
     pub responses: ResponseCache,
+    pub hold_requests: HoldRequests,
     pub metrics: Metrics,
 }
 
@@ -126,6 +127,7 @@ impl Node {
         let context = NodeContext(Arc::new(Components {
             view: ViewTracker::default(),
             responses: ResponseCache::default(),
+            hold_requests: HoldRequests::default(),
             metrics: Metrics::default(),
             admission: Admission::new(&config.resources, &shard),
             shard,

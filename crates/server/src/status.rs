@@ -8,7 +8,7 @@ use moefed_consensus::ConsensusStatus;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, ShardReport, StripeStatus};
-use moefed_protocol::{Capacity, FeatureLevel, Group, NodeId, NodeSpec, StripePlacement};
+use moefed_protocol::{Capacity, FeatureLevel, Group, NodeId, NodeSpec, StripePlacement, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -28,6 +28,15 @@ pub(crate) struct NodeReport {
     /// The node has refused a submission for lack of disk space within the last `round_duration`.
     #[serde(default)]
     pub has_refused_for_space: bool,
+    /// The time since the last such refusal.
+    #[serde(default)]
+    pub space_refusal_age: Option<Duration>,
+    /// The writes that have failed for lack of disk space since the node started.
+    #[serde(default)]
+    pub disk_full_count: u64,
+    /// The versions that clients have recently asked this node to retain.
+    #[serde(default)]
+    pub requested_holds: Vec<Version>,
     #[serde(default)]
     pub capacity: Capacity,
     /// The highest feature level that the node supports. Release 0.1.0 reports none.
@@ -96,6 +105,9 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     NodeReport {
         shard: context.shard.get_report(),
         consensus: context.ledger.consensus.get_status(),
+        space_refusal_age: last_disk_refusal.map(|instant| instant.elapsed()),
+        disk_full_count: context.shard.get_disk_full_count(),
+        requested_holds: context.hold_requests.list_recent_versions(),
         has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),

@@ -20,7 +20,10 @@ const KEYS_PER_LEDGER_READ: usize = 512;
 
 impl Shard {
     pub(crate) async fn run_release(self) {
-        let get_progress = |ledger: &Ledger| (ledger.get_latest_version(), ledger.get_placement().epoch);
+        let get_progress = |ledger: &Ledger| {
+            let retention = (ledger.get_oldest_round(), ledger.iterate_versions().count());
+            (ledger.get_latest_version(), ledger.get_placement().epoch, retention)
+        };
         let mut settled_revisions = None;
         loop {
             let (progress, revisions) = (self.ledger.read(get_progress), Some(self.get_revisions()));

@@ -40,6 +40,10 @@ impl Shard {
         self.blobs.cache.get_cached_bytes() as u64
     }
 
+    pub fn get_disk_full_count(&self) -> u64 {
+        self.store.get_usage().disk_full_count
+    }
+
     pub fn get_report(&self) -> ShardReport {
         let (usage, inventory) = (self.store.get_usage(), self.reporter.inventory.lock().clone());
         let is_reconciled = inventory.as_ref().is_some_and(|inventory| inventory.missing_blob_count == 0);

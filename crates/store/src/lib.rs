@@ -78,6 +78,8 @@ pub struct StoreUsage {
     pub available_bytes: u64,
     /// Blobs that failed verification since the store was opened.
     pub corrupt_blob_count: u64,
+    /// Puts of chunks and weights that failed with [`StoreError::DiskFull`] since the store was opened.
+    pub disk_full_count: u64,
 }
 
 #[derive(Clone)]
@@ -93,6 +95,7 @@ struct SharedState {
     reserved_bytes: AtomicU64,
     available_bytes: AtomicU64,
     corrupt_blob_count: AtomicU64,
+    disk_full_count: AtomicU64,
     _directory_lock: Box<dyn Send + Sync>,
 }
 
@@ -114,6 +117,7 @@ impl Store {
                 reserved_bytes: AtomicU64::new(0),
                 available_bytes: AtomicU64::new(0),
                 corrupt_blob_count: AtomicU64::new(0),
+                disk_full_count: AtomicU64::new(0),
                 _directory_lock: directory_lock,
             };
             state.measure_available_bytes()?;
@@ -127,7 +131,11 @@ impl Store {
     /// Does nothing if `key` is present, or is a download whose write queue is full. If the caller is cancelled, the
     /// blob is stored entirely or not at all.
     pub async fn put(&self, key: BlobKey, hash: Hash, data: Bytes) -> Result<(), StoreError> {
-        self.0.write_blob(Blob { key, hash, data, replaced_location: None }).await
+        let result = self.0.write_blob(Blob { key, hash, data, replaced_location: None }).await;
+        if matches!(result, Err(StoreError::DiskFull)) && key.get_class().is_durable() {
+            self.0.disk_full_count.fetch_add(1, Ordering::Relaxed);
+        }
+        result
     }
 
     /// Returns the blob. One that is corrupt or unreadable leaves the index and is counted.
@@ -171,6 +179,7 @@ impl Store {
             file_bytes,
             available_bytes: self.0.available_bytes.load(Ordering::Relaxed),
             corrupt_blob_count: self.0.corrupt_blob_count.load(Ordering::Relaxed),
+            disk_full_count: self.0.disk_full_count.load(Ordering::Relaxed),
         }
     }
 }

@@ -189,6 +189,8 @@ impl SharedState {
         // Weights are what the reserve is for, and compaction frees more than it writes.
         let may_use_reserve = class == BlobClass::Weights || blobs.iter().all(|blob| blob.replaced_location.is_some());
         let reserved_bytes = if may_use_reserve { 0 } else { self.reserved_bytes.load(Ordering::Relaxed) };
+        // Downloads are deleted only at the next publication, so they leave room for the submission that it needs.
+        let reserved_bytes = reserved_bytes.saturating_mul(if class == BlobClass::Download { 2 } else { 1 });
         if self.measure_available_bytes()? < reserved_bytes.saturating_add(batch_bytes as u64) {
             return Err(StoreError::DiskFull);
         }

@@ -11,7 +11,7 @@ use moefed_protocol::{Group, Hash, ModelLayout, NodeSpec, Settings, StripeIndex,
 use super::Admin;
 use crate::connection::{Direction, Request};
 use crate::stripe_io::{map_stripes, read_source};
-use crate::weights::{StripeKey, collect_hashes, compute_weights_hash, fetch_manifest};
+use crate::weights::{StripeKey, collect_hashes, compute_weights_hash, fetch_manifest, hold_version_during};
 use crate::{ClientError, Event, Result, StripeSink, StripeSource};
 
 /// What a cluster is created from, besides the weights.
@@ -118,6 +118,7 @@ impl Admin {
             format: WeightsFormat::F32,
         });
         let items = keys.map(|key| (key, key.estimate_encoded_bytes(layout))).collect();
-        self.reader.run_transfers(Direction::Download, items, transfer).await.map(drop)
+        let download = self.reader.run_transfers(Direction::Download, items, transfer);
+        hold_version_during(&self.reader, version, download).await.map(drop)
     }
 }

@@ -15,7 +15,9 @@ use serde::Serialize;
 use super::Site;
 use crate::connection::Direction;
 use crate::stripe_io::map_stripes;
-use crate::weights::{StripeHashes, StripeKey, collect_hashes, fetch_manifest, list_model_stripes};
+use crate::weights::{
+    StripeHashes, StripeKey, collect_hashes, fetch_manifest, hold_version_during, list_model_stripes,
+};
 use crate::{ClientError, Event, Result, StripeSink};
 
 /// A prefetch releases `download_lock` after this many stripes, so that it delays a sync only briefly.
@@ -81,7 +83,7 @@ impl Site {
                 Ok(false) => {}
                 Err(error) if error.get_api_code() == Some(ErrorCode::Released) && released_version < Some(version) => {
                     released_version = Some(version);
-                    tracing::info!(%version, "the version was released during its download; continuing at the latest");
+                    tracing::warn!(%version, "the version was released during its download; continuing at the latest");
                 }
                 Err(error) => return Err(error),
             }
@@ -255,7 +257,8 @@ impl Site {
             totals.add_stripe(layout.get_stripe(key.stripe).group, byte_count);
             Ok(byte_count)
         };
-        self.connection.run_transfers(Direction::Download, items, transfer).await?;
+        let download = self.connection.run_transfers(Direction::Download, items, transfer);
+        hold_version_during(&self.connection, version, download).await?;
         self.persist_link_rates().await;
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its commands alone.
 
 mod administration;
+mod eviction;
 mod harness;
 mod outliers;
 mod placement;

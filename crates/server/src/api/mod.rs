@@ -8,6 +8,7 @@ mod backup;
 mod early_chunks;
 mod error;
 mod extractors;
+mod holds;
 mod link_test;
 mod model;
 mod monitoring;
@@ -29,6 +30,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::error::HttpError;
+pub(crate) use self::holds::HoldRequests;
 pub(crate) use self::model::ResponseCache;
 use crate::node::NodeContext;
 
@@ -48,6 +50,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(model::get_layout))
         .routes(routes!(model::get_round))
         .routes(routes!(model::get_version))
+        .routes(routes!(holds::hold_version))
         .routes(routes!(model::download_weights, administration::import_weights))
         .routes(routes!(submissions::begin_submission))
         .routes(routes!(submissions::get_submission))

@@ -3,7 +3,9 @@
 //! The controller keeps no durable state and proposes only commands that the ledger checks again, so two nodes that
 //! both believe they lead cannot cause a wrong result.
 
+mod disk_space;
 mod heartbeats;
+mod holds;
 mod leadership;
 mod membership;
 mod rounds;
@@ -34,6 +36,8 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
     });
     spawn_essential(controller.clone().run_heartbeats());
     spawn_essential(controller.clone().run_leadership());
+    spawn_essential(controller.clone().run_disk_space());
+    spawn_essential(controller.clone().run_holds());
     spawn_essential(controller.clone().run_rounds());
     spawn_essential(controller.run_membership());
 }

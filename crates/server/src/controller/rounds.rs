@@ -8,7 +8,7 @@ use moefed_platform::process::get_unix_millis;
 use moefed_protocol::{ApiError, Version};
 use tokio::time::{sleep, timeout};
 
-use super::{Controller, NodeHealth};
+use super::Controller;
 
 /// The wall clock is read at least this often, in case it jumps.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ impl Controller {
             applied.mark_unchanged();
             let result = match ledger.read(|ledger| choose_step(ledger, get_unix_millis())) {
                 Step::Publish(round) => self.publish_round(round).await,
-                Step::CheckDeadline(round) => self.check_deadline(round).await,
+                Step::CheckDeadline(round) => ledger.propose(Operation::CheckDeadline { round }).await.map(drop),
                 Step::Wait(duration) => {
                     let _ = timeout(duration, applied.changed()).await;
                     Ok(())
@@ -58,20 +58,6 @@ impl Controller {
                 sleep(RETRY_DELAY).await;
             }
         }
-    }
-
-    /// If full disks have kept the round empty, frees what its publication would have freed.
-    async fn check_deadline(&self, round: Version) -> Result<(), ApiError> {
-        let ledger = &self.context.ledger;
-        let has_refused =
-            |health: &NodeHealth| health.get_current_report().is_some_and(|report| report.has_refused_for_space);
-        if self.health.lock().values().any(has_refused)
-            && let Some(round) = ledger.read(Ledger::find_releasable_round)
-        {
-            tracing::warn!(%round, "the disks are full: releasing a published round's chunks ahead of retention");
-            ledger.propose(Operation::ReleaseRound { round }).await?;
-        }
-        ledger.propose(Operation::CheckDeadline { round }).await.map(drop)
     }
 
     async fn publish_round(&self, round: Version) -> Result<(), ApiError> {

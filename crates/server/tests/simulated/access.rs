@@ -79,6 +79,7 @@ fn sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others() {
             "PUT /v1/submissions/{id}/chunks/{stripe}",
             "POST /v1/submissions/{id}/commit",
             "GET /v1/versions/{version}",
+            "POST /v1/versions/{version}/hold",
             "GET /v1/weights/{stripe}/{hash}",
         ]
     );

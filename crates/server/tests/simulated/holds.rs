@@ -1,0 +1,68 @@
+//! Downloads that take longer than the retention of their version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_protocol::{Hash, Version};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
+
+const LINK_BYTES_PER_SECOND: f64 = 20e3;
+/// A download of the whole model takes about 12 s.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(40);
+
+fn create_options() -> ClusterOptions {
+    let mut options = ClusterOptions { parameter_count: 8 << 10, ..Default::default() };
+    options.settings.retained_rounds = 1;
+    options
+}
+
+/// Changes every stripe once a second until `download` ends.
+async fn run_rounds_during<T>(cluster: &TestCluster, download: impl Future<Output = T>) -> T {
+    let run_rounds = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            cluster.submit_accepted(0).await;
+            cluster.admin.close_round().await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        output = timeout(DOWNLOAD_TIMEOUT, download) => output.expect("the download exceeded DOWNLOAD_TIMEOUT"),
+        never = run_rounds => never,
+    }
+}
+
+#[test]
+fn slow_sync_finishes_with_its_first_version_despite_a_failover_and_the_version_is_then_released() {
+    run_with_cluster(create_options(), async |cluster| {
+        cluster.run_round().await;
+        let (site, leader) = (cluster.open_site(5).await, cluster.find_leader().await);
+        let hashes = cluster.admin.get_stripe_hashes(Version(1)).await.unwrap();
+        cluster.network.limit_link("site-5", LINK_BYTES_PER_SECOND);
+        let restart_leader = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.start_node(leader).await;
+        };
+        let (outcome, ()) = tokio::join!(biased; run_rounds_during(&cluster, site.sync(None)), restart_leader);
+        assert_eq!(outcome.unwrap().version, Version(1));
+        assert!(cluster.admin.get_round().await.unwrap().version > Version(6));
+        for (stripe, hash) in cluster.layout.iterate_stripes().zip(hashes) {
+            let weights = site.read_stripe(Version(1), stripe).await.unwrap();
+            assert_eq!(Hash::compute(&Vec::from_iter(weights.iter().flat_map(|value| value.to_le_bytes()))), hash);
+        }
+        cluster.wait_for_status("the release", |status| !status.retained_versions.contains(&Version(1))).await;
+    });
+}
+
+#[test]
+fn slow_export_finishes() {
+    run_with_cluster(create_options(), async |cluster| {
+        cluster.run_round().await;
+        cluster.network.limit_link("operator", LINK_BYTES_PER_SECOND);
+        let export = cluster.admin.export_model(Version(1), Arc::new(|_, _: &[f32]| Ok(())));
+        run_rounds_during(&cluster, export).await.unwrap();
+        assert!(cluster.admin.get_round().await.unwrap().version > Version(4));
+    });
+}
