@@ -5,6 +5,7 @@ applied here in both directions, so no model family is named. Any other model ha
 """
 
 import copy
+import re
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from types import SimpleNamespace
@@ -70,6 +71,8 @@ class _TransformersConversion(Conversion):
         # Operations ask the model only for the shape and dtype of their result.
         model = SimpleNamespace(get_parameter=self._model_shapes.get)
         results = self._converter.convert(self.model_names[0], model=model, config=self._config)
+        # transformers 5.0 also returns a list of errors.
+        results = results[0] if isinstance(results, tuple) else results
         return {name: _unwrap_list(result) for name, result in results.items()}
 
     def convert_to_model(self, saved_tensors: Mapping[str, Tensor]) -> list[Tensor]:
@@ -122,8 +125,12 @@ def plan_conversions(
     conversions = [Conversion([name], [name]) for name in saved_shapes if name in model_shapes]
     if _has_conversion_mapping(model):
         conversions = _plan_transformers_conversions(model, saved_shapes, model_shapes)
+    sources: dict[str, str] = {}
     for conversion in conversions:
         _check_shapes(conversion, saved_shapes, model_shapes)
+        for name in conversion.model_names:
+            if sources.setdefault(name, source := conversion.saved_names[0]) != source:
+                raise ModelMismatchError(f"the cluster's tensors {sources[name]} and {source} both load into {name}")
     return conversions
 
 
@@ -180,9 +187,5 @@ def _check_shapes(
 
 def list_unexpected_names(model: torch.nn.Module, absent_names: Collection[str]) -> list[str]:
     """Return `absent_names` without those that `from_pretrained` skips, such as multi-token prediction layers."""
-    report = SimpleNamespace(unexpected_keys=set(absent_names), missing_keys=set())
-    if _has_conversion_mapping(model) and (
-        remove_ignored := getattr(model, "_adjust_missing_and_unexpected_keys", None)
-    ):
-        remove_ignored(report)
-    return sorted(report.unexpected_keys)
+    patterns = [*(getattr(model, "_keys_to_ignore_on_load_unexpected", None) or ()), r"^mtp\.", r"rotary_emb\.inv_freq"]
+    return sorted(name for name in absent_names if not any(re.search(pattern, name) for pattern in patterns))

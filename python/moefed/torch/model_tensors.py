@@ -48,6 +48,9 @@ class ModelTensors:
         state = self.model.state_dict(keep_vars=True)
         paths = (path for path, value in state.items() if isinstance(value, Tensor))
         self.paths = {path if path in self._saved_names else WRAPPER_COMPONENT.sub("", path): path for path in paths}
+        # A `state_dict` hook may return copies.
+        state.update(self.model.named_parameters(remove_duplicate=False))
+        state.update(self.model.named_buffers(remove_duplicate=False))
         self.tensors = {name: state[path] for name, path in self.paths.items()}
         for name, tensor in self.tensors.items():
             if tensor.is_meta:
@@ -81,9 +84,8 @@ class ModelTensors:
                     "leave it out of target_modules and target_parameters"
                 )
             known_ids.update(id(factor.weight) for factor in adapter.list_factors())
-        for name, tensor in self.tensors.items():
-            is_checked = isinstance(tensor, Parameter) and (tensor.requires_grad or not requires_gradient)
-            if is_checked and tensor.numel() > 0 and id(tensor) not in known_ids:
+        for name, tensor in self.model.named_parameters():
+            if (tensor.requires_grad or not requires_gradient) and tensor.numel() > 0 and id(tensor) not in known_ids:
                 raise ModelMismatchError(
                     f"the model's parameter {name} is missing from the cluster's layout. If it belongs to an adapter "
                     "other than peft's plain LoRA, add the adapter inside the round and merge it before the submission"

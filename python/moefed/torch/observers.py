@@ -45,7 +45,7 @@ class ModuleObserver:
             forward_pass.locate_tokens = None
         forward_pass.priority = self._observed.model.training, not layout.batch.has_input_gradient
         # An adapter may have replaced the module at this path with a wrapper, which holds the trainable parameters.
-        parameters = self._observed.model.get_submodule(self._path).parameters()
+        parameters = self._observed.model.get_submodule(self._path.split(".base_layer")[0]).parameters()
         return self._meter.watch_pass(forward_pass, parameters) if forward_pass.token_count else None
 
 

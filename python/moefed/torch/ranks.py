@@ -47,8 +47,8 @@ class RankGroup:
         self.is_distributed = bool(self._other_indexes)
         if self.is_distributed:
             store = self._wait_for_ranks(min(timeout_seconds, RENDEZVOUS_SECONDS))
-            rank_count = len(self.global_ranks)
-            self._connections = distributed.ProcessGroupGloo(store, self.index, rank_count, UNLIMITED_TIMEOUT)
+            rank_count, timeout = len(self.global_ranks), timedelta(seconds=max(timeout_seconds, RENDEZVOUS_SECONDS))
+            self._connections = distributed.ProcessGroupGloo(store, self.index, rank_count, timeout)
 
     def _wait_for_ranks(self, timeout_seconds: float) -> Any:
         """Return an unused part of the job's store. A collective would pair up with the caller's on an absent rank."""
@@ -71,7 +71,7 @@ class RankGroup:
         """Close the connections, which ends the wait of any other rank with an error."""
         self._connections = None
 
-    def _exchange(self, transfer: Callable[[], object]) -> None:
+    def _run_transfer(self, transfer: Callable[[], object]) -> None:
         if self._connections is None:
             raise MoefedError("the site is closed")
         try:
@@ -85,14 +85,15 @@ class RankGroup:
 
     def _send_message(self, index: int, message: object) -> None:
         data = torch.frombuffer(bytearray(pickle.dumps(message)), dtype=torch.uint8)
-        self._exchange(lambda: self._connections.send([torch.tensor([len(data)], device="cpu")], index, 0).wait())
-        self._exchange(lambda: self._connections.send([data], index, 0).wait())
+        length = torch.tensor([len(data)], device="cpu")
+        self._run_transfer(lambda: self._connections.send([length], index, 0).wait(UNLIMITED_TIMEOUT))
+        self._run_transfer(lambda: self._connections.send([data], index, 0).wait())
 
     def _receive_message(self, index: int, timeout: timedelta = UNLIMITED_TIMEOUT) -> Any:
         length = torch.zeros(1, dtype=torch.int64, device="cpu")
-        self._exchange(lambda: self._connections.recv([length], index, 0).wait(timeout))
+        self._run_transfer(lambda: self._connections.recv([length], index, 0).wait(timeout))
         data = torch.empty(int(length), dtype=torch.uint8, device="cpu")
-        self._exchange(lambda: self._connections.recv([data], index, 0).wait())
+        self._run_transfer(lambda: self._connections.recv([data], index, 0).wait())
         return pickle.loads(data.numpy().data)
 
     def _send_to_others(self, message: object) -> None:
@@ -161,7 +162,7 @@ class RankGroup:
         """Overwrite the contiguous `tensor` with the first rank's. Every rank calls this, within an operation."""
         data = tensor.view(-1).view(torch.uint8)
         if tensor.is_cpu:
-            self._exchange(lambda: self._connections.broadcast(data, 0).wait())
+            self._run_transfer(lambda: self._connections.broadcast(data, 0).wait())
         else:
             distributed.broadcast(data, self.global_ranks[0], self._group)
 

@@ -4,15 +4,18 @@ import itertools
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from os import PathLike
-from typing import Literal, Self
+from typing import Any, Literal, Self, cast
 
 import torch
 
 import moefed
-from moefed._arguments import WeightsFormat
+from moefed._arguments import WeightsFormat, check_positive
 from moefed.errors import InvalidInputError
+from moefed.layout import Layout
 from moefed.receipts import Receipt
 from moefed.torch.binding import ModelBinding
+from moefed.torch.distributed import DistributedCounter, DistributedRound, check_same_kit
+from moefed.torch.ranks import RankGroup
 from moefed.torch.routing import TokenCounter
 from moefed.torch.session import ClusterSession
 from moefed.torch.training_round import TrainingRound
@@ -30,6 +33,7 @@ class Site:
         routing: "manual" installs no routing hooks; the model then calls `record_routing`.
         keep_local: Keeps the model's local tensors, as restored by the caller, in place of the imported values.
         working_set: The experts to update before each round. By default, recent routing and the link decide.
+        process_group: The ranks that are this site, by default all. Each opens a `Site` and makes the same calls.
         timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps: As in `moefed.Site`.
     """
 
@@ -42,6 +46,7 @@ class Site:
         routing: Literal["hooks", "manual"] = "hooks",
         keep_local: bool = False,
         working_set: Iterable[int] | None = None,
+        process_group: "torch.distributed.ProcessGroup | None" = None,
         timeout_seconds: float = 600,
         weights_format: WeightsFormat = "f32",
         max_uplink_mbps: float | None = None,
@@ -52,24 +57,46 @@ class Site:
         self._routing = routing
         self.resumed_receipts: list[Receipt] = []
         """The receipts of the interrupted submissions that `iterate_rounds` finished."""
-        self.client = moefed.Site(
-            config_path,
-            timeout_seconds=timeout_seconds,
-            weights_format=weights_format,
-            max_uplink_mbps=max_uplink_mbps,
-            max_downlink_mbps=max_downlink_mbps,
-        )
-        with ExitStack() as cleanup:
-            cleanup.callback(self.client.close)
-            planner = UploadPlanner(self.client, policy or UploadPolicy(), max_uplink_mbps)
-            binding = ModelBinding(model, self.client.layout)
-            self._counter = TokenCounter(binding)
+        check_positive("timeout_seconds", timeout_seconds)
+        self._ranks = ranks = RankGroup(process_group, timeout_seconds)
+
+        @ranks.register_operation
+        def bind_model(layout: Layout) -> None:
+            self._binding = ModelBinding(model, layout, ranks)
+            self._counter = TokenCounter(self._binding)
             cleanup.callback(self._counter.remove_hooks)
-            working_copy = WorkingCopy(binding, self._counter, keep_local)
+            self._site_counter: Any = (
+                DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
+            )
             if routing == "hooks":
                 self._counter.observe_modules()
-            self._session = ClusterSession(self.client, working_copy, planner, working_set)
+
+        def open_session() -> None:
+            client = moefed.Site(
+                config_path,
+                timeout_seconds=timeout_seconds,
+                weights_format=weights_format,
+                max_uplink_mbps=max_uplink_mbps,
+                max_downlink_mbps=max_downlink_mbps,
+            )
+            cleanup.callback(client.close)
+            planner = UploadPlanner(client, policy or UploadPolicy(), max_uplink_mbps)
+            bind_model(client.layout)
+            working_copy = WorkingCopy(self._binding, self._site_counter, keep_local)
+            self._session = ClusterSession(client, working_copy, planner, working_set)
+
+        with ExitStack() as cleanup:
+            cleanup.callback(ranks.close)
+            check_same_kit(ranks, config_path)
+            ranks.run_call("Site", open_session)
             self._cleanup = cleanup.pop_all()
+
+    @property
+    def client(self) -> moefed.Site:
+        """The NumPy client, which only the first rank has."""
+        if self._ranks.index > 0:
+            raise InvalidInputError(f"only rank {self._ranks.global_ranks[0]} of this site has a client")
+        return self._session.client
 
     def __enter__(self) -> Self:
         return self
@@ -87,10 +114,18 @@ class Site:
         It first finishes any submission that a crash interrupted, and skips a version that the site has already
         contributed to. After the last round it waits for a background upload.
         """
-        self.resumed_receipts += self._session.resume_submissions()
+
+        def start_round() -> TrainingRound:
+            return TrainingRound(self._session, self._session.load_next_version())
+
+        ranks = self._ranks
+        self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.resume_submissions())
         for _ in itertools.count() if round_count is None else range(round_count):
-            yield TrainingRound(self._session, self._session.load_next_version())
-        self._session.finish_upload()
+            if ranks.is_distributed:
+                yield cast(TrainingRound, DistributedRound(ranks, self._binding.tensors, self._counter, start_round))
+            else:
+                yield start_round()
+        ranks.run_call("iterate_rounds", lambda: self._session.finish_upload())
 
     def load_latest(self, min_version: int = 0) -> int:
         """Load every tensor of the latest version, once `min_version` is published, and return that version.
@@ -98,7 +133,7 @@ class Site:
         Call it before evaluating or saving the model: in a round, experts outside the working set hold older versions.
         It discards training that was not submitted.
         """
-        return self._session.load_latest(min_version)
+        return self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version))
 
     def record_routing(self, experts: torch.Tensor, *, is_training: bool, mask: torch.Tensor | None = None) -> None:
         """With routing="manual", count the tokens of the experts that are about to run, if `is_training`.

@@ -1,0 +1,63 @@
+"""Trains LoRA adapters on the fused experts of a transformers model at one site, in one process or under torchrun."""
+
+import argparse
+import itertools
+import os
+from pathlib import Path
+from typing import Any
+
+import peft
+import torch
+import transformers
+
+import moefed.torch
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="the site's TOML file")
+    parser.add_argument("--model", type=Path, required=True, help="a directory with config.json and the tokenizer")
+    parser.add_argument("--data", type=Path, required=True, help="a UTF-8 text file with one record on each line")
+    parser.add_argument("--rounds", type=int, help="default: no limit")
+    parser.add_argument("--max-steps", type=int, help="in each round; default: as many as fit")
+    parser.add_argument("--batch-size", type=int, default=8)
+    return parser.parse_args()
+
+
+def train_site(arguments: argparse.Namespace) -> None:
+    rank, rank_count = int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
+    lines = enumerate(arguments.data.read_text(encoding="utf-8-sig").splitlines())
+    records: Any = [(line_number, text) for line_number, text in lines if text.strip()][rank::rank_count]
+    loader = torch.utils.data.DataLoader(records, arguments.batch_size, shuffle=True)
+    batches = itertools.chain.from_iterable(itertools.repeat(loader))
+    device = torch.device(f"cuda:{os.environ.get('LOCAL_RANK', 0)}" if torch.cuda.is_available() else "cpu")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(arguments.model)
+    config = transformers.AutoConfig.from_pretrained(arguments.model)
+    model = transformers.AutoModelForCausalLM.from_config(config)  # type: ignore[no-untyped-call]
+    lora = peft.LoraConfig(r=8, target_modules=[], target_parameters=["experts.gate_up_proj", "experts.down_proj"])
+    model = peft.get_peft_model(model, lora).to(device)
+    if rank_count > 1:
+        torch.distributed.init_process_group(device_id=device if device.type == "cuda" else None)
+        model = torch.nn.parallel.DistributedDataParallel(model)
+    with moefed.torch.Site(arguments.config, model) as site:
+        for training_round in site.iterate_rounds(arguments.rounds):
+            optimizer = torch.optim.AdamW([tensor for tensor in model.parameters() if tensor.requires_grad], lr=1e-3)
+            for line_numbers, texts in itertools.islice(batches, arguments.max_steps):
+                if not training_round.has_time_left():
+                    break
+                batch = tokenizer(list(texts), padding=True, truncation=True, max_length=512, return_tensors="pt").to(
+                    device
+                )
+                training_round.add_records(line_numbers)
+                optimizer.zero_grad()
+                model(**batch, labels=batch.input_ids.masked_fill(batch.attention_mask == 0, -100)).loss.backward()
+                optimizer.step()
+            receipt = training_round.submit()
+            if rank == 0:
+                print(f"base version {receipt.base_version}: {receipt.status}, {len(receipt.selection.tokens)} experts")
+    if rank_count > 1:
+        torch.distributed.destroy_process_group()
+
+
+if __name__ == "__main__":
+    train_site(parse_arguments())

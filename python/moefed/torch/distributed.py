@@ -1,0 +1,135 @@
+"""The counter, round and upload of a site with several ranks. The first rank holds the real round and upload."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Callable, Iterable
+from os import PathLike
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+from moefed.errors import InvalidInputError
+from moefed.receipts import Receipt
+from moefed.torch.model_tensors import ModelTensors
+from moefed.torch.ranks import RankGroup
+from moefed.torch.routing import TokenCounter
+from moefed.torch.training_round import RoundReceipt, TrainingRound
+from moefed.torch.upload_planner import Selection
+from moefed.upload import Upload
+from moefed.usage import RoundUsage
+
+T = TypeVar("T")
+Target = TypeVar("Target")
+
+
+def check_same_kit(ranks: RankGroup, config_path: str | PathLike[str]) -> None:
+    """Refuse ranks that are meant to be different sites. A rank on another host need not have the file."""
+    path = Path(config_path)
+    hash_kits = ranks.register_operation(lambda: hashlib.sha256(path.read_bytes()).digest() if path.is_file() else None)
+    if len(set(ranks.run_call("Site", hash_kits)) - {None}) > 1:
+        raise InvalidInputError(
+            f"ranks {ranks.global_ranks} are one site, but their files at config_path differ; pass the same file, or "
+            "give each site its own process_group"
+        )
+
+
+class DistributedCounter:
+    """Reads and resets the `TokenCounter` of every rank."""
+
+    def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
+        self.add_records = counter.add_records
+        self.reset_counts = ranks.register_operation(counter.reset_counts)
+        self._has_forward_run = ranks.register_operation(counter.has_forward_run)
+        self._read_usages = ranks.register_operation(counter.read_usage)
+        self._read_counts = ranks.register_operation(counter.read_counts)
+        self._peek_counts = ranks.register_operation(counter.peek_counts)
+
+    def has_forward_run(self) -> bool:
+        return any(self._has_forward_run())
+
+    def read_usage(self, may_wait: bool = True) -> RoundUsage:
+        return sum(self._read_usages(may_wait), RoundUsage())
+
+    def read_counts(self) -> dict[int, int]:
+        return _sum_counts(self._read_counts())
+
+    def peek_counts(self) -> dict[int, int]:
+        return _sum_counts(self._peek_counts())
+
+
+def _sum_counts(rank_counts: list[dict[int, int]]) -> dict[int, int]:
+    return dict(sorted(sum(map(Counter, rank_counts), Counter[int]()).items()))
+
+
+class _FirstRankProxy(Generic[Target]):
+    def __init__(self, ranks: RankGroup, target: Target | None) -> None:
+        self._ranks = ranks
+        self._target = target
+
+    def _run_call(self, name: str, execute: Callable[[Target], T]) -> T:
+        target: Any = self._target
+        return self._ranks.run_call(name, lambda: execute(target))
+
+    def __getattr__(self, name: str) -> Any:
+        if (target := vars(self).get("_target")) is None:
+            raise AttributeError(f"{name} is not available on this rank, only on the first rank of the site")
+        return getattr(target, name)
+
+
+class DistributedUpload(_FirstRankProxy[Upload]):
+    def is_done(self, wait_seconds: float = 0) -> bool:
+        return self._run_call("is_done", lambda upload: upload.is_done(wait_seconds))
+
+    def wait(self) -> Receipt:
+        return self._run_call("wait", Upload.wait)
+
+
+class DistributedRound(_FirstRankProxy[TrainingRound]):
+    """Has the interface of `TrainingRound`. Only the first rank runs `start_round`."""
+
+    def __init__(
+        self, ranks: RankGroup, tensors: ModelTensors, counter: TokenCounter, start_round: Callable[[], TrainingRound]
+    ) -> None:
+        super().__init__(ranks, None)
+        self._tensors = tensors
+        self._counter = counter
+        self.upload: DistributedUpload | None = None
+
+        def create_target() -> tuple[int, frozenset[int]]:
+            self._target = start_round()
+            return self._target.base_version, self._target.working_set
+
+        self.base_version, self.working_set = ranks.run_call("iterate_rounds", create_target)
+
+    def add_records(self, ids: Any) -> None:
+        self._counter.add_records(ids)
+
+    def load_experts(self, experts: Iterable[int] | None = None) -> None:
+        def extend_working_set(target: TrainingRound) -> frozenset[int]:
+            target.load_experts(experts)
+            return target.working_set
+
+        self.working_set = self._run_call("load_experts", extend_working_set)
+
+    def get_token_counts(self) -> dict[int, int]:
+        return self._run_call("get_token_counts", TrainingRound.get_token_counts)
+
+    def get_selection(self) -> Selection:
+        return self._run_call("get_selection", TrainingRound.get_selection)
+
+    def has_time_left(self, *, background: bool = False) -> bool:
+        return self._run_call("has_time_left", lambda target: target.has_time_left(background=background))
+
+    def submit(self) -> RoundReceipt:
+        return self._run_submission("submit", TrainingRound.submit)[0]
+
+    def submit_in_background(self) -> DistributedUpload:
+        return self._run_submission("submit_in_background", lambda target: target.submit_in_background().encoded_bytes)[
+            1
+        ]
+
+    def _run_submission(self, name: str, submit: Callable[[TrainingRound], T]) -> tuple[T, DistributedUpload]:
+        if self.upload is None:
+            self._ranks.run_call(name, self._tensors.check_replicas)
+        result = self._run_call(name, submit)
+        self.upload = DistributedUpload(self._ranks, self._target.upload if self._target else None)
+        return result, self.upload

@@ -1,0 +1,87 @@
+"""LoRA adapters, against the same training with peft alone."""
+
+import copy
+
+import peft
+import pytest
+import torch
+import transformers
+
+import moefed.torch
+from plain_model import create_plain_model, run_training_step
+from test_binding import SIZES, run_language_model_step
+
+
+def create_fused_model(seed):
+    torch.manual_seed(seed)
+    return transformers.Qwen3MoeForCausalLM(transformers.Qwen3MoeConfig(**SIZES, initializer_range=0.2))
+
+
+# The model, its cluster's options, the adapter's targets, and a training step.
+CASES = {
+    "modules": (
+        create_plain_model,
+        [],
+        {"target_modules": r"experts\.\d\.[02]"},
+        lambda model: run_training_step(model, range(6)),
+    ),
+    "fused": (
+        create_fused_model,
+        ["--preset=fused", "--backbone=frozen"],
+        {"target_modules": [], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]},
+        run_language_model_step,
+    ),
+}
+
+
+def add_adapters(model, targets):
+    torch.manual_seed(3)
+    return peft.get_peft_model(model, peft.LoraConfig(r=2, **targets))
+
+
+@pytest.mark.parametrize("timing", ["before_site", "before_loop", "in_round"])
+@pytest.mark.parametrize("case", CASES)
+def test_adapter_training_equals_merged_adapters(start_cluster, case, timing):
+    create_model, options, targets, run_step = CASES[case]
+    reference, model = create_model(0), create_model(1)
+    cluster = start_cluster(reference, *options)
+    adapted = add_adapters(model, targets) if timing == "before_site" else model
+    with moefed.torch.Site(cluster.get_site_config(0), adapted) as site:
+        adapted = add_adapters(model, targets) if timing == "before_loop" else adapted
+        for training_round in site.iterate_rounds(2):
+            adapted = add_adapters(model, targets) if timing == "in_round" else adapted
+            previous_state, reference = copy.deepcopy(reference.state_dict()), add_adapters(reference, targets)
+            a_matrices = {name: tensor for name, tensor in adapted.state_dict().items() if "lora_A" in name}
+            reference.load_state_dict(a_matrices, strict=False)
+            for trained in (adapted, reference) * 2:
+                trained.zero_grad()
+                run_step(trained)
+            reference = reference.merge_and_unload()
+            if timing == "in_round":
+                adapted.merge_and_unload()
+            token_count = sum(training_round.submit().selection.tokens.values())
+            assert token_count == 2 * (6 if case == "modules" else 2 * 2 * 4 * 15)
+            cluster.close_round()
+    published = create_model(2)
+    with moefed.torch.Site(cluster.get_site_config(1), published) as site:
+        site.load_latest(min_version=2)
+    torch.testing.assert_close(published.state_dict(), reference.state_dict(), rtol=0, atol=1e-6)
+    assert any(
+        not torch.allclose(previous_state[name], value, atol=1e-3) for name, value in reference.state_dict().items()
+    )
+
+
+def test_adapters_whose_training_cannot_be_sent_are_refused(start_cluster, tmp_path):
+    (tmp_path / "layout.toml").write_text("format = 1\n[[rule]]\npattern = 'experts.*.2.*'\nrole = 'frozen'")
+    cluster = start_cluster(create_plain_model(0), f"--layout={tmp_path / 'layout.toml'}")
+    for targets, expected_text in [
+        ({"target_modules": r"experts\.\d\.0", "use_dora": True}, "merge it before the submission"),
+        ({"target_modules": r"experts\.\d\.[02]"}, r"experts\.0\.2\.weight is frozen"),
+    ]:
+        model = create_plain_model(1)
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            training_round = next(site.iterate_rounds())
+            run_training_step(add_adapters(model, targets), range(6))
+            with pytest.raises(moefed.ModelMismatchError, match=expected_text):
+                training_round.submit()
+            assert site.client.list_receipts() == []

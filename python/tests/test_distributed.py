@@ -1,0 +1,186 @@
+"""Several processes as one site, with gloo on the CPU. The reference is one process with every rank's data."""
+
+import multiprocessing
+import os
+import subprocess
+import time
+from collections import Counter
+from datetime import timedelta
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch import distributed
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+import moefed.torch
+from moefed.testing import find_binary
+from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
+from test_adapters import CASES, add_adapters
+
+multiprocessing.set_forkserver_preload(
+    ["moefed.torch", "peft", "pytest", "torch.distributed.fsdp", "transformers.models.qwen3_moe.modeling_qwen3_moe"]
+)
+
+
+def run_rank(rank, rank_count, function, directory, arguments):
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    torch.set_num_threads(1)
+    timeout = timedelta(seconds=TIMEOUT_SECONDS)
+    distributed.init_process_group("gloo", f"file://{directory}/store", timeout, rank_count, rank)
+    kits = sorted(directory.glob("sites/*.toml"))
+    function(SimpleNamespace(rank=rank, rank_count=rank_count, kits=kits, directory=directory), *arguments)
+    distributed.barrier()
+    distributed.destroy_process_group()
+
+
+def run_ranks(rank_count, function, cluster, *arguments):
+    arguments = (rank_count, function, cluster.directory, arguments)
+    processes = torch.multiprocessing.start_processes(run_rank, arguments, rank_count, False, True, "forkserver")
+    deadline = time.monotonic() + 4 * TIMEOUT_SECONDS
+    while not processes.join(1):
+        assert time.monotonic() < deadline, "the ranks did not finish"
+
+
+def close_round(job):
+    if job.rank == 0:
+        subprocess.run([find_binary(), "round", "close", f"--config={job.directory}/admin.toml"], check=True)
+
+
+def compute_loss(model, case, rank):
+    if case == "modules":
+        return (model(*create_batch([0, 1, 2, 3, 4, 5, *[rank] * 3])) - rank).square().mean()
+    token_ids = torch.randint(2, 48, (4, 16), generator=torch.Generator().manual_seed(rank))
+    return model(input_ids=token_ids, labels=token_ids).loss
+
+
+def run_step(model, case, ranks):
+    model.zero_grad()
+    (sum(compute_loss(model, case, rank) for rank in ranks) / len(ranks)).backward()
+    torch.optim.SGD(model.parameters(), lr=0.1).step()
+
+
+def distribute_model(model, strategy):
+    if strategy == "ddp":
+        return DistributedDataParallel(model)
+    mesh = init_device_mesh("cpu", (distributed.get_world_size(),))
+    for name, module in list(model.named_modules()):
+        if name.endswith(("experts.1", "layers.0")):
+            fully_shard(module, mesh=mesh)
+    return fully_shard(model, mesh=mesh)
+
+
+def train_and_compare(job, case, strategy, timing, has_adapters):
+    create_model, _, targets, _ = CASES[case]
+    reference, model = create_model(0), create_model(job.rank + 1)
+    if has_adapters:
+        reference, model = add_adapters(reference, targets), add_adapters(model, targets)
+    if timing == "before_site":
+        model = distribute_model(model, strategy)
+    with moefed.torch.Site(job.kits[0], model) as site:
+        for training_round in site.iterate_rounds(1 if has_adapters else 2):
+            if timing == "in_round" and training_round.base_version == 0:
+                model = distribute_model(model, strategy)
+            for _ in range(2):
+                assert training_round.has_time_left()
+                run_step(model, case, [job.rank])
+                run_step(reference, case, range(job.rank_count))
+            with torch.no_grad():
+                compute_loss(model, case, 0)
+            tokens = Counter(training_round.submit().selection.tokens)
+            if case == "modules":
+                assert tokens == {expert: 2 * (job.rank_count + 3 * (expert < job.rank_count)) for expert in range(6)}
+            else:
+                assert tokens.total() == 2 * job.rank_count * (2 * 2 * 4 * 15)
+            close_round(job)
+            run_step(model, case, [job.rank])  # The next load must replace this on every rank.
+        site.load_latest()
+    with torch.no_grad():
+        torch.testing.assert_close(compute_loss(model, case, 0), compute_loss(reference, case, 0))
+    if job.rank == 0:
+        torch.save((reference.merge_and_unload() if has_adapters else reference).state_dict(), job.directory / "state")
+
+
+@pytest.mark.parametrize(
+    ("rank_count", "case", "strategy", "timing", "has_adapters"),
+    [
+        (2, "modules", "ddp", "before_site", False),
+        (3, "modules", "fsdp", "before_site", False),
+        (2, "fused", "ddp", "in_round", True),
+        (3, "fused", "fsdp", "in_round", False),
+        (2, "fused", "fsdp", "before_site", True),
+    ],
+)
+def test_ranks_publish_what_one_process_trains(start_cluster, rank_count, case, strategy, timing, has_adapters):
+    preset = "default" if case == "modules" else "fused"
+    cluster = start_cluster(CASES[case][0](0), f"--preset={preset}", "--backbone=shared")
+    run_ranks(rank_count, train_and_compare, cluster, case, strategy, timing, has_adapters)
+    published = export_tensors(cluster, 1 if has_adapters else 2)
+    torch.testing.assert_close(published, torch.load(cluster.directory / "state"), rtol=0, atol=1e-5)
+
+
+def train_until_the_round_closes(job):
+    model = DistributedDataParallel(create_plain_model(1))
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round, step_count = next(site.iterate_rounds()), 0
+        training_round.load_experts()
+        if job.rank == 0:
+            with moefed.Site(job.kits[1]) as other_site:
+                other_site.submit(0, other_site.sync().read_weights([0]), {0: 1})
+        close_round(job)
+        while training_round.has_time_left(background=True):
+            run_step(model, "modules", [job.rank])
+            time.sleep(0.05 * job.rank)
+            step_count += 1
+        assert training_round.get_token_counts()[5] == 2 * step_count
+        assert training_round.submit_in_background().wait().status == "deferred"
+
+
+def test_every_rank_stops_after_the_same_step(cluster):
+    run_ranks(2, train_until_the_round_closes, cluster)
+
+
+def open_sites_on_some_ranks(job):
+    model, own_group = create_plain_model(1), distributed.new_subgroups(1)[0]
+    for rank in range(2):
+        if job.rank == rank:
+            with pytest.raises(moefed.InvalidInputError, match=rf"ranks \[{1 - rank}\] did not open.*process_group"):
+                moefed.torch.Site(job.kits[0], model, timeout_seconds=0.2)
+        distributed.barrier()
+    with pytest.raises(moefed.InvalidInputError, match="their files at config_path differ"):
+        moefed.torch.Site(job.kits[job.rank], model)
+    with pytest.raises(moefed.ModelMismatchError, match=r"sharded over ranks \[0, 1\]"):
+        moefed.torch.Site(job.kits[job.rank], distribute_model(create_plain_model(1), "fsdp"), process_group=own_group)
+    with moefed.torch.Site(job.kits[job.rank], model, process_group=own_group) as site:
+        for training_round in site.iterate_rounds(1):
+            run_training_step(model, [job.rank])
+            assert training_round.submit().selection.tokens == {job.rank: 1}
+
+
+def test_site_on_some_ranks_needs_their_process_group(cluster):
+    run_ranks(2, open_sites_on_some_ranks, cluster)
+
+
+def make_mistakes(job):
+    with pytest.raises(moefed.ModelMismatchError, match="does not fit"):
+        moefed.torch.Site(job.kits[0], create_plain_model(1, hidden_width=16 + job.rank))
+    model = create_plain_model(1)
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round = next(site.iterate_rounds())
+        with pytest.raises(moefed.InvalidInputError, match="no expert has tokens"):
+            training_round.submit()
+        with pytest.raises(moefed.InvalidInputError, match="0: 'get_token_counts', 1: 'has_time_left'"):
+            [training_round.get_token_counts, training_round.has_time_left][job.rank]()
+        run_step(model, "modules", [job.rank])
+        with pytest.raises(moefed.ModelMismatchError, match="differs between ranks 0 and 1"):
+            training_round.submit()
+        if job.rank == 0:
+            with pytest.raises(moefed.MoefedError, match="another rank of this site exited, closed its Site"):
+                training_round.has_time_left()
+            assert site.client.list_receipts() == []
+
+
+def test_errors_reach_every_rank_and_nothing_is_sent(cluster):
+    run_ranks(2, make_mistakes, cluster)
