@@ -18,6 +18,7 @@ from moefed.receipts import Receipt
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.deadline import wait_for_deadline
+from moefed.torch.stale_copy import StaleCopyDetector
 from moefed.torch.upload_planner import UploadPlanner
 from moefed.torch.working_copy import Arrays, WorkingCopy
 from moefed.torch.working_set import RoutingHistory, download_working_set
@@ -37,6 +38,7 @@ class ClusterSession:
         self.planner = planner
         self.carry = CarryStore(client.state_directory)
         self.history = RoutingHistory(client)
+        self.detector = StaleCopyDetector(working_copy.get_merged_parameters, client.state_directory)
         self.snapshot: Snapshot | None = None
         self.working_set: frozenset[int] = frozenset()
         self._all_experts = range(len(client.layout.experts))
@@ -106,7 +108,8 @@ class ClusterSession:
         if not self._is_frozen_loaded:
             self.working_copy.load_frozen(snapshot.read_frozen())
             self._is_frozen_loaded = True
-        self.working_copy.load_groups(read_groups())
+        with self.detector.record_load():
+            self.working_copy.load_groups(read_groups())
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
 
     def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:
@@ -119,8 +122,10 @@ class ClusterSession:
                 f"experts {new_experts} are outside the working set; call load_experts before the round's first "
                 "forward pass, or Site.load_latest between rounds"
             )
+        self.detector.check_weights()
         snapshot.fetch_experts(new_experts)
-        self.working_copy.load_groups(map(snapshot.read_expert, new_experts))
+        with self.detector.record_load():
+            self.working_copy.load_groups(map(snapshot.read_expert, new_experts))
         self.working_set = self.working_set.union(new_experts)
 
     def start_upload(self, submission_input: InputArgument) -> Upload:

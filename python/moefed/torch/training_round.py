@@ -116,6 +116,7 @@ class TrainingRound:
         """
         now, checked_at = time.monotonic(), self._checked_at
         self._checked_at, self._is_background = now, background
+        self._session.detector.observe_manual_step()
         if checked_at is None:
             return True
         self._step_seconds = max(now - checked_at, STEP_TIME_DECAY * self._step_seconds)
@@ -179,6 +180,7 @@ class TrainingRound:
             raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
         if token_counts.keys() <= self._planner.excluded_experts:
             raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
+        session.detector.check_weights()
         current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
         binding = session.working_copy.binding
         builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts)

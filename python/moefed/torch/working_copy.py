@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from numpy.typing import NDArray
+from torch.nn import Parameter
 
 from moefed.torch.binding import ModelBinding
 from moefed.torch.routing import TokenCounter
@@ -19,6 +20,14 @@ class WorkingCopy:
         self._keep_local = keep_local
         self._frozen_buffer_names = binding.freeze_parameters()
         self._frozen_buffers: Arrays = {}
+
+    def get_merged_parameters(self) -> dict[str, Parameter]:
+        """Return the parameters of the gate and the experts, by path."""
+        layout, locations = self.binding.layout, self.binding.locations
+        names = (part.name for group in (layout.gate, *layout.experts) for part in group.parts)
+        with self.binding.cache_reads():
+            tensors = {locations[name].path: locations[name].get_tensor() for name in names if name in locations}
+        return {path: tensor for path, tensor in tensors.items() if isinstance(tensor, Parameter)}
 
     def load_frozen(self, arrays: Arrays) -> None:
         """Load the frozen tensors, and the imported values of the local ones unless the caller keeps its own."""

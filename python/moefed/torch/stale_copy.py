@@ -1,0 +1,261 @@
+"""Detects that a copy of the weights from before the last load has reached the model. See journal/stale-copies.md.
+
+Training on a site's own data also undoes part of a load, so the delta alone proves nothing. The detector keeps a sample
+of every parameter, and looks for a return to earlier values in one write, outside the step of a torch.optim optimizer.
+Sampling never synchronizes with the device.
+"""
+
+import functools
+import math
+import threading
+import weakref
+import zipfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+from moefed._state_files import replace_file
+from moefed.errors import InvalidInputError
+
+HISTORY_FILE_NAME = "weight-samples-1.npz"
+"""The name includes the version of the file format."""
+MIN_SAMPLE_COUNT = 128
+MAX_SAMPLE_STRIDE = 16381
+MAX_HISTORY_LENGTH = 16
+FIRST_WRITE_COUNT = 3
+"""The intervals that cover the first step, whether an optimizer writes inside its `step` or after an inner one's."""
+MIN_DISTINCT_VALUE_COUNT = 8
+MIN_REGRESSION_LENGTH = 64
+RELATIVE_TOLERANCE = 1e-5
+"""Weights that differ by less are the same, as a sole contributor's are before and after the merge."""
+MIN_REVERSED_SHARE = 0.2
+MIN_CORRELATION = 0.7
+MAX_UNRELATED_CORRELATION = 0.3
+MIN_SIGN_AGREEMENT = 0.1
+MIN_SIGN_DEVIATIONS = 6.0
+
+_DETECTORS: "weakref.WeakSet[StaleCopyDetector]" = weakref.WeakSet()
+_DETECTORS_LOCK = threading.Lock()
+
+
+@functools.cache
+def _register_optimizer_hooks() -> None:
+    def observe_step(optimizer: torch.optim.Optimizer, *arguments: Any, has_stepped: bool) -> None:
+        with _DETECTORS_LOCK:
+            detectors = [detector for detector in _DETECTORS if detector.thread is threading.current_thread()]
+        for detector in detectors:
+            detector.observe_weights(optimizer if has_stepped else None)
+
+    hook = torch.compiler.disable(observe_step)  # type: ignore[no-untyped-call]
+    register_optimizer_step_pre_hook(functools.partial(hook, has_stepped=False))
+    register_optimizer_step_post_hook(functools.partial(hook, has_stepped=True))
+
+
+class WeightSampler:
+    """Reads evenly spaced elements of all `parameters` as one vector, with one concatenation."""
+
+    def __init__(self, parameters: Mapping[str, Tensor]) -> None:
+        self.parameters = parameters
+        self.parameter_ids = set(map(id, parameters.values()))
+        self._create_views()
+
+    def _list_local_tensors(self) -> list[Tensor]:
+        """A distributed parameter is sampled from this rank's shard."""
+        return [getattr(parameter, "_local_tensor", parameter) for parameter in self.parameters.values()]
+
+    def _create_views(self) -> None:
+        tensors = self._list_local_tensors()
+        self._addresses = [tensor.data_ptr() for tensor in tensors]
+        self._views = [_create_sample_view(tensor.data) for tensor in tensors]
+        self._device_count = len({view.device for view in self._views})
+
+    def read_sample(self) -> Tensor:
+        # `Module.to` and optimizers that flatten the parameters replace their memory.
+        if self._addresses != [tensor.data_ptr() for tensor in self._list_local_tensors()]:
+            self._create_views()
+        views = self._views if self._device_count <= 1 else [view.to(self._views[0].device) for view in self._views]
+        return torch.cat(views or [torch.zeros(0)]).float()
+
+    def iterate_slices(self) -> Iterator[tuple[str, slice]]:
+        """Yield each parameter's name and its range in a sample."""
+        start = 0
+        for name, view in zip(self.parameters, self._views, strict=True):
+            yield name, slice(start, start := start + len(view))
+
+
+def _create_sample_view(tensor: Tensor) -> Tensor:
+    stride = min(MAX_SAMPLE_STRIDE, max(1, tensor.numel() // MIN_SAMPLE_COUNT))
+    # A stride that shares a factor with the shape would visit few columns.
+    while math.gcd(stride, tensor.numel()) > 1:
+        stride -= 1
+    # In memory order, a channels-last or transposed parameter flattens without a copy.
+    return tensor.permute(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis])).reshape(-1)[::stride]
+
+
+class StaleCopyDetector:
+    """`get_parameters` returns the model's current parameters that the cluster merges."""
+
+    def __init__(self, get_parameters: Callable[[], Mapping[str, Tensor]], state_directory: Path) -> None:
+        self.thread: threading.Thread | None = None
+        """The thread whose optimizer steps are observed. Another thread may train another site's model."""
+        self._get_parameters = get_parameters
+        self._path = state_directory / HISTORY_FILE_NAME
+        self._initial = self._own_change = torch.zeros(0)
+        """The sample from before the first load, and what the site's last training changed: no reversal if repeated."""
+        self._history: list[Tensor] = []
+        """The samples that loads wrote, oldest first."""
+        with suppress(OSError, EOFError, ValueError, zipfile.BadZipFile), np.load(self._path) as archive:
+            self._own_change, *self._history = torch.from_numpy(archive["samples"])
+        _register_optimizer_hooks()
+        with _DETECTORS_LOCK:
+            _DETECTORS.add(self)
+
+    def stop_observing(self) -> None:
+        self.thread = None
+
+    @contextmanager
+    def record_load(self) -> Iterator[None]:
+        self.stop_observing()
+        self._sampler = WeightSampler(self._get_parameters())
+        replaced = self._sampler.read_sample().cpu()
+        if len(self._own_change) != len(replaced):
+            self._own_change, self._history = torch.zeros_like(replaced), []
+        if len(self._initial) != len(replaced):
+            self._initial = replaced
+        elif self._history and not torch.equal(replaced, self._history[-1]):
+            self._own_change = replaced - self._history[-1]
+        yield
+        self._last_sample = self._sampler.read_sample()
+        loaded = self._last_sample.cpu()
+        if not self._history or not torch.equal(loaded, self._history[-1]):
+            self._history.append(loaded)
+        if len(self._history) > MAX_HISTORY_LENGTH:
+            del self._history[1 : MAX_HISTORY_LENGTH // 2 : 2]
+        self._save_history(self._own_change)
+        [direction] = _remove_components([[self._initial, *self._history][-2] - loaded], [self._own_change])
+        self._reversal_direction = direction.to(self._last_sample.device)
+        self._first_writes: list[Tensor] = []
+        """Each write is a pair of samples, from before and after an interval."""
+        self._extreme_writes = self._last_sample.expand(2, 2, -1)
+        """Of the later writes, the largest one, and the one that goes farthest in `_reversal_direction`."""
+        self._has_optimizer = False
+        self.thread = threading.current_thread()
+
+    def _save_history(self, own_change: Tensor) -> None:
+        """A restarted process may restore a checkpoint of this one."""
+        with replace_file(self._path) as file:
+            np.savez(file, samples=torch.stack([own_change, *self._history]).numpy())
+
+    def observe_manual_step(self) -> None:
+        """End an interval, unless optimizer steps do that."""
+        if self.thread is not None and not self._has_optimizer:
+            self.observe_weights(None)
+
+    def observe_weights(self, optimizer: torch.optim.Optimizer | None) -> None:
+        """End an interval in which the weights may have been written. `optimizer` is given if that was its step."""
+        sample = self._sampler.read_sample()
+        if len(sample) != len(self._last_sample):
+            return
+        previous_sample, self._last_sample = self._last_sample.to(sample.device), sample
+        self._has_optimizer |= optimizer is not None
+        if optimizer is not None and self._updates_in_place(optimizer):
+            return
+        write = torch.stack([previous_sample, sample])
+        if len(self._first_writes) < FIRST_WRITE_COUNT:
+            self._first_writes.append(write)
+            return
+        self._reversal_direction = self._reversal_direction.to(sample.device)
+        writes = torch.cat([self._extreme_writes.to(sample.device), write[None]])
+        changes = writes[:, 1] - writes[:, 0]
+        scores = torch.stack([changes.square(), changes * self._reversal_direction]).nansum(2)
+        self._extreme_writes = writes.index_select(0, scores.argmax(1))
+
+    def _updates_in_place(self, optimizer: torch.optim.Optimizer) -> bool:
+        parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
+        is_builtin = type(optimizer).__module__.startswith("torch.optim.")
+        return is_builtin and any(id(parameter) in self._sampler.parameter_ids for parameter in parameters)
+
+    def check_weights(self) -> None:
+        # `load_state_dict(assign=True)` replaces the parameters themselves.
+        self._sampler = WeightSampler(self._get_parameters())
+        trained = self._sampler.read_sample().cpu()
+        # The length changes if the model was sharded during the round.
+        if len(trained) != len(self._last_sample):
+            return
+        if name := self._find_stale_write(trained) or self._find_initial_weights(trained):
+            raise InvalidInputError(
+                f"parameter {name} moved back to values from before this round's version was loaded, so its delta "
+                "would undo other sites' training; nothing was sent. Create everything that copies the weights inside "
+                "the round (a master-weight optimizer, a DeepSpeed engine, a weight average, a proximal anchor, an "
+                "adapter), and restore no checkpoint from an earlier round"
+            )
+        if not torch.equal(trained, self._history[-1]):
+            self._save_history(trained - self._history[-1])
+
+    def _find_stale_write(self, trained: Tensor) -> str | None:
+        last_write = torch.stack([self._last_sample.cpu(), trained])
+        for before, after in (write.cpu() for write in [*self._first_writes, *self._extreme_writes, last_write]):
+            slices = {name: it for name, it in self._sampler.iterate_slices() if not torch.equal(before[it], after[it])}
+            for earlier in [self._initial, *self._history[:-1]]:
+                name = self._find_restored_parameter(slices, after, earlier)
+                if name := name or self._find_reversal(slices, before, after, earlier):
+                    return name
+        return None
+
+    def _find_restored_parameter(self, slices: Mapping[str, slice], after: Tensor, earlier: Tensor) -> str | None:
+        for name, elements in slices.items():
+            if torch.equal(values := after[elements], earlier[elements]):
+                is_loaded = torch.dist(values, self._history[-1][elements]) <= RELATIVE_TOLERANCE * _compute_norm(
+                    values
+                )
+                if not is_loaded and len(set(values.tolist())) >= MIN_DISTINCT_VALUE_COUNT:
+                    return name
+        return None
+
+    def _find_reversal(self, slices: Mapping[str, slice], before: Tensor, after: Tensor, earlier: Tensor) -> str | None:
+        """Regress a write on the direction to `earlier`, apart from the site's own changes and from weight decay."""
+        if sum(elements.stop - elements.start for elements in slices.values()) < MIN_REGRESSION_LENGTH:
+            return None
+        loaded = self._history[-1]
+        vectors = torch.stack([after - before, earlier - loaded, self._own_change, before - loaded, loaded])
+        vectors = torch.cat([vectors[:, elements] for elements in slices.values()], 1).double().nan_to_num(0, 0, 0)
+        write, direction = _remove_components(list(vectors[:2]), list(vectors[2:]))
+        if (distance := _compute_norm(direction)) <= RELATIVE_TOLERANCE * _compute_norm(vectors[-1]):
+            return None
+        if write @ direction / distance <= max(MIN_REVERSED_SHARE * distance, MIN_CORRELATION * _compute_norm(write)):
+            return None
+        return max(slices, key=lambda name: float(torch.dist(before[slices[name]], after[slices[name]])))
+
+    def _find_initial_weights(self, trained: Tensor) -> str | None:
+        """Test the delta's signs against the site's random initial weights, on which correct training never depends."""
+        agreements: dict[str, float] = {}
+        element_count = 0
+        for name, elements in self._sampler.iterate_slices():
+            initial, loaded = self._initial[elements].double(), self._history[-1][elements].double()
+            centered = initial - initial.mean()
+            if abs(torch.cosine_similarity(centered, loaded - loaded.mean(), 0)) < MAX_UNRELATED_CORRELATION:
+                signs = (centered * (trained[elements] - loaded)).sign()
+                agreements[name] = float(signs.sum())
+                element_count += int(signs.count_nonzero())
+        threshold = max(MIN_SIGN_AGREEMENT * element_count, MIN_SIGN_DEVIATIONS * math.sqrt(element_count))
+        return max(agreements, key=agreements.__getitem__) if sum(agreements.values()) > threshold else None
+
+
+def _compute_norm(vector: Tensor) -> float:
+    return math.sqrt(vector @ vector)
+
+
+def _remove_components(vectors: Sequence[Tensor], components: Sequence[Tensor]) -> list[Tensor]:
+    """Return the parts of `vectors` that are orthogonal to all `components`, by Gram-Schmidt."""
+    remaining = [*components, *vectors]
+    for _ in components:
+        component, *remaining = remaining
+        if squared_norm := float(component @ component):
+            remaining = [vector - component * (vector @ component / squared_norm) for vector in remaining]
+    return remaining

@@ -1,0 +1,158 @@
+"""Two sites over three rounds, through a real cluster and in plain PyTorch. MOEFED_TEST_DEVICE selects the device."""
+
+import copy
+from contextlib import ExitStack
+from functools import partial
+
+import pytest
+import torch
+from torch.nn.utils import parameters_to_vector
+
+import moefed
+import moefed.torch
+import training_techniques as techniques
+from plain_model import export_tensors
+from training_techniques import DEVICE, create_batches, create_model, run_plain_round
+
+ROUND_COUNT = 3
+TECHNIQUES_WITHOUT_COPY = {
+    "adamw": techniques.build_adamw,
+    "manual_sgd": techniques.build_manual_sgd,
+    "compiled_model": techniques.build_compiled_model,
+    "autocast": techniques.build_autocast,
+}
+TECHNIQUES_WITH_COPY = {
+    "fedprox": techniques.build_fedprox,
+    "master_weights": techniques.build_master_weights,
+    "lookahead": techniques.build_lookahead,
+    "weight_average": techniques.build_weight_average,
+    "moving_average": techniques.build_moving_average,
+    "restored_checkpoint": techniques.build_restored_checkpoint,
+    "expert_rollback": techniques.build_expert_rollback,
+    "merged_lora": techniques.build_merged_lora,
+    "deepspeed_zero1_bf16": partial(techniques.build_deepspeed_zero, stage=1, uses_bf16=True),
+    "deepspeed_zero2": partial(techniques.build_deepspeed_zero, stage=2, uses_bf16=False),
+}
+
+
+@pytest.fixture(scope="module")
+def deepspeed_process_group(tmp_path_factory):
+    """DeepSpeed caches its process groups, so all tests share one."""
+    directory = tmp_path_factory.mktemp("deepspeed")
+    variables = {"DS_ACCELERATOR": DEVICE.type, "RANK": "0", "LOCAL_RANK": "0", "WORLD_SIZE": "1"}
+    variables |= {"GLOO_SOCKET_IFNAME": "lo", "NCCL_SOCKET_IFNAME": "lo", "TRITON_CACHE_DIR": str(directory)}
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name, value in variables.items():
+            monkeypatch.setenv(name, value)
+        # One rank needs no shared-memory collectives, which take a minute to compile.
+        monkeypatch.setattr(pytest.importorskip("deepspeed.comm.torch"), "build_shm_op", lambda: None)
+        backend = "nccl" if DEVICE.type == "cuda" else "gloo"
+        torch.distributed.init_process_group(backend, f"file://{directory}/store", rank=0, world_size=1)
+        yield
+        torch.distributed.destroy_process_group()
+
+
+@pytest.fixture
+def build_technique(request):
+    if request.param.startswith("deepspeed"):
+        request.getfixturevalue("deepspeed_process_group")
+    return (TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY)[request.param]
+
+
+def build_in_each_round(build_technique, model):
+    def train_round(batches):
+        trainer = build_technique(model)
+        trainer(batches)
+        getattr(trainer, "close", lambda: None)()
+
+    return train_round
+
+
+def compare_federations(cluster, builders, seeds):
+    """Require each version to equal plain PyTorch's. Each site's builder runs before the site connects."""
+    models, plain_models = ([create_model(seed) for seed in seeds] for _ in range(2))
+    trainers, plain_trainers = (
+        [build(model) for build, model in zip(builders, group, strict=True)] for group in (models, plain_models)
+    )
+    expected = export_tensors(cluster, 0)
+    with ExitStack() as stack:
+        sites = [stack.enter_context(moefed.torch.Site(cluster.get_site_config(it), models[it])) for it in range(2)]
+        loops = [site.iterate_rounds() for site in sites]
+        for round_index in range(ROUND_COUNT):
+            for site_index, train_round in enumerate(trainers):
+                training_round = next(loops[site_index])
+                train_round(create_batches(site_index, round_index))
+                assert training_round.submit().status == "accepted"
+            base, expected = expected, run_plain_round(expected, plain_models, plain_trainers, round_index)
+            assert torch.dist(base["experts.1.0.weight"], expected["experts.1.0.weight"]) > 1e-3
+            torch.testing.assert_close(export_tensors(cluster, cluster.close_round()), expected, rtol=0, atol=0)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(create_model(seed=0), "--backbone=shared")
+
+
+@pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY, indirect=True)
+def test_technique_built_inside_the_round_equals_plain_pytorch(cluster, build_technique):
+    compare_federations(cluster, [partial(build_in_each_round, build_technique)] * 2, seeds=(1, 2))
+
+
+@pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY, indirect=True)
+def test_technique_without_a_copy_can_be_built_before_connecting(cluster, build_technique):
+    compare_federations(cluster, [build_technique] * 2, seeds=(1, 2))
+
+
+@pytest.mark.parametrize(
+    ("build_technique", "seed"),
+    # A proximal term towards version 0 is a loss that the site chose, and writes nothing to the model.
+    [(name, seed) for name in TECHNIQUES_WITH_COPY for seed in (0, 1) if (name, seed) != ("fedprox", 0)],
+    indirect=["build_technique"],
+)
+def test_copy_made_before_the_loop_is_refused_in_the_first_round_that_it_is_outdated(cluster, build_technique, seed):
+    with pytest.raises(moefed.InvalidInputError, match="Create everything that copies the weights inside the round"):
+        compare_federations(cluster, [build_technique, techniques.build_adamw], seeds=(seed, 2))
+    # With seed 0 the copy is of version 0, which the first round loads. An average copies at its first update.
+    is_average = build_technique in (techniques.build_weight_average, techniques.build_moving_average)
+    expected_bases = [0] if seed == 0 or is_average else []
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        assert site.resume_submissions() == []
+        assert [receipt.base_version for receipt in site.list_receipts()] == expected_bases
+
+
+@pytest.mark.parametrize("assigns_parameters", [False, True])
+def test_checkpoint_from_before_a_restart_is_refused_and_the_round_can_be_repeated(cluster, assigns_parameters):
+    def run_process(site_index, checkpoint=None):
+        model = create_model(seed=3)
+        with moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
+            training_round = next(site.iterate_rounds())
+            if checkpoint is not None:
+                model.load_state_dict(checkpoint, assign=assigns_parameters)
+            techniques.build_adamw(model)(create_batches(site_index, training_round.base_version))
+            assert training_round.submit().status == "accepted"
+        return copy.deepcopy(model.state_dict())
+
+    checkpoint, _ = run_process(0), run_process(1)
+    cluster.close_round()
+    with pytest.raises(moefed.InvalidInputError, match="restore no checkpoint from an earlier round"):
+        run_process(0, checkpoint)
+    run_process(0)
+
+
+def test_training_that_converges_back_to_the_sites_own_optimum_is_sent(start_cluster):
+    models = [create_model(seed=0) for _ in range(2)]
+    cluster = start_cluster(models[0], "--backbone=shared")
+    with ExitStack() as stack:
+        sites = [
+            stack.enter_context(moefed.torch.Site(cluster.get_site_config(it), models[it], routing="manual"))
+            for it in range(2)
+        ]
+        for rounds in zip(*(site.iterate_rounds(ROUND_COUNT) for site in sites), strict=True):
+            for seed, (site, model, training_round) in enumerate(zip(sites, models, rounds, strict=True), 5):
+                optimum = parameters_to_vector(create_model(seed).parameters()).detach()
+                model.zero_grad()
+                (parameters_to_vector(model.parameters()) - optimum).square().sum().backward()
+                torch.optim.SGD(model.parameters(), lr=0.5).step()
+                site.record_routing(torch.arange(4), is_training=True)
+                assert training_round.submit().status == "accepted"
+            cluster.close_round()
