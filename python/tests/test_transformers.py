@@ -60,6 +60,8 @@ FAMILIES = {
     "switch": ("SwitchTransformersForConditionalGeneration", SWITCH, "switch", {}),
     "fused-mixtral": ("MixtralForCausalLM", MIXTRAL, "fused", {"save_original_format": False}),
     "granite": ("GraniteMoeForCausalLM", MIXTRAL, "fused", {}),
+    "granite-shared": ("GraniteMoeSharedForCausalLM", MIXTRAL | {"shared_intermediate_size": 8}, "fused", {}),
+    "phimoe": ("PhimoeForCausalLM", MIXTRAL | {"router_jitter_noise": 0.0}, "mixtral", {}),
     "gpt-oss": ("GptOssForCausalLM", MIXTRAL | {"head_dim": 8}, "fused", {}),
 }
 

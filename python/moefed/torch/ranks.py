@@ -25,6 +25,9 @@ distributed: Any = torch.distributed
 RENDEZVOUS_SECONDS = 30.0
 RENDEZVOUS_POLL_SECONDS = 0.02
 UNLIMITED_TIMEOUT = timedelta(days=3650)
+LENGTH_BYTES = 8
+FIRST_TRANSFER_BYTES = 16384
+"""gloo needs a transfer's size in advance. The token counts of 1,024 experts fit into one transfer of this size."""
 
 
 class RankGroup:
@@ -84,17 +87,25 @@ class RankGroup:
             ) from error
 
     def _send_message(self, index: int, message: object) -> None:
-        data = torch.frombuffer(bytearray(pickle.dumps(message)), dtype=torch.uint8)
-        length = torch.tensor([len(data)], device="cpu")
-        self._run_transfer(lambda: self._connections.send([length], index, 0).wait(UNLIMITED_TIMEOUT))
-        self._run_transfer(lambda: self._connections.send([data], index, 0).wait())
+        payload = pickle.dumps(message)
+        frame = (len(payload).to_bytes(LENGTH_BYTES) + payload).ljust(FIRST_TRANSFER_BYTES)
+        data = torch.frombuffer(bytearray(frame), dtype=torch.uint8)
+        self._run_transfer(
+            lambda: self._connections.send([data[:FIRST_TRANSFER_BYTES]], index, 0).wait(UNLIMITED_TIMEOUT)
+        )
+        if len(data) > FIRST_TRANSFER_BYTES:
+            self._run_transfer(lambda: self._connections.send([data[FIRST_TRANSFER_BYTES:]], index, 0).wait())
 
     def _receive_message(self, index: int, timeout: timedelta = UNLIMITED_TIMEOUT) -> Any:
-        length = torch.zeros(1, dtype=torch.int64, device="cpu")
-        self._run_transfer(lambda: self._connections.recv([length], index, 0).wait(timeout))
-        data = torch.empty(int(length), dtype=torch.uint8, device="cpu")
-        self._run_transfer(lambda: self._connections.recv([data], index, 0).wait())
-        return pickle.loads(data.numpy().data)
+        def receive_bytes(byte_count: int) -> bytes:
+            data = torch.empty(byte_count, dtype=torch.uint8, device="cpu")
+            self._run_transfer(lambda: self._connections.recv([data], index, 0).wait(timeout))
+            return data.numpy().tobytes()
+
+        frame = receive_bytes(FIRST_TRANSFER_BYTES)
+        if (missing_count := LENGTH_BYTES + int.from_bytes(frame[:LENGTH_BYTES]) - len(frame)) > 0:
+            frame += receive_bytes(missing_count)
+        return pickle.loads(frame[LENGTH_BYTES:])
 
     def _send_to_others(self, message: object) -> None:
         for index in self._other_indexes:
