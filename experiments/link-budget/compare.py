@@ -21,7 +21,7 @@ from torch.nn import functional
 
 LAYER_COUNT, LAYER_EXPERT_COUNT, WIDTH, HIDDEN_WIDTH, CONTEXT_LENGTH = 4, 64, 48, 16, 6
 EXPERT_COUNT = LAYER_COUNT * LAYER_EXPERT_COUNT
-DOWNLOAD_COUNT, UPLOAD_COUNT, BATCH_SIZE = 64, 24, 384
+UPLOAD_COUNT, BATCH_SIZE = 24, 384
 REPOSITORY = Path(__file__).parents[2]
 DOMAINS = [
     (sysconfig.get_path("stdlib"), "*.py"),
@@ -35,6 +35,7 @@ STRATEGIES = {
     "rotation": "The experts with the most tokens since their last upload are sent; other progress is discarded",
     "carry-sum": "Like rotation, but unsent deltas are summed and sent later with their tokens",
     "carry-mean": "Like carry-sum, with the token-weighted mean of the deltas",
+    "carry-last": "Like carry-sum, but an expert that waits again keeps only its latest round",
     "carry-resume": "Like carry-sum, and each round starts from the version plus the carried delta",
 }
 
@@ -54,12 +55,16 @@ class LanguageModel(nn.Module):
         for layer in self.experts.chunk(LAYER_COUNT):
             inputs = functional.layer_norm(hidden, [WIDTH])
             logits, choices = (inputs @ layer[:, 0].T).topk(min(2, len(layer)))
-            up, down = (
-                half.index_select(0, choices.flatten()).view(len(batch), -1, WIDTH) for half in layer[:, 1:].chunk(2, 1)
+            up, down = (half.reshape(-1, WIDTH) for half in layer[:, 1:].chunk(2, 1))
+            # One product with all experts is faster at this size than gathering the chosen experts' weights.
+            products, columns = (
+                inputs @ up.T,
+                (HIDDEN_WIDTH * choices[..., None] + torch.arange(HIDDEN_WIDTH)).flatten(1),
             )
-            weights = logits.softmax(-1).repeat_interleave(HIDDEN_WIDTH, 1)
-            activations = functional.gelu((up * inputs[:, None]).sum(2)) * weights
-            hidden = hidden + (activations[..., None] * down).sum(1)
+            activations = functional.gelu(products.gather(1, columns)) * logits.softmax(-1).repeat_interleave(
+                HIDDEN_WIDTH, 1
+            )
+            hidden = hidden + torch.zeros_like(products).scatter_(1, columns, activations) @ down
             counts.append(choices.flatten().bincount(minlength=len(layer)))
         return functional.cross_entropy(self.head(functional.layer_norm(hidden, [WIDTH])), batch[:, -1]), torch.cat(
             counts
@@ -105,9 +110,9 @@ class SimulatedSite:
         self.carried = torch.zeros_like(published)
         self.carried_tokens, self.unsent_tokens, self.recent_tokens = torch.zeros(3, EXPERT_COUNT)
 
-    def run_round(self, model, published, step_count, learning_rate):
+    def run_round(self, model, published, step_count, learning_rate, download_count):
         download_count, upload_count = (
-            [EXPERT_COUNT] * 2 if self.strategy == "unlimited" else (DOWNLOAD_COUNT, UPLOAD_COUNT)
+            [EXPERT_COUNT] * 2 if self.strategy == "unlimited" else (download_count, UPLOAD_COUNT)
         )
         is_outdated = (self.held != published).flatten(1).any(1)
         is_current = ~is_outdated | select_largest(self.unsent_tokens + self.recent_tokens, is_outdated, download_count)
@@ -116,6 +121,7 @@ class SimulatedSite:
         model.experts.data.copy_(start)
         self.recent_tokens = train_model(model, [model.experts], self.windows, step_count, learning_rate)
         tokens, deltas = self.recent_tokens * is_current, model.experts.data - start
+        round_tokens, round_deltas = tokens, deltas
         weights = tokens / (tokens + self.carried_tokens).clamp(min=1)
         if self.strategy == "carry-mean":
             deltas = self.carried.lerp(deltas, weights[:, None, None])
@@ -128,6 +134,10 @@ class SimulatedSite:
             self.unsent_tokens = unsent_tokens * ~is_sent
         if self.strategy.startswith("carry"):
             self.carried, self.carried_tokens = deltas * ~is_sent[:, None, None], tokens * ~is_sent
+        if self.strategy == "carry-last":
+            is_replaced = (round_tokens > 0) & ~is_sent
+            self.carried[is_replaced] = round_deltas[is_replaced]
+            self.carried_tokens[is_replaced] = round_tokens[is_replaced]
         return deltas, (tokens * is_sent)[:, None, None]
 
 
@@ -142,7 +152,10 @@ def run_federation(options):
     sites = [SimulatedSite(options["strategy"], texts[index % 4][0], published) for index in range(options["sites"])]
     losses = [compute_held_out_loss(model, texts)]
     for round_number in range(1, options["rounds"] + 1):
-        uploads = [site.run_round(model, published, options["steps"], options["learning_rate"]) for site in sites]
+        uploads = [
+            site.run_round(model, published, options["steps"], options["learning_rate"], options["downloads"])
+            for site in sites
+        ]
         published += sum(deltas * tokens for deltas, tokens in uploads) / sum(tokens for _, tokens in uploads).clamp(
             min=1
         )
@@ -157,6 +170,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--learning-rate", type=float, nargs="+", default=[1e-3, 3e-3, 1e-2])
     parser.add_argument("--sites", type=int, nargs="+", default=[4])
+    parser.add_argument("--downloads", type=int, nargs="+", default=[64])
     parser.add_argument("--steps", type=int, nargs="+", default=[10])
     parser.add_argument("--rounds", type=int, nargs="+", default=[40])
     parser.add_argument("--strategy", choices=STRATEGIES, nargs="+", default=list(STRATEGIES))
