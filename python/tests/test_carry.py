@@ -1,12 +1,15 @@
-"""The store of carried progress, across restarts and damage."""
+"""Carried progress: its store, and that it is merged exactly once across restarts, crashes and refusals."""
 
 import json
 
 import numpy as np
 import pytest
+import torch
 
 import moefed
+import moefed.torch
 from moefed.carry import CarryStore, Progress
+from plain_model import create_plain_model, export_tensors, run_training_step
 
 
 def create_progress(value, record_ids):
@@ -59,3 +62,50 @@ def test_store_of_a_later_format_is_refused(store, tmp_path):
     (tmp_path / "carry/index.json").write_text(json.dumps({"format": 2}))
     with pytest.raises(moefed.StorageError, match="has format 2, expected 1"):
         CarryStore(tmp_path)
+
+
+def run_process(cluster, choices, site_index=0, before_submission=lambda: None):
+    """Train one round in a new `Site` that uploads one expert. Return the receipt and the trained state."""
+    model, policy = create_plain_model(seed=1), moefed.torch.UploadPolicy(max_experts=1)
+    with moefed.torch.Site(cluster.get_site_config(site_index), model, policy) as site:
+        training_round = next(site.iterate_rounds())
+        run_training_step(model, choices)
+        before_submission()
+        return training_round.submit(), model.state_dict()
+
+
+@pytest.mark.parametrize("fault", [None, "before_spool", "after_spool", "after_receipt", "refusal"])
+def test_carried_expert_and_router_row_are_merged_exactly_once_with_their_tokens(cluster, monkeypatch, fault):
+    def interrupt(*arguments):
+        raise KeyboardInterrupt
+
+    def publish_two_versions():
+        for _ in range(2):
+            run_process(cluster, [5], site_index=1)
+            cluster.close_round()
+
+    receipt, trained = run_process(cluster, [1] * 5 + [2] * 4)
+    assert (receipt.selection.tokens, receipt.selection.carried_tokens) == ({1: 5}, {2: 4})
+    cluster.close_round()
+    targets = {
+        "before_spool": "moefed.Site._start_upload",
+        "after_spool": "moefed.Upload.wait",
+        "after_receipt": "moefed.carry.CarryStore.settle_submission",
+    }
+    if fault == "refusal":
+        receipt, _ = run_process(cluster, [0], before_submission=publish_two_versions)
+        assert (receipt.reason, receipt.selection.tokens) == ("stale_base", {2: 4})
+    elif fault is not None:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            run_process(cluster, [0], before_submission=lambda: patch.setattr(targets[fault], interrupt))
+    if fault in ("after_spool", "after_receipt"):
+        with moefed.Site(cluster.get_site_config(0)) as site:
+            site.resume_submissions()
+    else:
+        assert run_process(cluster, [0])[0].selection.tokens == {2: 4}
+    cluster.close_round()
+    selection = run_process(cluster, [0])[0].selection
+    assert (selection.tokens, selection.carried_tokens) == ({0: 2}, {})
+    merged = export_tensors(cluster, cluster.close_round())
+    torch.testing.assert_close(merged["experts.2.0.weight"], trained["experts.2.0.weight"], rtol=0, atol=1e-7)
+    torch.testing.assert_close(merged["gate.weight"][2], trained["gate.weight"][2], rtol=0, atol=1e-7)

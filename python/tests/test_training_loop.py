@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 from types import SimpleNamespace
@@ -16,7 +17,7 @@ import moefed
 import moefed.torch
 from moefed import Status
 from moefed.torch import UploadPolicy
-from plain_model import TIMEOUT_SECONDS, create_plain_model, export_tensors, run_training_step, wait_until
+from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step, wait_until
 
 WIDE_HIDDEN_WIDTH = 4096
 """Gives each expert 280 kB, which a throttled link takes noticeable time to carry."""
@@ -87,6 +88,34 @@ def test_round_without_training_cannot_be_submitted(cluster, model):
         pytest.raises(moefed.InvalidInputError, match="no expert has tokens"),
     ):
         next(site.iterate_rounds()).submit()
+
+
+def test_expert_with_a_zero_delta_has_no_weight_in_the_merge(cluster):
+    trained_weights = []
+    for site_index, choices in enumerate(([1], [0] + [1] * 9)):
+        model = create_plain_model(seed=1)
+        with moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
+            training_round = next(site.iterate_rounds())
+            model(*create_batch(choices)).sum().backward()
+            weight = model.experts[choices[0]][0].weight
+            weight.data -= weight.grad
+            trained_weights.append(weight.data)
+            selection = training_round.submit().selection
+    assert (selection.tokens, selection.unchanged_tokens) == ({0: 1}, {1: 9})
+    torch.testing.assert_close(export_tensors(cluster, cluster.close_round())["experts.1.0.weight"], trained_weights[0])
+
+
+def test_site_that_is_ready_at_the_end_of_a_round_waits_for_the_next(cluster, model, monkeypatch):
+    other_model = create_plain_model(seed=2)
+    with moefed.torch.Site(cluster.get_site_config(1), other_model) as other_site:
+        other_round = next(other_site.iterate_rounds())
+        run_training_step(other_model, [0])
+        other_round.submit()
+    monkeypatch.setattr("moefed.torch.session.MIN_REMAINING_SHARE", 1.1)
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: cluster.close_round())
+    monkeypatch.setattr("moefed.torch.deadline.time", clock)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert next(site.iterate_rounds()).base_version == 1
 
 
 def test_time_left_reserves_the_link_time_of_the_trained_experts(cluster, model):
@@ -176,9 +205,9 @@ def test_site_trains_on_the_next_version_during_its_upload(start_cluster):
     model, other_model = (create_plain_model(seed, WIDE_HIDDEN_WIDTH) for seed in (0, 1))
     cluster = start_cluster(model)
     policy = UploadPolicy(encoding="raw", assumed_uplink_mbps=0.1)
-    # The 1.7 MB upload takes over two minutes at this rate, so it outlasts the `with` block.
+    # The 1.7 MB upload takes over a minute at this rate, so it outlasts the `with` block.
     with (
-        moefed.torch.Site(cluster.get_site_config(0), model, policy, max_uplink_mbps=0.1) as site,
+        moefed.torch.Site(cluster.get_site_config(0), model, policy, max_uplink_mbps=0.2) as site,
         moefed.torch.Site(cluster.get_site_config(1), other_model) as other_site,
     ):
         rounds = site.iterate_rounds()

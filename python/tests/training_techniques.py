@@ -105,8 +105,7 @@ def build_manual_sgd(model):
 
 
 def build_compiled_model(model):
-    torch.compiler.reset()
-    compiled_model = torch.compile(model, fullgraph=True, backend="aot_eager")
+    compiled_model = torch.compile(model, fullgraph=True, backend="eager")
     return lambda batches: run_steps(compiled_model, create_sgd(model), batches)
 
 

@@ -60,7 +60,8 @@ class TokenCounter:
         self._manual_handle = create_handle(create_manual_observer(self._observed, first_path, manual_meter))
         if self._observed.tracks_records:
             self._observe_shared_tensors()
-        # Compiled code has no guard on hooks that a module did not have.
+        # By default, code that was compiled for a model without hooks, such as a copy, is reused for this one.
+        torch._dynamo.config.skip_nnmodule_hook_guards = False
         torch._dynamo.reset_code_caches()
 
     def remove_hooks(self) -> None:
