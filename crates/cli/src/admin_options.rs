@@ -1,11 +1,13 @@
 //! The `--config` option of operator commands, and the client that it configures.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use moefed_client::{Admin, ClientOptions};
 use moefed_protocol::admin::AdminAction;
+use moefed_provision::ActionRecorder;
 
 use crate::context::Context;
 use crate::describe::describe_action;
@@ -22,7 +24,11 @@ pub struct AdminOptions {
 
 impl AdminOptions {
     pub fn connect(&self, context: &Context) -> Result<Admin> {
-        let options = ClientOptions { timeout: context.timeout.unwrap_or(DEFAULT_TIMEOUT), ..ClientOptions::default() };
+        let options = ClientOptions {
+            observer: Some(Arc::new(ActionRecorder { admin_config_path: self.config.clone() })),
+            timeout: context.timeout.unwrap_or(DEFAULT_TIMEOUT),
+            ..ClientOptions::default()
+        };
         Ok(Admin::connect(&self.config, options)?)
     }
 

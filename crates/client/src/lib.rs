@@ -12,7 +12,7 @@ mod site;
 mod stripe_io;
 mod weights;
 
-pub use admin::{Admin, AuditReport, BackupDirectory, ClusterSpec, ExpertShares, SiteShare};
+pub use admin::{Admin, AuditReport, BackupDirectory, ClusterSpec, ExpertShares, OperatorHistory, SiteShare};
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use site::{

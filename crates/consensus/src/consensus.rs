@@ -98,6 +98,13 @@ impl<M: StateMachine> Consensus<M> {
         Ok(self.node.read_archive_record(key).await?.map(Vec::from))
     }
 
+    /// Returns a function for the random id of the log, which a node with an empty directory lacks. The caller must
+    /// discard every message between two nodes whose ids differ.
+    pub fn create_incarnation_reader(&self) -> Box<dyn Fn() -> Option<u64> + Send + Sync> {
+        let log = self.node.storage.log.clone();
+        Box::new(move || log.get_incarnation_id())
+    }
+
     pub fn subscribe_leader(&self) -> watch::Receiver<Option<u32>> {
         self.node.leader.leader_id.subscribe()
     }

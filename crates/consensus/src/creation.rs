@@ -1,4 +1,6 @@
 //! The explicit creation of a cluster. A node with an empty directory never creates one by itself.
+//!
+//! Only the first voter begins the log, so concurrent requests to several nodes give it one incarnation id.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::forwarding::encode_command;
 use crate::node::Node;
+use crate::peer::Initialize;
 use crate::raft_types::{Membership, Peer};
 use crate::{ConsensusError, Member, StateMachine};
 
@@ -20,12 +23,11 @@ impl<M: StateMachine> Node<M> {
         let mut trial_machine = M::default();
         let response = trial_machine.apply(0, first_command, &mut Vec::new());
         let members = trial_machine.list_members();
-        if !members.iter().any(|member| member.is_voter) {
+        let Some(first_voter) = members.iter().filter(|member| member.is_voter).min_by_key(|member| member.node_id)
+        else {
             return Ok((response, 0));
-        }
-        if self.are_all_peers_empty(&members).await? {
-            self.initialize_raft(&members).await?;
-        } else {
+        };
+        if !(self.are_all_peers_empty(&members).await? && self.request_initialization(first_voter, &members).await?) {
             // An earlier attempt may have ended between the initialization and the first command.
             self.wait_for_read_barrier().await?;
             if self.storage.state.read_machine(|machine, _| !machine.list_members().is_empty()) {
@@ -36,12 +38,21 @@ impl<M: StateMachine> Node<M> {
         self.propose_command(encoded).await
     }
 
+    async fn request_initialization(&self, voter: &Member, members: &[Member]) -> Result<bool, ConsensusError> {
+        if voter.node_id == self.config.node_id {
+            return self.initialize_raft(members).await;
+        }
+        let (request, timeout) = (Initialize(members.to_vec()), self.config.tuning.request_timeout);
+        self.network.client.send_request(&voter.peer_address, Some(voter.node_id), &request, timeout).await
+    }
+
     /// Precedes the first command, so that a cluster survives the loss of a voter as soon as it exists.
     async fn wait_for_complete_voters(&self, members: &[Member]) -> Result<(), ConsensusError> {
         let deadline = Instant::now() + self.config.tuning.request_timeout;
         for address in members.iter().filter(|member| member.is_voter).map(|member| &member.peer_address) {
             while !self.is_peer_complete(address).await {
                 if Instant::now() >= deadline {
+                    self.fetch_report(address).await?;
                     return Err(ConsensusError::Unavailable(format!("voter {address} has not stored the new ledger")));
                 }
                 sleep(REPORT_POLL_INTERVAL).await;
@@ -68,26 +79,28 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    /// Starts with all the desired voters, so that the first command is as durable as any other.
-    async fn initialize_raft(&self, members: &[Member]) -> Result<(), ConsensusError> {
-        let mut nodes: BTreeMap<u32, Peer> = (members.iter())
+    /// Starts with all the desired voters, so that the first command is as durable as any other. Returns false
+    /// if a node has a log already.
+    pub async fn initialize_raft(&self, members: &[Member]) -> Result<bool, ConsensusError> {
+        if !self.are_all_peers_empty(members).await? {
+            return Ok(false);
+        }
+        let nodes: BTreeMap<u32, Peer> = (members.iter())
             .map(|member| {
                 (member.node_id, Peer { address: member.peer_address.clone(), is_electable: member.is_voter })
             })
             .collect();
-        // Only this node has the first entry, so it must be a voter until the leader has converged.
-        let own_peer = Peer { address: self.config.peer_address.clone(), is_electable: true };
-        nodes.entry(self.config.node_id).or_insert(own_peer).is_electable = true;
         let voter_ids = nodes.iter().filter(|(_, peer)| peer.is_electable).map(|(node_id, _)| *node_id).collect();
         let membership = Membership::new(vec![voter_ids], nodes).expect("every voter is one of the nodes");
-        self.recovery.waive_promises();
         let initialize = async {
+            self.storage.log.begin_incarnation().await;
+            self.recovery.waive_promises();
             while self.raft.get().is_none() {
                 sleep(START_POLL_INTERVAL).await;
             }
             match self.get_raft()?.initialize(membership).await {
                 // A concurrent creation got here first, and the state machine decides between the two commands.
-                Ok(()) | Err(RaftError::APIError(InitializeError::NotAllowed(_))) => Ok(()),
+                Ok(()) | Err(RaftError::APIError(InitializeError::NotAllowed(_))) => Ok(true),
                 Err(error) => Err(ConsensusError::from_cause(error)),
             }
         };

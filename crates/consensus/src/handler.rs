@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use crate::leadership::LeaderContact;
 use crate::node::{Node, RaftHandle};
 use crate::peer::{
-    AppendRejection, CommitFence, Envelope, GetReadIndex, GetReport, PreVote, Propose, ReadArchive, ReadEntries,
-    RelayedAppend, Reply, Request, SnapshotPage, TrustDisk,
+    AppendRejection, CommitFence, Envelope, GetReadIndex, GetReport, Initialize, PreVote, Propose, ReadArchive,
+    ReadEntries, RelayedAppend, Reply, Request, SnapshotPage, TrustDisk,
 };
 use crate::raft_types::{LogId, Snapshot, Types, Vote};
 use crate::storage::SnapshotRecord;
@@ -63,10 +63,13 @@ impl<M: StateMachine> Node<M> {
             }
             GetReadIndex::OPERATION => self.serve_request(body, |GetReadIndex, _| self.get_read_index()).await,
             GetReport::OPERATION => self.serve_request(body, |GetReport, _| self.build_report()).await,
+            Initialize::OPERATION => {
+                self.serve_request(body, |Initialize(members), _| async move { self.initialize_raft(&members).await })
+                    .await
+            }
             CommitFence::OPERATION => self.serve_request(body, |CommitFence, _| self.commit_fence()).await,
             TrustDisk::OPERATION => {
-                self.serve_request(body, |TrustDisk { incarnation }, _| async move { self.trust_disk(incarnation) })
-                    .await
+                self.serve_request(body, |TrustDisk { process_id }, _| async move { self.trust_disk(process_id) }).await
             }
             ReadArchive::OPERATION => {
                 self.serve_request(body, |ReadArchive(hashes), _| async { Ok(self.read_archive_page(hashes).await) })

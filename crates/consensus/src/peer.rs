@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::raft_types::{EncodedCommand, Entry, LogId, Types, Vote};
 use crate::recovery::Report;
 use crate::storage::RecordHash;
-use crate::{ConsensusConfig, ConsensusError};
+use crate::{ConsensusConfig, ConsensusError, Member};
 
 pub(crate) trait Request: Serialize + DeserializeOwned {
     /// The last segment of the request's path.
@@ -48,6 +48,7 @@ declare_request!(SnapshotPage, "snapshot", Option<Vote>, Lane::Bulk);
 declare_request!(Propose, "propose", (Bytes, u64), Lane::Control);
 declare_request!(GetReadIndex, "read-index", u64);
 declare_request!(GetReport, "report", Report);
+declare_request!(Initialize, "initialize", bool);
 declare_request!(CommitFence, "fence", LogId);
 declare_request!(TrustDisk, "trust-disk", ());
 declare_request!(ReadArchive, "archive", Vec<Option<Bytes>>, Lane::Bulk);
@@ -88,6 +89,10 @@ pub(crate) struct GetReadIndex;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReport;
 
+/// Asks the first voter to begin a new log. The response is false if a node has a log already.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Initialize(pub Vec<Member>);
+
 /// Asks the leader to commit a new blank entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CommitFence;
@@ -95,7 +100,8 @@ pub(crate) struct CommitFence;
 /// Passes on the operator's confirmation that no disk was rolled back. It applies to one process only.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TrustDisk {
-    pub incarnation: u64,
+    #[serde(rename = "incarnation")]
+    pub process_id: u64,
 }
 
 /// The response covers a prefix of the hashes, with `None` for a record that the peer lacks.

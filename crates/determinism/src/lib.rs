@@ -14,17 +14,18 @@ mod machine;
 mod model;
 mod operator;
 mod request_monitor;
+mod restores;
 mod scenario;
 mod site;
 mod world;
 
 use std::collections::BTreeMap;
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_platform::process::spawn;
-use moefed_platform::simulation::{describe_panic, run_simulation};
+use moefed_platform::simulation::{Simulation, describe_panic, run_simulation};
 use tokio::time::{sleep, timeout};
 
 use world::World;
@@ -45,16 +46,29 @@ pub struct Outcome {
     pub simulated_time: Duration,
 }
 
-/// Runs one seed. A panic in any simulated process is a violation.
+/// Runs the scenario of one seed, with its faults.
 pub fn run_seed(seed: u64) -> Outcome {
+    simulate_seed(seed, async |simulation| {
+        let world = World::create(simulation);
+        run_world(&world).await;
+        let history = std::mem::take(&mut *world.history.lock());
+        (history.violations, history.coverage)
+    })
+}
+
+/// Runs the [`restores`] of one seed.
+pub fn run_restore_seed(seed: u64) -> Outcome {
+    simulate_seed(seed, async |simulation| (Vec::new(), restores::run_restores(simulation).await))
+}
+
+/// `scenario` returns its violations and coverage. A panic in any simulated process is a violation too.
+fn simulate_seed(seed: u64, scenario: impl AsyncFnOnce(Simulation) -> (Vec<String>, Coverage) + UnwindSafe) -> Outcome {
     let run = || {
         run_simulation(seed, async |simulation| {
-            let world = World::create(simulation.clone());
-            run_world(&world).await;
-            let history = std::mem::take(&mut *world.history.lock());
+            let (violations, coverage) = scenario(simulation.clone()).await;
             Outcome {
-                violations: history.violations,
-                coverage: history.coverage,
+                violations,
+                coverage,
                 fingerprint: simulation.get_fingerprint(),
                 simulated_time: simulation.get_elapsed_time(),
             }
@@ -102,7 +116,12 @@ async fn run_world(world: &Arc<World>) {
 }
 
 /// Runs `seeds` on `thread_count` threads, and passes each outcome to `report` as soon as it is known.
-pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, report: impl Fn(u64, Outcome) + Sync) {
+pub fn run_seeds(
+    run_seed: fn(u64) -> Outcome,
+    seeds: std::ops::Range<u64>,
+    thread_count: usize,
+    report: impl Fn(u64, Outcome) + Sync,
+) {
     let seeds = parking_lot::Mutex::new(seeds);
     let take_seed = || seeds.lock().next();
     std::thread::scope(|scope| {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use moefed_determinism::{Coverage, run_seeds};
+use moefed_determinism::{Coverage, run_restore_seed, run_seed, run_seeds};
 use moefed_platform::simulation::get_current_process;
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::format::Writer;
@@ -22,6 +22,9 @@ struct Arguments {
     seed_count: u64,
     #[arg(long, default_value_t = moefed_platform::process::get_core_count())]
     thread_count: usize,
+    /// Run restores from backups, with disks from before them, instead of the other faults.
+    #[arg(long)]
+    restores: bool,
     /// A tracing filter, such as `info,openraft=off` or, for every request, `moefed=trace`.
     #[arg(long)]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -40,7 +43,7 @@ fn write_log_prefix(writer: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, thread_count, log } = Arguments::parse();
+    let Arguments { first_seed, seed_count, thread_count, restores, log } = Arguments::parse();
     if let Some(filter) = log {
         use tracing_subscriber::prelude::*;
         let timer: fn(&mut Writer<'_>) -> std::fmt::Result = write_log_prefix;
@@ -48,7 +51,8 @@ fn main() -> ExitCode {
         tracing_subscriber::registry().with(layer).with(filter).init();
     }
     let (start, summary) = (Instant::now(), Mutex::new(Summary::default()));
-    run_seeds(first_seed..first_seed.saturating_add(seed_count), thread_count.max(1), |seed, outcome| {
+    let run_seed = if restores { run_restore_seed } else { run_seed };
+    run_seeds(run_seed, first_seed..first_seed.saturating_add(seed_count), thread_count.max(1), |seed, outcome| {
         let mut summary = summary.lock();
         for violation in &outcome.violations {
             println!("seed {seed}: {violation}");

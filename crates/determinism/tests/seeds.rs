@@ -2,19 +2,30 @@
 
 use std::collections::BTreeSet;
 
-use moefed_determinism::{run_seed, run_seeds};
+use moefed_determinism::{Outcome, run_restore_seed, run_seed, run_seeds};
 use moefed_platform::process::get_core_count;
 use parking_lot::Mutex;
 
-#[test]
-fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
+/// Asserts that no seed has a violation, and returns the names of the events that the seeds reached.
+fn check_seeds(run_seed: fn(u64) -> Outcome, seeds: std::ops::Range<u64>) -> BTreeSet<String> {
     let (violations, events) = (Mutex::new(Vec::new()), Mutex::new(BTreeSet::new()));
-    run_seeds(0..400, get_core_count(), |seed, outcome| {
+    run_seeds(run_seed, seeds, get_core_count(), |seed, outcome| {
         violations.lock().extend(outcome.violations.iter().map(|violation| format!("seed {seed}: {violation}")));
         events.lock().extend(outcome.coverage.into_keys());
     });
     assert_eq!(violations.into_inner(), [] as [String; 0]);
-    let events = events.into_inner();
+    events.into_inner()
+}
+
+#[test]
+fn restores_keep_every_promise_when_old_disks_return() {
+    let events = check_seeds(run_restore_seed, 0..40);
+    assert_eq!(events.len(), 5, "{events:?}");
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
+    let events = check_seeds(run_seed, 0..400);
     let count_events = |prefix: &str| events.iter().filter(|event| event.starts_with(prefix)).count();
     assert_eq!((count_events("fault "), count_events("action ")), (26, 9), "{events:?}");
     for event in [

@@ -58,8 +58,7 @@ impl Ledger {
         self.check_expected_settings(expected_settings.as_deref())?;
         let version = self.perform_action(&action, time_ms, archive)?;
         let record = ActionRecord { request_id, operator, time_ms, action, version };
-        archive.push((format_action_key(self.actions.action_count), encode_value(&record)));
-        self.actions.action_count += 1;
+        self.archive_action(&record, archive);
         if self.actions.recent_actions.len() == RECENT_ACTION_COUNT {
             self.actions.recent_actions.pop_front();
         }
@@ -67,8 +66,13 @@ impl Ledger {
         Ok(Outcome::Action(record))
     }
 
+    pub(crate) fn archive_action(&mut self, record: &ActionRecord, archive: &mut ArchiveRecords) {
+        archive.push((format_action_key(self.actions.action_count), encode_value(record)));
+        self.actions.action_count += 1;
+    }
+
     /// Returns the version that the action publishes, if any.
-    fn perform_action(
+    pub(crate) fn perform_action(
         &mut self,
         action: &AdminAction,
         time_ms: u64,

@@ -101,6 +101,13 @@ impl Operation {
         match self {
             Self::HoldVersions(_) | Self::EvictSubmissions(_) => FeatureLevel::V2,
             Self::CreateCluster(genesis) => genesis.settings.get_required_level(),
+            Self::RestoreCluster(restore)
+                if restore.known_version > Version(0)
+                    || restore.reverted_to.is_some()
+                    || !(restore.later_actions.is_empty() && restore.former_nodes.is_empty()) =>
+            {
+                FeatureLevel::V2
+            }
             Self::RestoreCluster(restore) => restore.backup.settings.get_required_level(),
             Self::ExecuteAction { request, .. } => get_action_level(request),
             Self::CommitSubmission { magnitude: Some(_), .. } => FeatureLevel::V2,

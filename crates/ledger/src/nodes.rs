@@ -65,6 +65,11 @@ impl Ledger {
         self.nodes.values()
     }
 
+    /// Returns whether any node has been removed or is being removed.
+    pub fn has_node_removals(&self) -> bool {
+        !self.removed_nodes.is_empty() || self.nodes.values().any(|record| record.state == NodeState::Removing)
+    }
+
     pub(crate) fn insert_node(&mut self, spec: NodeSpec) -> Result<(), ApiError> {
         validate_name("node", &spec.name)?;
         spec.zone.as_deref().map_or(Ok(()), |zone| validate_name("zone", zone))?;

@@ -3,16 +3,16 @@
 //! A restore publishes the backup's weights under a higher version than any site has seen, like a revert. Every earlier
 //! base is then stale. A receipt survives exactly if its round was published when the backup was taken.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::admin::{AccountSpec, Genesis, Role};
+use moefed_protocol::admin::{AccountSpec, ActionRecord, AdminAction, Genesis, OPERATOR_NAME, Role};
 use moefed_protocol::backup::Restore;
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
-use moefed_protocol::{ApiError, FeatureLevel, Hash, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, Version};
 use moefed_record::encode_message;
 
 use crate::archive::{ArchiveRecords, encode_value, format_round_key};
-use crate::state::check_hash_count;
+use crate::state::{check_hash_count, create_conflict};
 use crate::{Ledger, Outcome, Response};
 
 /// Leaves version numbers for later rounds, and keeps versions exact in JSON parsers that use f64.
@@ -24,7 +24,21 @@ impl Ledger {
         self.restores.last_key_value().map(|(version, _)| *version)
     }
 
-    fn from_restore(restore: &Restore, feature_level: FeatureLevel) -> Result<Self, ApiError> {
+    /// Returns, for each restore, the version that it published and the version of its backup.
+    pub fn get_restores(&self) -> &BTreeMap<Version, Version> {
+        &self.restores
+    }
+
+    /// Returns the nodes that the most recent restore left out. They may have been added again since.
+    pub fn get_former_nodes(&self) -> &[NodeSpec] {
+        &self.former_nodes
+    }
+
+    fn from_restore(
+        restore: &Restore,
+        feature_level: FeatureLevel,
+        archive: &mut ArchiveRecords,
+    ) -> Result<Self, ApiError> {
         let (backup, version) = (&restore.backup, restore.version);
         if version <= backup.version || version > MAX_RESTORED_VERSION {
             return Err(ApiError::invalid_input(format!(
@@ -36,28 +50,21 @@ impl Ledger {
             let hashes = backup.stripe_hashes.get(version).map_or(&[][..], Vec::as_slice);
             check_hash_count(hashes, backup.layout.get_stripe_count()).map(|()| hashes)
         };
-        let mut accounts: Vec<_> = backup.accounts.iter().map(|account| account.spec.clone()).collect();
-        let token_hash = restore.operator_token_hash;
-        if !accounts.iter().any(|account| account.token_hash == token_hash) {
-            accounts.push(AccountSpec { name: format!("restore-{version}"), role: Role::Operator, token_hash });
-        }
         let genesis = Genesis {
             cluster_id: backup.cluster_id.clone(),
             layout: backup.layout.clone(),
             stripe_hashes: get_hashes(&backup.version)?.to_vec(),
             nodes: restore.nodes.clone(),
-            accounts,
+            accounts: backup.accounts.iter().map(|account| account.spec.clone()).collect(),
             settings: backup.settings.clone(),
         };
         let mut ledger = Self::from_genesis(&genesis, feature_level)?;
         for account in &backup.accounts {
             ledger.accounts.set_state(&account.spec.name, account.state)?;
         }
-        let operator = ledger.find_account_by_token(&token_hash).expect("the caller's token has an account");
-        ledger.accounts.check_role(&operator.spec.name, Role::Operator)?;
         // A retry may choose another version, and must still be recognized.
         ledger.genesis_hash = Some(Hash::compute(&encode_message(&(backup, &restore.nodes))));
-        ledger.versions = [(version, get_hashes(&backup.version)?.into())].into();
+        ledger.versions = [(version, get_hashes(&restore.reverted_to.unwrap_or(backup.version))?.into())].into();
         for retained_version in backup
             .pinned_versions
             .iter()
@@ -77,7 +84,41 @@ impl Ledger {
             return Err(ApiError::invalid_input("archive_keys does not match the backup's versions and action_count"));
         }
         ledger.missing_archive_keys = BTreeSet::from_iter(backup.archive_keys.iter().cloned());
+        ledger.former_nodes = restore.former_nodes.clone();
+        ledger.repeat_actions(&restore.later_actions, archive);
+        ledger.authorize_caller(restore.operator_token_hash)?;
         Ok(ledger)
+    }
+
+    /// Skips an action that fails, and one that concerned the rounds or the nodes of the old cluster.
+    fn repeat_actions(&mut self, records: &[ActionRecord], archive: &mut ArchiveRecords) {
+        // Every version of the backup is imported, including those that an action releases.
+        let imported_versions = self.versions.clone();
+        for record in records {
+            let is_in_effect = match &record.action {
+                AdminAction::RevertModel { version } => {
+                    self.restores.get(&self.latest_version) <= Some(version) || imported_versions.contains_key(version)
+                }
+                action => action.outlasts_restore() && self.perform_action(action, record.time_ms, archive).is_ok(),
+            };
+            if is_in_effect {
+                self.archive_action(record, archive);
+            }
+            self.versions.clone_from(&imported_versions);
+        }
+    }
+
+    /// The caller needs an operator's rights for the import.
+    fn authorize_caller(&mut self, token_hash: Hash) -> Result<(), ApiError> {
+        if let Some(account) = self.find_account_by_token(&token_hash) {
+            return self.accounts.check_role(&account.spec.name, Role::Operator);
+        }
+        if self.feature_level == FeatureLevel::V1 || self.get_account(OPERATOR_NAME).is_err() {
+            let name = format!("restore-{}", self.latest_version);
+            return self.accounts.add_accounts(&[AccountSpec { name, role: Role::Operator, token_hash }]);
+        }
+        self.accounts.rotate_token(OPERATOR_NAME, token_hash)?;
+        self.accounts.check_role(OPERATOR_NAME, Role::Operator)
     }
 
     pub(crate) fn restore_cluster(
@@ -87,12 +128,19 @@ impl Ledger {
         time_ms: u64,
         archive: &mut ArchiveRecords,
     ) -> Response {
-        if self.adopt_first_state(Self::from_restore(restore, feature_level)?)? {
+        let mut action_records = ArchiveRecords::new();
+        // Once a round has followed, a repeated request is a new restore, and no longer a retry.
+        let has_later_round = feature_level > FeatureLevel::V1
+            && self.get_restored_version().is_some_and(|version| version < self.latest_version);
+        let result = self.adopt_first_state(Self::from_restore(restore, feature_level, &mut action_records)?);
+        let message = "the cluster already exists on these nodes: stop all of them, and empty their data directories";
+        if result.ok().filter(|_| !has_later_round).ok_or_else(|| create_conflict(message))? {
+            archive.extend(action_records);
             let record = RoundRecord {
                 round: restore.version,
                 policy: self.settings.policy,
                 contributions: Vec::new(),
-                reverted_to: Some(restore.backup.version),
+                reverted_to: restore.reverted_to.or(Some(restore.backup.version)),
                 opened_at_ms: time_ms,
                 due_at_ms: Some(time_ms),
                 closed_at_ms: Some(time_ms),

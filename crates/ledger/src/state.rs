@@ -6,7 +6,7 @@ use std::sync::Arc;
 use moefed_protocol::admin::{Genesis, Role};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::{
-    ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, NodeId, Placement, Settings, SubmissionId, Version,
+    ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, NodeId, NodeSpec, Placement, Settings, SubmissionId, Version,
     is_default,
 };
 use moefed_record::encode_message;
@@ -58,6 +58,9 @@ pub struct Ledger {
     pub(crate) feature_level: FeatureLevel,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) outlier_window: OutlierWindow,
+    /// The nodes that the most recent restore left out.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) former_nodes: Vec<NodeSpec>,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {

@@ -17,7 +17,8 @@ pub mod transport;
 pub use config::{ConfigError, load_config};
 pub use file_system::{File, FileSystem, OpenMode};
 pub use https::{
-    HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape, ServerTls, raise_open_file_limit, serve_https,
+    ConnectionInfo, HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape, ServerTls, raise_open_file_limit,
+    serve_https,
 };
 pub use os_file_system::OsFileSystem;
 pub use scheduler::{build_worker_pool, run_with_scheduler};

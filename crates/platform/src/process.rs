@@ -4,6 +4,7 @@
 
 use std::future::Future;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::panic::AssertUnwindSafe;
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -130,6 +131,18 @@ pub fn abort_process(reason: &str) -> ! {
     }
     tracing::error!(reason, "stopping the process");
     exit_process(1)
+}
+
+/// Replaces the process with a new run of its command line, under the same process id. It never returns.
+/// For the process's files this is a crash.
+pub async fn restart_process<T>() -> T {
+    return_if_simulated!(process => {
+        process.crash();
+        std::future::pending().await
+    });
+    let execute = |path| std::process::Command::new(path).args(std::env::args_os().skip(1)).exec();
+    let error = std::env::current_exe().map_or_else(|error| error, execute);
+    abort_process(&format!("cannot restart: {error}"))
 }
 
 /// Flushes standard output and exits without running the C library's exit handlers. That of AWS-LC destroys its random

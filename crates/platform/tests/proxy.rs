@@ -14,7 +14,7 @@ fn proxy_environment_is_honoured_only_when_requested() {
         // SAFETY: this is the only test of the process, and its runtime has one thread.
         unsafe { std::env::set_var(name, value) }
     };
-    set_variable("HTTPS_PROXY", &format!("http://user:password@{}", proxy.local_addr().unwrap()));
+    set_variable("HTTPS_PROXY", &format!(r"http://CORP\user:p@ss/word%21@{} ", proxy.local_addr().unwrap()));
     set_variable("NO_PROXY", "");
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let authority = Authority::create();
@@ -41,12 +41,23 @@ fn proxy_environment_is_honoured_only_when_requested() {
         assert_eq!(send_request(true).await.unwrap().body(), "body");
         assert!(tunnel.is_finished());
         let header = tunnel.await.unwrap();
-        assert!(header.starts_with(&format!("CONNECT {server} ")) && header.contains("Basic dXNlcjpwYXNzd29yZA=="));
+        assert!(
+            header.starts_with(&format!("CONNECT {server} ")) && header.contains("Basic Q09SUFx1c2VyOnBAc3Mvd29yZCE=")
+        );
 
         let error = send_request(true).await.unwrap_err();
-        assert!(matches!(&error, TransportError::Proxy(message) if !message.contains("password")), "{error}");
+        assert!(matches!(&error, TransportError::Proxy(message) if !message.contains("word")), "{error}");
         send_request(false).await.unwrap();
-        set_variable("NO_PROXY", "example.org, 127.0.0.1");
-        send_request(true).await.unwrap();
+        for invalid_url in ["http://user:secret@127.0.0.1:port", "ftp://127.0.0.1:1", "http://", "two words"] {
+            set_variable("HTTPS_PROXY", invalid_url);
+            let message = send_request(true).await.unwrap_err().to_string();
+            assert!(message.contains("HTTPS_PROXY does not have the form") && !message.contains("secret"), "{message}");
+        }
+        set_variable("NO_PROXY", "127.0.0.1:1");
+        send_request(true).await.unwrap_err();
+        for exceptions in ["example.org, 127.0.0.1", &server.to_string()] {
+            set_variable("NO_PROXY", exceptions);
+            send_request(true).await.unwrap();
+        }
     });
 }

@@ -23,6 +23,9 @@ use utoipa::ToSchema;
 use crate::layout::LayoutSpec;
 use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
 
+/// The name of the first operator's account.
+pub const OPERATOR_NAME: &str = "operator";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -136,6 +139,27 @@ pub enum AdminAction {
     RemoveNode {
         name: String,
     },
+}
+
+impl AdminAction {
+    /// Returns false for an action on the rounds or the nodes of one incarnation of the cluster.
+    pub fn outlasts_restore(&self) -> bool {
+        match self {
+            Self::UpdateSettings { .. }
+            | Self::PinVersion { .. }
+            | Self::UnpinVersion { .. }
+            | Self::RevertModel { .. }
+            | Self::AddAccounts { .. }
+            | Self::SetAccountState { .. }
+            | Self::RotateToken { .. } => true,
+            Self::CloseRound { .. }
+            | Self::PauseRounds
+            | Self::ResumeRounds
+            | Self::AddNode { .. }
+            | Self::DrainNode { .. }
+            | Self::RemoveNode { .. } => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -13,7 +13,7 @@
 //! | `PUT /v1/early-chunks/{nonce}/{stripe}` with a chunk, before the begin | 202, which confirms nothing |
 //! | `POST /v1/submissions/{id}/commit?base_version=V` | [`SubmissionState`] |
 //! | `GET /v1/submissions/{id}?base_version=V` | [`SubmissionState`] |
-//! | `POST /v1/link-test?response_bytes=N` with any bytes | `N` random bytes; both bodies have at most 1 MiB |
+//! | `POST /v1/link-test?response_bytes=N` with any bytes | `N` random bytes, at most 1 MiB |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,9 @@ use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 pub const LOG_INDEX_HEADER: &str = "moefed-log-index";
 /// Request header: the highest [`crate::FeatureLevel`] whose settings and enum values the client can parse; 1 if absent.
 pub const FEATURE_LEVEL_HEADER: &str = "moefed-feature-level";
+/// Request header: the version that the latest restore known to the client published. A node that still holds the cluster
+/// from before that restore refuses the request.
+pub const RESTORED_VERSION_HEADER: &str = "moefed-restored-version";
 /// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
 pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
 /// Response header: the comma-separated ids of the nodes at which uploads queue. It is absent if there are none.
@@ -77,6 +80,9 @@ pub struct RoundInfo {
     /// Changes whenever [`ClusterInfo`] does.
     pub placement_epoch: u64,
     pub down_nodes: BTreeSet<NodeId>,
+    /// For each restore, the version that it published and the version of its backup. It discarded the rounds between.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub restores: BTreeMap<Version, Version>,
 }
 
 /// The hashes of a version's stripes. Without `experts` it lists every expert; with `experts=` none.

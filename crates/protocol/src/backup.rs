@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::admin::Account;
+use crate::admin::{Account, ActionRecord};
 use crate::layout::LayoutSpec;
-use crate::{Hash, ModelLayout, NodeSpec, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
 
 /// The ledger as of its latest published version. Submissions of later rounds are not part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -40,10 +40,33 @@ pub struct Backup {
 pub struct Restore {
     pub backup: Backup,
     pub nodes: Vec<NodeSpec>,
-    /// The number under which the backup's weights are published. It must exceed every version that a site has seen.
+    /// The number under which the weights are published. It must exceed every version that a site has seen. If it is
+    /// zero or absent, the node chooses it.
+    #[serde(default)]
     pub version: Version,
-    /// The caller's token. It gets an operator account of its own if the backup does not know it.
+    /// The caller's token. If no account has it, it replaces the token of the account `operator`.
     pub operator_token_hash: Hash,
+    /// The highest version that the caller knows to have been published.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub known_version: Version,
+    /// The version in the backup whose weights are published instead of the latest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reverted_to: Option<Version>,
+    /// The actions that followed the backup, oldest first. Those on accounts, settings and pins are repeated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_actions: Vec<ActionRecord>,
+    /// The earlier nodes that are not in `nodes`. The restore is refused while one of them answers with a ledger.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_nodes: Vec<NodeSpec>,
+}
+
+/// Returns the refusal of a restore because the former `node` answers.
+pub fn create_running_node_error(node: &NodeSpec) -> ApiError {
+    let message = format!(
+        "old node {} ({}) still answers, and two clusters would both accept submissions: stop every old node first",
+        node.name, node.api_address
+    );
+    ApiError::new(ErrorCode::Conflict, message)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

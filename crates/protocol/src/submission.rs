@@ -188,3 +188,16 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outlier: Option<Box<Outlier>>,
 }
+
+impl Receipt {
+    /// Returns the round that counts this submission or, for a duplicate, the original.
+    pub fn get_counted_round(&self) -> Option<Version> {
+        self.original.as_deref().unwrap_or(self).round
+    }
+
+    /// Makes this the `stale_base` refusal of a submission whose round a restore has discarded.
+    pub fn refuse_as_discarded(&mut self) {
+        (self.status, self.reason) = (Verdict::Refused, Some(RefusalReason::StaleBase));
+        (self.round, self.original) = (None, None);
+    }
+}

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use moefed_client::Admin;
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
 use moefed_protocol::Hash;
-use moefed_protocol::admin::{AccountSpec, Role};
+use moefed_protocol::admin::{AccountSpec, AdminAction, OPERATOR_NAME, Role};
 use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, PrivacyFloors, SiteConfig, Token};
 use moefed_protocol::limits::validate_name;
 
@@ -21,7 +22,6 @@ use crate::description::TrustAnchor;
 use crate::files::{read_input, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
-pub(crate) const OPERATOR_NAME: &str = "operator";
 const AUDITOR_NAME: &str = "auditor";
 const CA_FILE: &str = "ca.pem";
 const SECRET_COMMENT: &str = "Holds a secret token. Keep it readable by its owner only, and keep ca.pem beside it.";
@@ -71,6 +71,30 @@ impl LockedDeployment {
         Ok(new_names)
     }
 
+    /// Gives the current connection to each account's file that can no longer connect, and returns those accounts.
+    pub(crate) fn replace_retired_addresses(&self, retired_addresses: &[String]) -> Result<Vec<String>> {
+        let is_retired = |address: &String| {
+            (retired_addresses.contains(address)
+                || self.inventory.nodes.values().any(|node| node.api_address == *address))
+                && !self.inventory.description.has_api_address(address)
+        };
+        let mut updated_names = Vec::new();
+        for AccountSpec { name, role, .. } in self.inventory.accounts.values() {
+            let path = self.get_credentials_path(name, *role);
+            // The file may have been handed out and deleted.
+            let Ok(mut config) = load_config::<toml::Table>(&path) else { continue };
+            if let Some(connection) = config.get_mut("connection")
+                && let Ok(ConnectionConfig { addresses, .. }) = connection.clone().try_into()
+                && addresses.iter().all(is_retired)
+            {
+                *connection = toml::Value::try_from(self.prepare_connection(get_parent_directory(&path), *role)?)?;
+                write_toml(&path, SECRET_COMMENT, &config)?;
+                updated_names.push(name.clone());
+            }
+        }
+        Ok(updated_names)
+    }
+
     fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
         let known_accounts = self.inventory.accounts.values().map(|account| (account.name.as_str(), account.role));
         let mut accounts: BTreeMap<_, _> = known_accounts.map(|account| (account.0.to_lowercase(), account)).collect();
@@ -83,6 +107,19 @@ impl LockedDeployment {
             );
         }
         Ok(())
+    }
+
+    /// Replaces the token of `name` in the cluster and in the account's file. Returns the file's path.
+    pub async fn rotate_token(&mut self, client: &Admin, name: &str, role: Role) -> Result<PathBuf> {
+        let rotation = self.begin_rotation(name, role)?;
+        let action = AdminAction::RotateToken { name: name.into(), token_hash: rotation.account.token_hash };
+        client.execute(action).await.with_context(|| {
+            format!(
+                "the rotation may have taken effect; the new token is in {:?} until it succeeds",
+                rotation.token_path
+            )
+        })?;
+        self.complete_rotation(rotation)
     }
 
     /// Stores a new token for `name`, or returns the token of an interrupted rotation.

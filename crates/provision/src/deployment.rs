@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! admin.toml, ca.pem             the first operator and auditor
-//! authority/                     the authorities' keys, and the inventory
+//! authority/                     the authorities' keys, the inventory, and the history of actions
 //! nodes/NAME/                    everything that one node needs
 //! sites/NAME.toml, ca.pem        one site's kit is its TOML file and ca.pem
 //! accounts/NAME.toml, ca.pem     further operators and auditors
@@ -63,11 +63,15 @@ impl Deref for LockedDeployment {
     }
 }
 
-/// The names that one run of [`LockedDeployment::provision`] created files for.
+/// What one run of [`LockedDeployment::provision`] changed.
 #[derive(Debug, Default, Serialize)]
 pub struct ProvisionReport {
     pub new_nodes: Vec<String>,
     pub new_sites: Vec<String>,
+    /// The addresses that the previous description gave to sites, and that this one lacks.
+    pub retired_addresses: Vec<String>,
+    /// The accounts whose files listed only addresses that the cluster no longer has.
+    pub updated_accounts: Vec<String>,
 }
 
 impl Deployment {
@@ -83,11 +87,8 @@ impl Deployment {
         Ok(Self { directory: directory.into(), inventory: load_config(get_inventory_path(directory))? })
     }
 
-    /// Opens the directory that holds `admin_config_path`, either directly or in its `accounts` subdirectory.
     pub fn open_beside(admin_config_path: &Path) -> Result<Self> {
-        let directory = get_parent_directory(admin_config_path);
-        let is_further_account = directory.ends_with(ACCOUNTS_DIRECTORY) && !Self::is_provisioned(directory);
-        Self::open(if is_further_account { get_parent_directory(directory) } else { directory })
+        Self::open(find_deployment_directory(admin_config_path))
     }
 
     /// Waits for any other command that is changing the directory, and reads it again.
@@ -148,12 +149,15 @@ impl LockedDeployment {
         } else {
             Self::create(directory)?
         };
-        locked.deployment.inventory.description = description;
+        let previous = std::mem::replace(&mut locked.deployment.inventory.description, description);
+        let mut retired_addresses = previous.list_site_addresses();
+        retired_addresses.retain(|address| !locked.inventory.description.has_api_address(address));
         let new_nodes = locked.assign_node_ids()?;
         locked.write_admin_credentials()?;
         let new_sites = locked.create_accounts(site_names, Role::Site)?;
+        let updated_accounts = locked.replace_retired_addresses(&retired_addresses)?;
         locked.write_node_files()?;
-        Ok((locked, ProvisionReport { new_nodes, new_sites }))
+        Ok((locked, ProvisionReport { new_nodes, new_sites, retired_addresses, updated_accounts }))
     }
 
     fn create(directory: &Path) -> Result<Self> {
@@ -208,6 +212,13 @@ impl LockedDeployment {
     }
 }
 
+/// Returns the directory that holds `admin_config_path`, either directly or in its `accounts` subdirectory.
+pub(crate) fn find_deployment_directory(admin_config_path: &Path) -> &Path {
+    let directory = get_parent_directory(admin_config_path);
+    let is_further_account = directory.ends_with(ACCOUNTS_DIRECTORY) && !Deployment::is_provisioned(directory);
+    if is_further_account { get_parent_directory(directory) } else { directory }
+}
+
 pub fn get_admin_config_path(directory: &Path) -> PathBuf {
     directory.join("admin.toml")
 }
@@ -220,7 +231,7 @@ pub fn get_node_directory(directory: &Path, name: &str) -> PathBuf {
     directory.join("nodes").join(name)
 }
 
-fn get_authority_directory(directory: &Path) -> PathBuf {
+pub(crate) fn get_authority_directory(directory: &Path) -> PathBuf {
     directory.join("authority")
 }
 

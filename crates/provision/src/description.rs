@@ -145,6 +145,19 @@ impl Description {
         Ok(description)
     }
 
+    /// Returns the addresses that a new kit lists.
+    pub(crate) fn list_site_addresses(&self) -> Vec<String> {
+        match &self.public_address {
+            Some(address) => vec![address.to_string()],
+            None => self.nodes.iter().map(|node| node.api_address.to_string()).collect(),
+        }
+    }
+
+    pub(crate) fn has_api_address(&self, address: &str) -> bool {
+        let mut addresses = self.nodes.iter().map(|node| &node.api_address).chain(&self.public_address);
+        addresses.any(|current| current.to_string() == address)
+    }
+
     fn resolve_paths(&mut self, directory: &Path) {
         let mut paths = Vec::from_iter(&mut self.sites_file);
         let mut anchors = Vec::from_iter(&mut self.public_ca);

@@ -5,6 +5,7 @@ mod credentials;
 pub mod deployment;
 pub mod description;
 mod files;
+mod history;
 pub mod local_cluster;
 mod node_files;
 mod node_process;
@@ -13,6 +14,7 @@ pub mod site_list;
 
 pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
+pub use history::ActionRecorder;
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node_process::NodeProcess;
 pub use ports::PortReservation;

@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
+use moefed_protocol::Hash;
+use moefed_protocol::admin::{AccountSpec, AccountState, AdminAction, OPERATOR_NAME, Role};
 use moefed_protocol::config::{ConfigFormat, NodeConfig};
 
 use crate::authority::Listener;
-use crate::credentials::OPERATOR_NAME;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
 use crate::description::NodeDescription;
 use crate::files::{read_input, write_private_file, write_toml};
@@ -18,6 +19,7 @@ const NODE_CONFIG_COMMENT: &str = "Written by `moefed cluster provision`, which 
 impl LockedDeployment {
     pub(crate) fn write_node_files(&self) -> Result<()> {
         let peer_ca_pem = self.load_authority(Listener::Peer)?.certificate_pem;
+        let bootstrap_token_hash = self.choose_bootstrap_token()?;
         for node in &self.inventory.description.nodes {
             let directory = get_node_directory(&self.directory, &node.name);
             for listener in [Listener::Api, Listener::Peer] {
@@ -26,7 +28,11 @@ impl LockedDeployment {
                 }
             }
             write_private_file(&directory.join(PEER_CA_FILE), &peer_ca_pem)?;
-            write_toml(&directory.join("node.toml"), NODE_CONFIG_COMMENT, &self.build_node_config(node))?;
+            write_toml(
+                &directory.join("node.toml"),
+                NODE_CONFIG_COMMENT,
+                &self.build_node_config(node, bootstrap_token_hash),
+            )?;
         }
         Ok(())
     }
@@ -63,7 +69,25 @@ impl LockedDeployment {
         self.load_authority(listener)?.issue_certificate(&directory, &node.name, hosts, valid_days)
     }
 
-    fn build_node_config(&self, node: &NodeDescription) -> NodeConfig {
+    /// Returns the first operator's token, or another operator's if that one is suspended or revoked.
+    fn choose_bootstrap_token(&self) -> Result<Hash> {
+        let actions = self.read_history()?.actions;
+        let is_active = |account: &&AccountSpec| {
+            let state = actions.iter().fold(AccountState::Active, |previous, record| match &record.action {
+                AdminAction::SetAccountState { name, state } if *name == account.name => *state,
+                AdminAction::RotateToken { name, .. } if *name == account.name && previous == AccountState::Revoked => {
+                    AccountState::Active
+                }
+                _ => previous,
+            });
+            account.role == Role::Operator && state == AccountState::Active
+        };
+        let first_operator = &self.inventory.accounts[OPERATOR_NAME];
+        let mut candidates = [first_operator].into_iter().chain(self.inventory.accounts.values());
+        Ok(candidates.find(is_active).unwrap_or(first_operator).token_hash)
+    }
+
+    fn build_node_config(&self, node: &NodeDescription, bootstrap_token_hash: Hash) -> NodeConfig {
         let inventory = &self.inventory;
         NodeConfig {
             format: ConfigFormat::default(),
@@ -73,7 +97,7 @@ impl LockedDeployment {
             api_listen_address: node.get_api_listen_address(),
             peer_listen_address: node.get_peer_listen_address(),
             ca_file: PEER_CA_FILE.into(),
-            bootstrap_token_hash: inventory.accounts[OPERATOR_NAME].token_hash,
+            bootstrap_token_hash,
             assume_no_disk_rollback: inventory.description.assume_no_disk_rollback,
             capacity: node.capacity,
             api_certificate: Listener::Api.get_certificate_files(Path::new("")),

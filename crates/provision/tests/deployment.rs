@@ -70,6 +70,21 @@ fn second_run_adds_files_and_keeps_credentials_and_node_ids() {
 }
 
 #[test]
+fn kit_whose_nodes_were_all_replaced_gets_the_new_addresses_and_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let (output, path) = (directory.path().join("output"), directory.path().join("cluster.toml"));
+    provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north"]).unwrap();
+    let mut expected_kit: SiteConfig = load_config(output.join("sites/north.toml")).unwrap();
+    provision(directory.path(), &describe_nodes(&["c", "d", "e"]), &["south"]).unwrap();
+    fs::write(&path, format!("format = 1\n{}", describe_nodes(&["d", "e", "f"]))).unwrap();
+    let (_, report) = LockedDeployment::provision(&output, Description::load(&path).unwrap(), &[]).unwrap();
+    assert_eq!(report.retired_addresses, ["c.test:1"]);
+    assert_eq!(report.updated_accounts, ["north"]);
+    expected_kit.connection.addresses = ["d.test:1", "e.test:1", "f.test:1"].map(String::from).into();
+    assert_eq!(load_config::<SiteConfig>(output.join("sites/north.toml")).unwrap(), expected_kit);
+}
+
+#[test]
 fn capacity_can_be_set_later_and_only_its_node_gets_the_key() {
     let directory = tempfile::tempdir().unwrap();
     let (output, nodes) = (directory.path().join("output"), describe_nodes(&["a", "b", "c"]));

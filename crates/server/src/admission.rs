@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::connection_limit::ConnectionLimit;
+
 /// An account may hold this fraction of a budget's free bytes, so its share shrinks as the budget fills.
 const SHARE_DIVISOR: u64 = 8;
 /// Covers a request's own memory, which bounds the number of requests with small bodies.
@@ -45,6 +47,7 @@ pub(crate) struct Admission {
     pub submission_requests: RateLimiter,
     /// Reads of the round, versions, placement and layout.
     pub metadata_requests: RateLimiter,
+    pub connection_limit: ConnectionLimit,
     /// When this node last refused a submission for lack of disk space.
     pub last_disk_refusal: Mutex<Option<Instant>>,
 }
@@ -70,6 +73,7 @@ impl Admission {
             uploads: create_budget(UPLOAD_SETTING, resources.upload_memory_bytes),
             downloads: create_budget(DOWNLOAD_SETTING, resources.download_memory_bytes),
             ledger_waits: ByteBudget::new("memory for waiting requests", LEDGER_WAIT_BYTES, || u64::MAX),
+            connection_limit: ConnectionLimit::default(),
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
             last_disk_refusal: Mutex::default(),

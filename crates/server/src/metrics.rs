@@ -137,6 +137,11 @@ fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
         ("store_bytes", "Size of the stored chunks and weights", shard.stored_bytes as f64),
         ("sum_memory_bytes", "Memory of the running sums", shard.sum_bytes as f64),
         ("cache_memory_bytes", "Memory of cached weights and downloads", context.shard.get_cache_bytes() as f64),
+        (
+            "connection_limit_reached",
+            "1 for 5 minutes after an excess connection",
+            probe.exceeded_connection_limit.is_some().into(),
+        ),
         ("upload_memory_bytes", "Memory reserved for request bodies", admission.uploads.get_reserved_bytes() as f64),
         ("download_memory_bytes", "Memory reserved for responses", admission.downloads.get_reserved_bytes() as f64),
     ]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, Tuning};
-use moefed_platform::process::{spawn, spawn_essential};
+use moefed_platform::process::{run_blocking, spawn, spawn_essential};
 use moefed_platform::{FileSystem, HttpsSetupError, Transport};
 use moefed_protocol::NodeSpec;
 use moefed_protocol::config::NodeConfig;
@@ -15,7 +15,9 @@ use moefed_store::{Store, StoreError, StoreOptions};
 use crate::admission::{Admission, validate_budgets};
 use crate::api::{HoldRequests, ResponseCache};
 use crate::cluster_view::ViewTracker;
+use crate::fencing::{move_superseded_data, send_notices};
 use crate::metrics::Metrics;
+use crate::peer_filter::{PeerFilter, track_removed_nodes};
 use crate::replicated_ledger::ReplicatedLedger;
 use crate::{api, certificates, controller, divergence, peer};
 
@@ -55,7 +57,9 @@ pub(crate) struct NodeContext(Arc<Components>);
 pub(crate) struct Components {
     pub config: NodeConfig,
     pub file_system: Arc<dyn FileSystem>,
+    /// The transport of `peer_filter`.
     pub transport: Arc<dyn Transport>,
+    pub peer_filter: Arc<PeerFilter>,
     pub ledger: Arc<ReplicatedLedger>,
     pub shard: Shard,
     pub view: ViewTracker,
@@ -107,7 +111,12 @@ impl Node {
         let own_spec = own_spec
             .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
         validate_budgets(&config.resources).map_err(NodeError::InvalidConfig)?;
+        let (disk, data_directory) = (file_system.clone(), config.data_directory.clone());
+        let moved = run_blocking(move || move_superseded_data(&*disk, &data_directory)).await;
+        moved.map_err(|source| NodeError::Io { action: format!("open {:?}", config.data_directory), source })?;
         divergence::check_marker(&config, file_system.clone()).await?;
+        let peer_filter = PeerFilter::new(transport);
+        let transport: Arc<dyn Transport> = peer_filter.clone();
         let consensus_config = ConsensusConfig {
             node_id: config.node_id.0,
             cluster_id: config.cluster_id.clone(),
@@ -122,6 +131,7 @@ impl Node {
         let store = Store::open(file_system.clone(), store_directory, tuning.store).await?;
         let ledger =
             ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
+        peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
         let shard_config = ShardConfig { node_id: config.node_id, resources: config.resources.clone() };
         let shard = Shard::start(shard_config, store, ledger.clone(), transport.clone());
         let context = NodeContext(Arc::new(Components {
@@ -134,10 +144,13 @@ impl Node {
             config,
             file_system,
             transport,
+            peer_filter,
             ledger,
         }));
         controller::spawn_tasks(&context);
         spawn_essential(divergence::monitor_digests(context.clone()));
+        spawn(send_notices(context.clone()));
+        spawn(track_removed_nodes(context.clone()));
         spawn(certificates::log_expiry_warnings(context.clone()));
         Ok(Self { context })
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use bytes::Bytes;
 use moefed_consensus::MAX_PEER_BODY_BYTES;
@@ -16,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::HttpError;
 use crate::cluster_view::ClusterView;
+use crate::fencing;
 use crate::node::NodeContext;
+use crate::peer_filter::{PeerBody, filter_request};
 use crate::replicated_ledger::convert_consensus_error;
 use crate::{links, status};
 
@@ -59,6 +62,8 @@ pub(crate) fn build_router(context: NodeContext) -> Router {
         .route("/peer/consensus/{*operation}", post(handle_consensus_request))
         .route("/peer/shard/{*operation}", post(handle_shard_request))
         .route("/peer/node/request", post(handle_node_request))
+        .route(fencing::NOTICE_PATH, post(fencing::handle_notice))
+        .layer(from_fn_with_state(context.clone(), filter_request))
         .layer(DefaultBodyLimit::max(MAX_PEER_BODY_BYTES))
         .with_state(context)
 }
@@ -66,7 +71,7 @@ pub(crate) fn build_router(context: NodeContext) -> Router {
 async fn handle_consensus_request(
     State(context): State<NodeContext>,
     Path(operation): Path<String>,
-    body: Bytes,
+    PeerBody(body): PeerBody,
 ) -> Result<Bytes, HttpError> {
     Ok(context.ledger.consensus.handle_peer_request(&operation, body).await.map_err(convert_consensus_error)?)
 }
@@ -74,12 +79,15 @@ async fn handle_consensus_request(
 async fn handle_shard_request(
     State(context): State<NodeContext>,
     Path(operation): Path<String>,
-    body: Bytes,
+    PeerBody(body): PeerBody,
 ) -> Result<Bytes, HttpError> {
     Ok(context.shard.handle_peer_request(&operation, body).await?)
 }
 
-async fn handle_node_request(State(context): State<NodeContext>, body: Bytes) -> Result<Vec<u8>, HttpError> {
+async fn handle_node_request(
+    State(context): State<NodeContext>,
+    PeerBody(body): PeerBody,
+) -> Result<Vec<u8>, HttpError> {
     let envelope: Envelope = decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
     if envelope.recipient != context.config.node_id {
         let message = format!("this is node {}, not node {}", context.config.node_id, envelope.recipient);

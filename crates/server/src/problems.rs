@@ -7,6 +7,7 @@ use moefed_ledger::Ledger;
 use moefed_protocol::{ModelLayout, NodeId, StripePlacement};
 
 use crate::cluster_view::ClusterView;
+use crate::connection_limit::describe_exceeded_limit;
 use crate::status::{NodeProbes, Probe};
 
 const MAX_LISTED_COUNT: usize = 12;
@@ -145,6 +146,7 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
     if probe.report.has_refused_for_space {
         problems.push(format!("{name} has recently told a site to wait, because its replicas lack disk space."));
     }
+    problems.extend(probe.exceeded_connection_limit.map(|limit| describe_exceeded_limit(name, limit)));
     if shard.hash_mismatch_count > 0 {
         problems.push(format!(
             "{name} computed weights that differed from another replica's {} times: check its memory.",

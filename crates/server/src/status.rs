@@ -51,6 +51,8 @@ pub(crate) struct Probe {
     pub has_quorum: bool,
     pub report: NodeReport,
     pub certificates: Vec<CertificateExpiry>,
+    #[serde(default)]
+    pub exceeded_connection_limit: Option<usize>,
 }
 
 impl Probe {
@@ -121,7 +123,12 @@ pub(crate) async fn check_quorum(context: &NodeContext) -> bool {
 
 pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
     let has_quorum = check_quorum(context).await;
-    Probe { has_quorum, certificates: read_expiries(context).await, report: build_report(context) }
+    Probe {
+        has_quorum,
+        exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
+        certificates: read_expiries(context).await,
+        report: build_report(context),
+    }
 }
 
 /// If this node's ledger may be out of date and another node's is not, that node builds the status.

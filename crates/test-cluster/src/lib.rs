@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::Admin;
+use moefed_client::{Admin, BackupDirectory, OperatorHistory};
 use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation};
 use moefed_protocol::config::NodeConfig;
 use moefed_protocol::status::ClusterStatus;
@@ -43,6 +43,19 @@ pub async fn start_node(
 pub fn serve_node(network: &SimulatedNetwork, process: &SimulatedProcess, spec: &NodeSpec, node: &Node) {
     network.serve_router(&spec.api_address, process, node.get_api_router());
     network.serve_router(&spec.peer_address, process, node.get_peer_router());
+}
+
+/// Restores `backup` as an operator who has recorded nothing since. Without `version`, the node chooses it.
+pub async fn restore_backup(
+    admin: &Admin,
+    backup: &BackupDirectory,
+    nodes: Vec<NodeSpec>,
+    version: Option<Version>,
+) -> moefed_client::Result<Version> {
+    let mut restore = admin.plan_restore(backup, nodes, &OperatorHistory::default()).await?;
+    restore.version = version.unwrap_or_default();
+    let version = admin.begin_restore(&restore).await?;
+    admin.complete_restore(backup).await.map(|()| version)
 }
 
 /// Returns the first status that satisfies `predicate`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use moefed_protocol::admin::{AccountState, AdminAction, Role};
 use moefed_provision::Deployment;
@@ -119,15 +119,7 @@ impl AccountArguments {
         let account = client.list_accounts().await?.into_iter().find(|account| account.name == name);
         let account =
             account.ok_or_else(|| create_error(ExitStatus::BadInput, format!("no account is named {name:?}")))?;
-        let rotation = deployment.begin_rotation(&name, account.role)?;
-        let action = AdminAction::RotateToken { name: name.clone(), token_hash: rotation.account.token_hash };
-        client.execute(action).await.with_context(|| {
-            format!(
-                "the rotation may have taken effect; the new token is in {:?} until it succeeds",
-                rotation.token_path
-            )
-        })?;
-        let path = deployment.complete_rotation(rotation)?;
+        let path = deployment.rotate_token(&client, &name, account.role).await?;
         context.print_result(&json!({"name": name, "file": path}), || {
             format!("The new token of {name} is in {}. The old one no longer works.", path.display())
         })?;

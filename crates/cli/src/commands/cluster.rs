@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use moefed_checkpoint::LayoutOptions;
 use moefed_protocol::admin::AdminAction;
-use moefed_provision::deployment::{DEFAULT_VALID_DAYS, get_admin_config_path};
+use moefed_provision::deployment::{DEFAULT_VALID_DAYS, ProvisionReport, get_admin_config_path};
 use moefed_provision::site_list::read_site_names;
 use moefed_provision::{Deployment, Description, LockedDeployment};
 use serde_json::json;
@@ -120,6 +120,7 @@ fn provision_cluster(
     let description = Description::load(description_path)?;
     let site_names = description.sites_file.as_deref().map(read_site_names).transpose()?.unwrap_or_default();
     let directory = output_directory.unwrap_or_else(|| Path::new(".").join(description_path.with_file_name("")));
+    let has_public_address = description.public_address.is_some();
     let (_, report) = LockedDeployment::provision(&directory, description, &site_names)?;
     context.print_result(&report, || {
         let next_step = if Deployment::is_initialized(&directory) {
@@ -127,14 +128,33 @@ fn provision_cluster(
         } else {
             "Copy each nodes/NAME directory to its machine, start the nodes, then run `moefed cluster init`."
         };
+        let kit_notes = describe_kits(&report, has_public_address);
         format!(
-            "New nodes: {}\nNew site kits: {}\nOperator configuration: {}\n{next_step}",
+            "New nodes: {}\nNew site kits: {}\nOperator configuration: {}\n{kit_notes}{next_step}",
             format_list(&report.new_nodes),
             report.new_sites.len(),
             get_admin_config_path(&directory).display()
         )
     })?;
     Ok(ExitStatus::Success)
+}
+
+/// Says which kits can no longer connect, or one day will not. Each line ends with a newline.
+fn describe_kits(report: &ProvisionReport, has_public_address: bool) -> String {
+    let mut text = String::new();
+    if !report.retired_addresses.is_empty() {
+        text += &format!(
+            "Warning: kits that were handed out list addresses that the cluster no longer has: {}. A site that knows no \
+             other cannot connect: send it its kit again, or have it replace `addresses`.\n",
+            format_list(&report.retired_addresses)
+        );
+    } else if !has_public_address && !report.new_sites.is_empty() {
+        text += "Without a public_address, a kit that is still unused when all of these nodes are replaced cannot connect.\n";
+    }
+    if !report.updated_accounts.is_empty() {
+        text += &format!("Kits and account files with new addresses: {}\n", format_list(&report.updated_accounts));
+    }
+    text
 }
 
 async fn initialize_cluster(

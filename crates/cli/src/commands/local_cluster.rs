@@ -78,7 +78,9 @@ impl StartCommand {
             format!("ready: {} nodes; see `moefed status --config {}`", node_names.len(), admin_config.display())
         })?;
         loop {
-            tracing::warn!("{}", cluster.wait_for_node_exit().await);
+            // A disabled log macro does not evaluate its arguments.
+            let description = cluster.wait_for_node_exit().await;
+            tracing::warn!("{description}");
         }
     }
 

@@ -1,17 +1,27 @@
 //! `moefed backup restore`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use moefed_client::BackupDirectory;
 use moefed_platform::OsFileSystem;
-use moefed_protocol::Version;
+use moefed_platform::process::get_unix_millis;
+use moefed_protocol::admin::{AccountSpec, ActionRecord, AdminAction, OPERATOR_NAME, Role};
+use moefed_protocol::backup::Restore;
+use moefed_protocol::{Hash, Version};
 use moefed_provision::Deployment;
-use serde_json::json;
+use serde::Serialize;
 
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
+use crate::describe::{describe_action, format_list};
+use crate::exit::{ExitStatus, create_error};
+
+const UNKNOWN_HISTORY: &str = "This directory has no record of what operators did from other directories, through the API \
+or with release 0.1.0. Repeat any such revocation, token rotation, revert or change of settings that followed the \
+backup. Keep the old nodes stopped: only those that could be reached were checked.";
 
 /// Create the cluster from a backup on running, empty nodes; rounds after the backup are discarded
 #[derive(clap::Args)]
@@ -21,23 +31,148 @@ pub struct RestoreCommand {
     admin: AdminOptions,
     directory: PathBuf,
     /// The version that publishes the backup's weights; it must exceed every version that a site has seen
-    /// [default: the Unix time in seconds]
+    /// [default: 10,000,000 above the highest known version, and at least the nodes' Unix time in milliseconds]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    version: Option<u64>,
+    /// Publish the backup's latest weights although a revert has undone them
     #[arg(long)]
-    version: Option<Version>,
+    ignore_revert: bool,
+}
+
+#[derive(Serialize)]
+struct RestoreReport {
+    version: Version,
+    backup_version: Version,
+    /// The version whose weights were published. A revert makes it lower than `backup_version`.
+    weights_version: Version,
+    repeated_actions: Vec<String>,
+    failed_actions: Vec<String>,
+    /// The accounts whose token in this directory is not the one that the cluster accepts.
+    outdated_accounts: Vec<String>,
+    is_caller_token_replaced: bool,
+    unknown: &'static str,
 }
 
 impl RestoreCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.directory, Arc::new(OsFileSystem)).await?;
-        let nodes = Deployment::open_beside(&self.admin.config)?.list_nodes();
-        let (version, backup_version) =
-            (client.restore_backup(&backup, nodes, self.version).await?, backup.get_ledger().version);
-        context.print_result(&json!({"version": version, "backup_version": backup_version}), || {
-            format!(
-                "The weights of version {backup_version} are published as version {version}. Repeat any \
-                 revocation, token rotation or change of settings that followed the backup."
-            )
-        })
+        let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
+        let mut restore = client.plan_restore(&backup, deployment.list_nodes(), &deployment.read_history()?).await?;
+        self.apply_options(&mut restore)?;
+        let mut outdated_accounts = deployment.list_accounts();
+        let token_hashes = reconcile_tokens(&mut restore, &backup.read_actions().await?, &outdated_accounts);
+        outdated_accounts.retain(|account| token_hashes.get(&account.name) != Some(&account.token_hash));
+        let version = client.begin_restore(&restore).await?;
+        deployment.record_restore(version)?;
+        client.complete_restore(&backup).await?;
+
+        let weights_version = client.get_round_record(version).await?.reverted_to.unwrap_or(restore.backup.version);
+        let archived_ids: BTreeSet<_> = client.list_actions().await?.iter().map(|record| record.request_id).collect();
+        let describe_actions = |is_archived| {
+            let records = restore.later_actions.iter();
+            let records = records.filter(|record| archived_ids.contains(&record.request_id) == is_archived);
+            records.map(|record| describe_action(&record.action)).collect()
+        };
+        // A token that no record knows may have been rotated away, so its rights end with the restore.
+        let is_caller_token_replaced = token_hashes.values().all(|hash| *hash != restore.operator_token_hash);
+        if let Some(&token_hash) = token_hashes.get(OPERATOR_NAME).filter(|_| is_caller_token_replaced) {
+            if outdated_accounts.extract_if(.., |account| account.name == OPERATOR_NAME).count() > 0 {
+                deployment.rotate_token(&client, OPERATOR_NAME, Role::Operator).await?;
+            } else {
+                client.execute(AdminAction::RotateToken { name: OPERATOR_NAME.into(), token_hash }).await?;
+            }
+        }
+        let report = RestoreReport {
+            version,
+            backup_version: restore.backup.version,
+            weights_version,
+            repeated_actions: describe_actions(true),
+            failed_actions: describe_actions(false),
+            outdated_accounts: outdated_accounts.into_iter().map(|account| account.name).collect(),
+            is_caller_token_replaced,
+            unknown: UNKNOWN_HISTORY,
+        };
+        context.print_result(&report, || describe_report(&report))
     }
+
+    fn apply_options(&self, restore: &mut Restore) -> Result<()> {
+        restore.version = self.version.map_or(restore.version, Version);
+        if self.ignore_revert {
+            restore.reverted_to = None;
+            restore.later_actions.retain(|record| !matches!(record.action, AdminAction::RevertModel { .. }));
+        }
+        let Some(target) = restore.reverted_to.filter(|target| !restore.backup.stripe_hashes.contains_key(target))
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "a revert to version {target} has undone this backup's version {}, and the backup lacks version {target}: \
+             restore a backup of version {target} or earlier, or pass --ignore-revert",
+            restore.backup.version
+        );
+        Err(create_error(ExitStatus::Refused, message))
+    }
+}
+
+/// Returns the token that `records` last assign to each account.
+fn collect_assigned_tokens<'a>(records: impl Iterator<Item = &'a ActionRecord>) -> BTreeMap<String, Hash> {
+    let assignments = records.flat_map(|record| match &record.action {
+        AdminAction::AddAccounts { accounts } => {
+            accounts.iter().map(|account| (account.name.clone(), account.token_hash)).collect()
+        }
+        AdminAction::RotateToken { name, token_hash } => vec![(name.clone(), *token_hash)],
+        _ => Vec::new(),
+    });
+    assignments.collect()
+}
+
+/// Returns each account's token after the restore, to which it adds the rotations that only the inventory shows. If an
+/// account still has its first token in the backup, any other token in the inventory is newer.
+fn reconcile_tokens(
+    restore: &mut Restore,
+    saved_actions: &[ActionRecord],
+    inventory: &[AccountSpec],
+) -> BTreeMap<String, Hash> {
+    let assigned_hashes = collect_assigned_tokens(saved_actions.iter().chain(&restore.later_actions));
+    let accounts = restore.backup.accounts.iter();
+    let mut token_hashes: BTreeMap<_, _> =
+        accounts.map(|account| (account.spec.name.clone(), account.spec.token_hash)).collect();
+    for AccountSpec { name, token_hash, .. } in inventory.iter().cloned() {
+        if !assigned_hashes.contains_key(&name) && token_hashes.get(&name).is_some_and(|hash| *hash != token_hash) {
+            let record = ActionRecord {
+                // A repeated command must find its record again.
+                request_id: u64::from_le_bytes(*token_hash.0.first_chunk().expect("a hash has 32 bytes")),
+                operator: OPERATOR_NAME.into(),
+                time_ms: get_unix_millis(),
+                action: AdminAction::RotateToken { name, token_hash },
+                version: None,
+            };
+            restore.later_actions.insert(0, record);
+        }
+    }
+    token_hashes.extend(collect_assigned_tokens(restore.later_actions.iter()));
+    token_hashes
+}
+
+fn describe_report(report: &RestoreReport) -> String {
+    let mut lines = vec![format!(
+        "The weights of version {} are published as version {}. Rounds after version {} are discarded.",
+        report.weights_version, report.version, report.backup_version
+    )];
+    lines.extend(report.repeated_actions.iter().map(|action| format!("Repeated: {action}.")));
+    lines.extend(report.failed_actions.iter().map(|action| format!("Could not repeat: {action}.")));
+    if report.is_caller_token_replaced {
+        lines.push(
+            "The token that ran this command was unknown and no longer works. admin.toml has the current one.".into(),
+        );
+    }
+    if !report.outdated_accounts.is_empty() {
+        lines.push(format!(
+            "The cluster does not know this directory's tokens of {}: run `moefed account add` or `rotate-token`.",
+            format_list(&report.outdated_accounts)
+        ));
+    }
+    lines.push(report.unknown.into());
+    lines.join("\n")
 }

@@ -34,7 +34,9 @@ fn local_cluster_outlives_a_node_stops_all_on_sigterm_and_starts_the_same_cluste
     let build_admin = |arguments| Moefed::new(arguments).with_option("--config", data_directory.join("admin.toml"));
     build_start().expect_error(2, "--model");
 
-    let mut process = start_cluster(build_start().with_option("--model", &model_path));
+    let mut command = build_start().with_option("--model", &model_path);
+    command.0.env("MOEFED_LOG", "error");
+    let mut process = start_cluster(command);
     build_start().expect_error(1, "already running");
     let pids = read_node_pids(&data_directory);
     kill_process(pids[2], Signal::KILL).unwrap();

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::support::{BINARY, Moefed, TestCluster, send_request, wait_until};
 
 /// Returns the reservations, and the API address and the peer address of each node.
-fn reserve_ports(node_count: usize) -> (Vec<PortReservation>, Vec<[String; 2]>) {
+pub fn reserve_ports(node_count: usize) -> (Vec<PortReservation>, Vec<[String; 2]>) {
     let ports: Vec<_> = (0..2 * node_count).map(|_| PortReservation::reserve_any().unwrap()).collect();
     let addresses = ports.chunks(2).map(|pair| [0, 1].map(|index| pair[index].address.to_string())).collect();
     (ports, addresses)
@@ -20,7 +20,7 @@ fn provision(directory: &Path, header: &str, addresses: &[[String; 2]]) {
     provision_nodes(directory, header, 0, addresses);
 }
 
-fn provision_nodes(directory: &Path, header: &str, first_index: usize, addresses: &[[String; 2]]) {
+pub fn provision_nodes(directory: &Path, header: &str, first_index: usize, addresses: &[[String; 2]]) {
     let mut description = format!("format = 1\nsites_file = 'sites.csv'\n{header}\n");
     for (index, [api, peer]) in (first_index..).zip(addresses) {
         description += &format!("[[nodes]]\nname = 'node-{index}'\napi_address = '{api}'\npeer_address = '{peer}'\n");
@@ -106,8 +106,20 @@ fn node_is_added_and_another_removed_within_one_round() {
     cluster.run_admin_command("cluster add-node node-3");
     cluster.run_admin_command("cluster drain-node node-0");
     wait_until("node-0 to hold no stripe", || cluster.list_node_statuses()[0]["stripe_count"] == 0);
+    let call_as_node_0 = |cluster: &TestCluster| {
+        let [certificate, key, ca] =
+            ["peer.pem", "peer.key", "peer-ca.pem"].map(|name| cluster.get_path("nodes/node-0").join(name));
+        let options =
+            HttpsOptions { ca_file: Some(ca), client_identity: Some((certificate, key)), ..Default::default() };
+        addresses[1..]
+            .iter()
+            .map(|[_, peer]| connect_to(peer, options.clone()).unwrap().contains("has been removed"))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(call_as_node_0(&cluster), [false; 3]);
     cluster.run_admin_command("cluster remove-node node-0");
     wait_until("the removal of node-0", || cluster.list_node_statuses()[0]["name"] == "node-1");
+    wait_until("every node to refuse the certificate of node-0", || call_as_node_0(&cluster) == [true; 3]);
     cluster.wait_until_ready();
 
     // Only one original node remains, so the round needs the new node's replicas and its vote.
@@ -115,48 +127,4 @@ fn node_is_added_and_another_removed_within_one_round() {
     cluster.nodes.kill_node("node-1").unwrap();
     cluster.submit_accepted("south", &[(1, 4)]);
     cluster.close_round();
-}
-
-#[test]
-fn backup_is_restored_onto_new_nodes_and_sites_move_forward() {
-    let (mut cluster, old_addresses) = start_three_nodes("");
-    let receipt = cluster.submit_accepted("north", &[(1, 1), (2, 2)]);
-    cluster.close_round();
-    let backup_path = cluster.get_path("backup");
-    let build_backup_command = |action: &str| {
-        let mut command = Moefed::new(&format!("backup {action}"));
-        command.0.arg(&backup_path).current_dir(backup_path.parent().unwrap());
-        command
-    };
-    build_backup_command("verify").expect_error(2, "not a complete backup");
-    assert_eq!(build_backup_command("create").expect_json(0)["version"], 1);
-    build_backup_command("verify").expect_json(0);
-    cluster.submit_accepted("south", &[(1, 4)]);
-    cluster.close_round();
-    cluster.sync_site("south");
-    cluster.nodes.stop().unwrap();
-
-    let (_ports, addresses) = reserve_ports(3);
-    provision_nodes(cluster.directory.path(), "", 3, &addresses);
-    let new_nodes =
-        [3, 4, 5].map(|index| NodeProcess::new(BINARY.into(), cluster.get_path(&format!("nodes/node-{index}"))));
-    new_nodes.iter().for_each(|node| node.start().unwrap());
-    let version = build_backup_command("restore").expect_json(0)["version"].as_u64().unwrap();
-    assert!(version > 2);
-    // Without a public address, a site keeps its token and its state but needs the new nodes' addresses.
-    let kit_path = cluster.get_path("sites/south.toml");
-    let replace_address = |kit: String, (old, new): (&[String; 2], &[String; 2])| kit.replace(&old[0], &new[0]);
-    let kit = old_addresses.iter().zip(&addresses).fold(fs::read_to_string(&kit_path).unwrap(), replace_address);
-    fs::write(kit_path, kit).unwrap();
-    assert_eq!(cluster.build_sync_command("south").expect_json(0)["version"], version);
-    cluster.versions[1].assert_equals_file(&cluster.get_path("sync.safetensors"));
-    assert_eq!(cluster.run_admin_command("receipts north")["receipts"][0]["submission_id"], receipt["submission_id"]);
-    let mut submission = cluster.prepare_submission("south", &[(3, 1)]);
-    cluster.submit(&submission, "refused");
-    submission.base_version = version;
-    cluster.submit(&submission, "accepted");
-    assert_eq!(cluster.run_admin_command("round close")["version"], version + 1);
-    for audited_version in [version, version + 1] {
-        assert_eq!(cluster.run_admin_command(&format!("audit --version {audited_version}"))["matches"], true);
-    }
 }

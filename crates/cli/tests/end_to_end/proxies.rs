@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use moefed_platform::{HttpsOptions, HttpsTransport, Transport};
 use moefed_provision::PortReservation;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use serde_json::{Value, json};
@@ -71,7 +72,8 @@ fn start_proxied_cluster() -> ProxiedCluster {
 /// Runs the example configuration, after `edit`.
 fn start_nginx(proxied: &ProxiedCluster, edit: impl FnOnce(String) -> String) -> Background {
     let (directory, port) = (proxied.cluster.get_path("nginx"), &proxied.public_port);
-    let servers: String = proxied.api_addresses.iter().map(|address| format!("server {address};")).collect();
+    let servers: String =
+        proxied.api_addresses.iter().map(|address| format!("server {address} max_fails=0;")).collect();
     let lines = NGINX_EXAMPLE.lines().filter(|line| !line.contains(".meridale.example"));
     let server = Vec::from_iter(lines)
         .join("\n")
@@ -157,6 +159,7 @@ fn site_tunnels_through_the_forward_proxy_unless_no_proxy_lists_the_address() {
         json!([2])
     );
 
+    with_proxy(cluster.build_sync_command("north"), "http://[", "").expect_error(2, "HTTPS_PROXY");
     let without_password = format!("http://{}", proxy_port.address);
     expect_failed_stage(with_proxy(cluster.build_site_command("north", "site check"), &without_password, ""), "proxy");
     // The proxy refuses tunnels to a node's own port.
@@ -172,10 +175,26 @@ fn errors_name_a_proxy_limit_on_bodies_and_a_wrong_clock() {
     let nginx = start_nginx(&proxied, |config| config.replace("location / {", &old_clock));
     expect_failed_stage(proxied.cluster.build_site_command("north", "site check"), "clock");
     drop(nginx);
-    let _nginx = start_nginx(&proxied, |config| config.replace("max_body_size 5m", "max_body_size 8k"));
+    let _nginx = start_nginx(&proxied, |config| config.replace("max_body_size 40m", "max_body_size 8k"));
     let cluster = &mut proxied.cluster;
     let submission = cluster.prepare_submission("north", &[(2, 7)]);
     cluster.build_submit_command(&submission).expect_error(2, "raise its limit on request bodies");
+    expect_failed_stage(cluster.build_site_command("north", "site check"), "body_limit");
+}
+
+#[test]
+fn refusal_of_an_unread_body_passes_the_reverse_proxy_unchanged() {
+    let proxied = start_proxied_cluster();
+    let _nginx = start_nginx(&proxied, |config| config);
+    let options = HttpsOptions { ca_file: Some(proxied.cluster.get_path("sites/ca.pem")), ..HttpsOptions::default() };
+    let uri = format!("https://localhost:{}/v1/link-test", proxied.public_port.address.port());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let transport = HttpsTransport::new(options).unwrap();
+        for _ in 0..40 {
+            let request = http::Request::post(&uri).body(vec![0; 4 << 20].into()).unwrap();
+            assert_eq!(transport.send(request).await.unwrap().status(), 401);
+        }
+    });
 }
 
 #[test]

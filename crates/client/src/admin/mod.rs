@@ -25,8 +25,9 @@ use tokio::time::Instant;
 pub use self::audit::{AuditReport, ExpertShares, SiteShare};
 pub use self::backup::BackupDirectory;
 pub use self::model::ClusterSpec;
+pub use self::restore::OperatorHistory;
 use crate::connection::{Connection, Request, build_path, create_transport, parse_json};
-use crate::{ClientError, ClientOptions, Result};
+use crate::{ClientError, ClientOptions, Event, Result};
 
 #[derive(Clone)]
 pub struct Admin {
@@ -142,7 +143,9 @@ impl Admin {
 
     async fn send_action(&self, action: AdminAction, expected_settings: Option<Box<Settings>>) -> Result<ActionRecord> {
         let request = ActionRequest { request_id: generate_random_u64(), action, expected_settings };
-        self.get_operator()?.request_json(Request::post_json("/v1/actions".into(), &request)).await
+        let record = self.get_operator()?.request_json(Request::post_json("/v1/actions".into(), &request)).await?;
+        self.reader.emit_event(Event::ActionExecuted { record: &record });
+        Ok(record)
     }
 
     /// Lets a majority of voters resume without the rest. The caller asserts that no disk was rolled back.

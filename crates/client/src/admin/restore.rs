@@ -1,25 +1,56 @@
-//! Creates a cluster from a backup.
+//! Creates a cluster from a backup and from the actions that the operator has recorded since.
+//!
+//! The steps are plan, begin and complete. After an interruption, the same three calls finish the restore.
 
-use moefed_platform::process::get_unix_millis;
-use moefed_protocol::backup::{Restore, RestoreOutcome};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use moefed_platform::TransferProgress;
+use moefed_protocol::admin::{ActionRecord, AdminAction};
+use moefed_protocol::api::LOG_INDEX_HEADER;
+use moefed_protocol::backup::{Restore, RestoreOutcome, create_running_node_error};
 use moefed_protocol::{NodeSpec, Version};
 
 use super::{Admin, BackupDirectory};
 use crate::connection::Request;
 use crate::{ClientError, Result};
 
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the operator has recorded of the cluster, before and after the backup.
+#[derive(Clone, Default)]
+pub struct OperatorHistory {
+    /// Oldest first.
+    pub actions: Vec<ActionRecord>,
+    /// Every node that the cluster has had.
+    pub nodes: Vec<NodeSpec>,
+    /// The version that the most recent restore published.
+    pub restored_version: Version,
+}
+
+/// Returns the version before `backup_version` that the reverts published after it lead back to, if there is one.
+fn find_revert_target(actions: &[&ActionRecord], backup_version: Version) -> Option<Version> {
+    let mut ancestor = Version(u64::MAX);
+    for record in actions.iter().rev() {
+        if let (AdminAction::RevertModel { version: target }, Some(version)) = (&record.action, record.version)
+            && backup_version < version
+            && version <= ancestor
+        {
+            ancestor = *target;
+        }
+    }
+    (ancestor < backup_version).then_some(ancestor)
+}
+
 impl Admin {
-    /// Creates the cluster on empty `nodes` from `backup`, and returns the version that holds the backup's weights.
-    /// After an interruption, the same call completes it.
-    ///
-    /// `version` must exceed every version that a site has seen. The default is the Unix time in seconds, which does so
-    /// across any number of restores as long as rounds take more than a second.
-    pub async fn restore_backup(
+    /// Verifies `backup`, and returns the request that restores it onto `nodes`. It sends nothing.
+    pub async fn plan_restore(
         &self,
         backup: &BackupDirectory,
         nodes: Vec<NodeSpec>,
-        version: Option<Version>,
-    ) -> Result<Version> {
+        history: &OperatorHistory,
+    ) -> Result<Restore> {
         let (connection, ledger) = (self.get_operator()?, backup.get_ledger());
         if ledger.cluster_id != connection.cluster_id {
             return Err(ClientError::InvalidInput(format!(
@@ -28,12 +59,60 @@ impl Admin {
             )));
         }
         backup.verify_contents().await?;
-        let version = version.unwrap_or(Version(get_unix_millis() / 1000));
-        let restore = Restore { backup: ledger.clone(), nodes, version, operator_token_hash: connection.token_hash };
-        let outcome: RestoreOutcome =
-            connection.request_json(Request::post_json("/v1/cluster/restore".into(), &restore)).await?;
+        let saved_actions = backup.read_actions().await?;
+        let saved_ids: BTreeSet<_> = saved_actions.iter().map(|record| record.request_id).collect();
+        let later_actions =
+            history.actions.rsplit(|record| saved_ids.contains(&record.request_id)).next().unwrap_or_default();
+        let actions: Vec<_> = saved_actions.iter().chain(later_actions).collect();
+        let added_nodes = actions.iter().filter_map(|record| match &record.action {
+            AdminAction::AddNode { node } => Some(node),
+            _ => None,
+        });
+        let mut addresses: BTreeSet<_> = nodes.iter().map(|node| (&node.name, &node.peer_address)).collect();
+        let known_nodes = history.nodes.iter().chain(added_nodes);
+        Ok(Restore {
+            backup: ledger.clone(),
+            version: Version(0),
+            operator_token_hash: connection.token_hash,
+            known_version: later_actions
+                .iter()
+                .filter_map(|record| record.version)
+                .fold(history.restored_version, Version::max),
+            reverted_to: find_revert_target(&actions, ledger.version),
+            later_actions: later_actions.iter().filter(|record| record.action.outlasts_restore()).cloned().collect(),
+            former_nodes: known_nodes
+                .filter(|node| addresses.insert((&node.name, &node.peer_address)))
+                .cloned()
+                .collect(),
+            nodes,
+        })
+    }
+
+    /// Creates the ledger on empty nodes, and returns the restored version. No site sees it before the restore is
+    /// complete, so the caller can record it first.
+    pub async fn begin_restore(&self, restore: &Restore) -> Result<Version> {
+        let connection = self.get_operator()?;
+        let check_node = async |node: &NodeSpec| {
+            if restore.nodes.iter().any(|member| member.api_address == node.api_address) {
+                return Ok(());
+            }
+            let request = Request::get("/healthz".into());
+            let response = connection.send_to_address(&node.api_address, &request, TransferProgress::default());
+            match tokio::time::timeout(PROBE_TIMEOUT, response).await {
+                Ok(Ok(response)) if response.headers().get(LOG_INDEX_HEADER).is_some_and(|index| index != "0") => {
+                    Err(create_running_node_error(node))
+                }
+                _ => Ok(()),
+            }
+        };
+        join_all(restore.former_nodes.iter().map(check_node)).await.into_iter().collect::<Result<(), _>>()?;
+        let request = Request::post_json("/v1/cluster/restore".into(), restore);
+        Ok(connection.request_json::<RestoreOutcome>(request).await?.version)
+    }
+
+    /// Imports the backup's records and weights, and opens the first round.
+    pub async fn complete_restore(&self, backup: &BackupDirectory) -> Result<()> {
         self.import_backup(backup).await?;
-        self.open_cluster().await?;
-        Ok(outcome.version)
+        self.open_cluster().await
     }
 }

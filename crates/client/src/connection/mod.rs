@@ -12,6 +12,7 @@ mod request;
 mod retry;
 mod window;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -21,7 +22,8 @@ use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
 use moefed_protocol::api::{
-    BACKLOGGED_NODES_HEADER, ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RoundInfo, SLOW_NODES_HEADER,
+    BACKLOGGED_NODES_HEADER, ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo,
+    SLOW_NODES_HEADER,
 };
 use moefed_protocol::config::{ConnectionConfig, Token};
 use moefed_protocol::{FeatureLevel, Hash, Version};
@@ -46,6 +48,7 @@ pub(crate) struct Connection {
     authorization: HeaderValue,
     /// The highest ledger index that any response has reported.
     log_index: AtomicU64,
+    restored_version: AtomicU64,
     endpoints: Mutex<Endpoints>,
     early_hedge_permits: Arc<Semaphore>,
     uplink: Mutex<LinkEstimate>,
@@ -56,7 +59,11 @@ pub(crate) struct Connection {
 pub(crate) fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>>) -> Result<Arc<dyn Transport>> {
     let options =
         HttpsOptions { ca_file: config.ca_file.clone(), use_proxy_environment: true, link, ..Default::default() };
-    Ok(Arc::new(HttpsTransport::new(options).map_err(|error| ClientError::InvalidInput(error.to_string()))?))
+    let transport = HttpsTransport::new(options).map_err(|error| ClientError::InvalidInput(error.to_string()))?;
+    for address in &config.addresses {
+        transport.check_proxy(address.trim()).map_err(ClientError::InvalidInput)?;
+    }
+    Ok(Arc::new(transport))
 }
 
 impl Connection {
@@ -80,6 +87,7 @@ impl Connection {
             authorization,
             token_hash: token.compute_hash(),
             log_index: AtomicU64::new(0),
+            restored_version: AtomicU64::new(0),
             endpoints: Mutex::new(endpoints),
             early_hedge_permits: Arc::new(Semaphore::new(early_hedge::PERMIT_COUNT)),
             uplink: Mutex::new(LinkEstimate::new(Direction::Upload)),
@@ -129,7 +137,13 @@ impl Connection {
         Ok(round)
     }
 
+    /// From now on, no node from before `restores` serves this client.
+    pub fn observe_restores(&self, restores: &BTreeMap<Version, Version>) {
+        self.restored_version.fetch_max(restores.keys().next_back().map_or(0, |version| version.0), Ordering::Relaxed);
+    }
+
     pub fn observe_round(&self, round: &RoundInfo) {
+        self.observe_restores(&round.restores);
         self.endpoints.lock().set_reported_down(&round.down_nodes);
         self.emit_event(Event::VersionSeen { version: round.version });
     }
@@ -171,6 +185,9 @@ impl Connection {
             .header(FEATURE_LEVEL_HEADER, u32::from(FeatureLevel::LATEST))
             .extension(request.lane)
             .extension(progress);
+        if let restored_version @ 1.. = self.restored_version.load(Ordering::Relaxed) {
+            builder = builder.header(RESTORED_VERSION_HEADER, restored_version);
+        }
         if !request.body.is_empty() {
             let content_type = if request.lane == Lane::Bulk { "application/octet-stream" } else { "application/json" };
             builder = builder.header(CONTENT_TYPE, content_type);

@@ -10,8 +10,9 @@ use futures::future::join_all;
 use http::Method;
 use moefed_platform::process::get_unix_millis;
 use moefed_platform::{Lane, Link, LinkShape, TransferProgress, TransportError};
-use moefed_protocol::api::RoundInfo;
+use moefed_protocol::api::{LOG_INDEX_HEADER, RoundInfo};
 use moefed_protocol::config::SiteConfig;
+use moefed_protocol::limits::{estimate_manifest_bytes, get_max_chunk_bytes};
 use moefed_protocol::{ErrorCode, Group, ModelLayout};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
@@ -24,6 +25,8 @@ const ADDRESS_TIMEOUT: Duration = Duration::from_secs(35);
 /// The protocol needs no synchronized clocks, but certificate validation does.
 const MAX_CLOCK_OFFSET_SECONDS: f64 = 300.0;
 const TEST_BODY_BYTES: usize = 256 << 10;
+/// An upload that takes longer than it would at this rate has stalled.
+const MIN_UPLINK_BYTES_PER_SECOND: usize = 16 << 10;
 const MIN_TEST_DURATION: Duration = Duration::from_secs(2);
 const MAX_TEST_BYTES: u64 = 16 << 20;
 /// What the lossless coding takes for typical deltas and weight differences.
@@ -41,6 +44,8 @@ pub enum CheckStage {
     /// The address is reachable, but no working cluster answers at it.
     Cluster,
     Clock,
+    /// Something on the way to the cluster refuses the largest request of a submission.
+    BodyLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -69,7 +74,7 @@ pub struct CheckReport {
     /// Every address passed, and at least one expert fits in a round.
     pub passed: bool,
     pub addresses: Vec<AddressCheck>,
-    /// Absent if no address reaches the cluster.
+    /// Absent if no address reaches the cluster, or one refuses large requests.
     pub link: Option<LinkCheck>,
 }
 
@@ -88,7 +93,16 @@ pub async fn check_site(config: &SiteConfig, options: ClientOptions, link_shape:
         let unchecked = node_addresses.filter(|address| !config.connection.addresses.contains(address));
         addresses.extend(join_all(unchecked.map(check)).await);
     }
-    let link = check_link(&connection).await?;
+    let layout: ModelLayout = connection.request_json(Request::get("/v1/model".into())).await?;
+    // Direct connections to the nodes share the site's own proxy, so one of them stands for all.
+    let tested_count = if config.connection.connect_to_nodes { 1 } else { usize::MAX };
+    for check in addresses.iter_mut().filter(|check| check.failed_stage.is_none()).take(tested_count) {
+        if let Err(detail) = send_largest_body(&connection, &layout, &check.address).await {
+            (check.failed_stage, check.detail) = (Some(CheckStage::BodyLimit), detail);
+            return Ok(CheckReport { passed: false, addresses, link: None });
+        }
+    }
+    let link = check_link(&connection, &layout).await?;
     let passed = link.max_expert_count > 0 && addresses.iter().all(|check| check.failed_stage.is_none());
     Ok(CheckReport { passed, addresses, link: Some(link) })
 }
@@ -126,8 +140,38 @@ async fn request_round(connection: &Connection, address: &str) -> Result<RoundIn
     })
 }
 
-async fn check_link(connection: &Arc<Connection>) -> Result<LinkCheck> {
-    let layout: ModelLayout = connection.request_json(Request::get("/v1/model".into())).await?;
+/// Returns pseudorandom bytes, because a VPN may compress its traffic.
+fn generate_body(byte_count: usize) -> Bytes {
+    let mut body = vec![0; byte_count];
+    blake3::Hasher::new().finalize_xof().fill(&mut body);
+    body.into()
+}
+
+/// Sends as many bytes in one request as the model's largest chunk or manifest has.
+async fn send_largest_body(connection: &Connection, layout: &ModelLayout, address: &str) -> Result<(), String> {
+    let stripes = layout.list_submission_stripes(layout.iterate_experts()).into_iter();
+    let chunk_sizes = stripes.map(|stripe| get_max_chunk_bytes(layout.get_stripe(stripe).parameter_count));
+    let body_bytes = chunk_sizes.fold(estimate_manifest_bytes(layout).max(TEST_BODY_BYTES), usize::max);
+    let request =
+        Request { lane: Lane::Bulk, ..Request::new(Method::POST, "/v1/link-test".into(), generate_body(body_bytes)) };
+    let upload_timeout = ADDRESS_TIMEOUT + Duration::from_secs((body_bytes / MIN_UPLINK_BYTES_PER_SECOND) as u64);
+    let response = connection.send_to_address(address, &request, TransferProgress::default());
+    let cause = match timeout(upload_timeout, response).await {
+        // A node's own refusal, such as for a full memory budget, shows that the request has passed every proxy.
+        Ok(Ok(response)) if response.status().is_success() || response.headers().contains_key(LOG_INDEX_HEADER) => {
+            return Ok(());
+        }
+        Ok(Ok(response)) => format!("HTTP {}", response.status()),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no response within {upload_timeout:?}"),
+    };
+    Err(format!(
+        "a request of {body_bytes} bytes did not reach the cluster ({cause}); raise the proxy's limit on request bodies, \
+         which is client_max_body_size in nginx"
+    ))
+}
+
+async fn check_link(connection: &Arc<Connection>, layout: &ModelLayout) -> Result<LinkCheck> {
     let round_seconds = connection.poll_round(None).await?.settings.round_duration.as_secs_f64();
     let uplink_rate = measure_rate(connection, Direction::Upload).await?;
     let downlink_rate = measure_rate(connection, Direction::Download).await?;
@@ -152,11 +196,8 @@ async fn check_link(connection: &Arc<Connection>) -> Result<LinkCheck> {
 
 /// Returns bytes per second, from ever larger transfers until one is long enough to hide the round trips.
 pub(super) async fn measure_rate(connection: &Arc<Connection>, direction: Direction) -> Result<f64> {
-    // Random bytes, because a VPN may compress its traffic.
-    let mut body = vec![0; TEST_BODY_BYTES];
-    blake3::Hasher::new().finalize_xof().fill(&mut body);
     let (body, response_bytes) = match direction {
-        Direction::Upload => (Bytes::from(body), 0),
+        Direction::Upload => (generate_body(TEST_BODY_BYTES), 0),
         Direction::Download => (Bytes::new(), TEST_BODY_BYTES),
     };
     let request = Request::new(Method::POST, format!("/v1/link-test?response_bytes={response_bytes}"), body);

@@ -13,6 +13,7 @@ mod largest_delta;
 mod link_budget;
 mod maintenance;
 mod prepare;
+mod restores;
 mod spool;
 mod state_directory;
 mod submissions;
@@ -118,6 +119,7 @@ impl Site {
         let layout: Option<Arc<ModelLayout>> = directory.read_record(LAYOUT_FILE)?;
         let high_water_mark: Version = directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
         let link_rates: LinkRates = directory.read_record(LINK_RATES_FILE)?.unwrap_or_default();
+        connection.observe_restores(&directory.read_restores()?);
         connection.restore_mean_rate(Direction::Upload, link_rates.uplink_bytes_per_second);
         connection.restore_mean_rate(Direction::Download, link_rates.downlink_bytes_per_second);
         cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
@@ -244,6 +246,8 @@ impl Site {
         run_blocking(move || {
             let mut durable = site.state.durable_high_water_mark.lock();
             if *durable < version {
+                let restores = site.state.last_round.lock().as_ref().map(|round| round.restores.clone());
+                site.directory.write_restores(&restores.unwrap_or_default())?;
                 site.directory.write_record(HIGH_WATER_MARK_FILE, &version, Durability::Durable)?;
                 *durable = version;
             }

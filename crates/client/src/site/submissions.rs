@@ -76,6 +76,7 @@ impl StateDirectory {
                 receipts.extend(self.read_record(&format!("{base_directory}/{name}"))?);
             }
         }
+        self.apply_restores(&mut receipts)?;
         receipts.sort_by_key(|receipt| (receipt.base_version, receipt.submission_id));
         Ok(receipts)
     }

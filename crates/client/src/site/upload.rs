@@ -40,6 +40,7 @@ impl Site {
             Prepared::Spooled(submission) => self.upload_submission(submission).await,
             Prepared::Uploading(submission, upload) => self.maintain_spool_during(&submission, upload).await,
             Prepared::Decided(receipt) => {
+                let receipt = self.confirm_receipt(receipt).await?;
                 self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
                 Ok(receipt)
             }
@@ -92,7 +93,7 @@ impl Site {
     ) -> Result<Receipt> {
         let known_receipt = submission.receipt.lock().clone();
         if let Some(receipt) = known_receipt.filter(|receipt| self.is_settled(receipt)) {
-            return Ok(self.record_receipt(submission, receipt).await);
+            return self.confirm_receipt(self.record_receipt(submission, receipt).await).await;
         }
         let persist = async {
             submission.wait_until_complete().await;

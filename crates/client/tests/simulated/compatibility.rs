@@ -141,7 +141,7 @@ fn backup_of_format_1_restores_its_weights_and_receipts() {
         let disks = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
         let cluster = start_nodes(simulation, disks).await;
         let nodes = list_node_specs(NODE_COUNT);
-        cluster.admin.restore_backup(&backup, nodes, Some(Version(10))).await.unwrap();
+        moefed_test_cluster::restore_backup(&cluster.admin, &backup, nodes, Some(Version(10))).await.unwrap();
         assert_eq!(hash_exported_version(&cluster, 10).await, expected.version_hashes[2]);
         assert_eq!(cluster.admin.list_receipts("north", None, None).await.unwrap(), expected.north_receipts);
     });

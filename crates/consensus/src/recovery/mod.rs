@@ -33,7 +33,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Recovery {
-    incarnation: u64,
+    process_id: u64,
     /// What the directory held at the start.
     stored_log: LogSummary,
     /// `None` before the bounds are known and after the log has reached the floor.
@@ -51,7 +51,7 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub fn new(stored_log: LogSummary) -> Self {
         Self {
-            incarnation: process::generate_random_u64(),
+            process_id: process::generate_random_u64(),
             stored_log,
             floor: Mutex::default(),
             is_waived: watch::Sender::new(false),
@@ -98,6 +98,7 @@ impl<M: StateMachine> Node<M> {
             () = self.recovery.wait_for_waiver() => {}
             bounds = self.find_bounds() => {
                 *self.recovery.floor.lock() = Some(bounds.floor);
+                self.storage.log.set_incarnation_id(bounds.incarnation_id);
                 self.storage.log.raise_ballot(bounds.ballot).await;
             }
         }
@@ -155,7 +156,11 @@ impl<M: StateMachine> Node<M> {
         if let Some(leader) = first_reports.values().find(|report| report.is_leader) {
             self.recovery.awaited_node_ids.lock().clear();
             let fence = self.network.client.send_request(&leader.address, None, &CommitFence, FENCE_TIMEOUT).await;
-            return fence.ok().map(|floor| PromiseBounds { ballot: floor.leader_id, floor });
+            return fence.ok().map(|floor| PromiseBounds {
+                incarnation_id: leader.incarnation_id,
+                ballot: floor.leader_id,
+                floor,
+            });
         }
         if rule::compute_bounds(&first_reports).is_none() {
             *self.recovery.awaited_node_ids.lock() = rule::list_missing_nodes(&first_reports);
@@ -166,7 +171,7 @@ impl<M: StateMachine> Node<M> {
         }
         // A process that answers both polls was running between them, as the rule requires.
         let second_polls = first_reports.values().map(|first| async {
-            self.fetch_report(&first.address).await.ok().filter(|second| second.incarnation == first.incarnation)
+            self.fetch_report(&first.address).await.ok().filter(|second| second.process_id == first.process_id)
         });
         let second_reports = futures::future::join_all(second_polls).await.into_iter().flatten();
         rule::compute_bounds(&second_reports.map(|report| (report.node_id, report)).collect())
@@ -224,7 +229,8 @@ impl<M: StateMachine> Node<M> {
         Ok(Report {
             node_id,
             address: self.config.peer_address.clone(),
-            incarnation: self.recovery.incarnation,
+            process_id: self.recovery.process_id,
+            incarnation_id: self.storage.log.get_incarnation_id().unwrap_or(0),
             is_leader: self.leader.get_leader() == Some(node_id),
             is_complete: self.storage.log.is_complete(),
             log,
@@ -257,16 +263,16 @@ impl<M: StateMachine> Node<M> {
         }
         let requests = reports.values().filter(|report| report.is_complete).map(|report| async move {
             if report.node_id == self.config.node_id {
-                return self.trust_disk(report.incarnation);
+                return self.trust_disk(report.process_id);
             }
-            let request = TrustDisk { incarnation: report.incarnation };
+            let request = TrustDisk { process_id: report.process_id };
             self.network.client.send_request(&report.address, Some(report.node_id), &request, REPORT_TIMEOUT).await
         });
         futures::future::join_all(requests).await.into_iter().collect()
     }
 
-    pub fn trust_disk(&self, incarnation: u64) -> Result<(), ConsensusError> {
-        if incarnation != self.recovery.incarnation {
+    pub fn trust_disk(&self, process_id: u64) -> Result<(), ConsensusError> {
+        if process_id != self.recovery.process_id {
             return Err(ConsensusError::Unavailable(format!("node {} has restarted meanwhile", self.config.node_id)));
         }
         tracing::warn!("an operator confirmed that no disk was rolled back; resuming without the missing voters");

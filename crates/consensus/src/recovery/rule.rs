@@ -48,7 +48,11 @@ pub(crate) struct Report {
     pub node_id: u32,
     pub address: String,
     /// A random number that identifies the reporting process.
-    pub incarnation: u64,
+    #[serde(rename = "incarnation")]
+    pub process_id: u64,
+    /// The id of the log. It has no meaning while the log is empty.
+    #[serde(default)]
+    pub incarnation_id: u64,
     /// Whether the node leads and has recently heard from a quorum.
     pub is_leader: bool,
     /// False while the node knows that its directory was empty or corrupt and has not caught up since.
@@ -61,6 +65,7 @@ pub(crate) type Reports = BTreeMap<u32, Report>;
 /// Upper bounds of what earlier processes of a node have promised.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct PromiseBounds {
+    pub incarnation_id: u64,
     pub ballot: Ballot,
     /// The node neither campaigns with nor votes for a log that ends below this id.
     pub floor: LogId,
@@ -81,7 +86,18 @@ pub(crate) fn compute_bounds(reports: &Reports) -> Option<PromiseBounds> {
     let committed_log_id = logs.clone().filter_map(|log| log.committed_membership_log_id).max();
     let current_logs = logs.clone().filter(|log| log.can_lead && log.last_log_id >= committed_log_id);
     let floor = current_logs.filter(is_most_recent).filter_map(|log| log.last_log_id).min()?;
-    Some(PromiseBounds { ballot: logs.map(|log| log.ballot).max()?, floor })
+    Some(PromiseBounds {
+        incarnation_id: find_common_incarnation(reports)?,
+        ballot: logs.map(|log| log.ballot).max()?,
+        floor,
+    })
+}
+
+/// Returns `None` if the logs are of several incarnations, which only a node with an empty directory can observe.
+fn find_common_incarnation(reports: &Reports) -> Option<u64> {
+    let mut ids =
+        reports.values().filter(|report| report.log.last_log_id.is_some()).map(|report| report.incarnation_id);
+    ids.next().filter(|first_id| ids.all(|id| id == *first_id))
 }
 
 fn find_most_recent_log(reports: &Reports) -> Option<&LogSummary> {

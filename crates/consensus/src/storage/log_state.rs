@@ -15,6 +15,9 @@ pub(super) struct HardState {
     pub purged: Option<LogId>,
     /// False from the creation of the directory until the log holds all that an earlier directory may have held.
     pub is_complete: bool,
+    /// Identifies the creation or restore that began this log. It is zero if release 0.1.0 began it.
+    #[serde(default)]
+    pub incarnation_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -114,6 +114,31 @@ impl LogStore {
         self.shared.lock().ballot_saved_at = Some(Instant::now());
     }
 
+    /// Returns `None` while the directory is empty.
+    pub fn get_incarnation_id(&self) -> Option<u64> {
+        let state = &self.shared.lock().state;
+        let incarnation_id = state.hard_state.incarnation_id;
+        (incarnation_id != 0 || state.hard_state.ballot.is_some() || state.get_last_log_id().is_some())
+            .then_some(incarnation_id)
+    }
+
+    /// The id becomes durable with the next change.
+    pub fn set_incarnation_id(&self, incarnation_id: u64) {
+        self.shared.lock().state.hard_state.incarnation_id = incarnation_id;
+    }
+
+    /// Gives an empty log a durable, random id. That of an interrupted creation stays, because peers may have it.
+    pub async fn begin_incarnation(&self) {
+        {
+            let state = &mut self.shared.lock().state;
+            let has_joined_cluster = state.hard_state.ballot.is_some_and(|ballot| ballot.term > 0);
+            if state.get_last_log_id().is_none() && (state.hard_state.incarnation_id == 0 || has_joined_cluster) {
+                state.hard_state.incarnation_id = process::generate_random_u64().max(1);
+            }
+        }
+        self.flush_changes().await;
+    }
+
     pub async fn mark_complete(&self) {
         self.shared.lock().state.hard_state.is_complete = true;
         self.flush_changes().await;

@@ -75,6 +75,11 @@ impl HttpsTransport {
         Ok(Self { connector, sessions: Mutex::default(), max_response_bytes: options.max_response_bytes })
     }
 
+    /// Fails if the environment selects an invalid proxy for `address`.
+    pub fn check_proxy(&self, address: &str) -> Result<(), String> {
+        format!("https://{address}").parse().map_or(Ok(()), |uri| self.connector.select_proxy(&uri).map(drop))
+    }
+
     fn get_session(&self, uri: &Uri, authority: &Authority, lane: Lane) -> SessionAttempt {
         let mut sessions = self.sessions.lock();
         let key = (authority.clone(), lane);

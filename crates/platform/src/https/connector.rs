@@ -11,7 +11,7 @@ use http::Uri;
 use hyper::client::conn::{http1, http2};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
-use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::client::proxy::matcher::Intercept;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tower_service::Service;
 
+use super::proxy::ProxyEnvironment;
 use super::request_body::{PROGRESS_FRAME_BYTES, RequestBody};
 use super::socket::ByteStream;
 use super::tls::{ALPN_HTTP2, ReloadingConfig, SEND_BUFFER_BYTES, load_client_config};
@@ -47,7 +48,7 @@ pub(super) enum Connection {
 
 pub(super) struct Connector {
     tls: ReloadingConfig<ClientConfig>,
-    proxies: Option<Matcher>,
+    proxies: Option<ProxyEnvironment>,
     link: Arc<Link>,
     timeout: Duration,
 }
@@ -56,10 +57,14 @@ impl Connector {
     pub fn new(options: &HttpsOptions) -> Result<Self, HttpsSetupError> {
         Ok(Self {
             tls: load_client_config(options)?,
-            proxies: options.use_proxy_environment.then(Matcher::from_env),
+            proxies: options.use_proxy_environment.then(ProxyEnvironment::read_variables).flatten(),
             link: options.link.clone().unwrap_or_else(|| Link::new(LinkShape::default())),
             timeout: if options.client_identity.is_some() { NODE_TIMEOUT } else { SITE_TIMEOUT },
         })
+    }
+
+    pub fn select_proxy(&self, uri: &Uri) -> Result<Option<Intercept>, String> {
+        self.proxies.as_ref().map_or(Ok(None), |proxies| proxies.select_proxy(uri))
     }
 
     pub async fn open_connection(&self, uri: &Uri) -> Result<Connection, TransportError> {
@@ -68,7 +73,7 @@ impl Connector {
         let address = format!("{host}:{port}");
         let server_name = ServerName::try_from(host.to_owned())
             .map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
-        let stream = match self.proxies.as_ref().and_then(|proxies| proxies.intercept(uri)) {
+        let stream = match self.select_proxy(uri).map_err(TransportError::Proxy)? {
             Some(proxy) => {
                 let proxy_address = proxy.uri().to_string();
                 self.run_stage(TransportError::Proxy, &proxy_address, open_tunnel(proxy, uri.clone())).await?
@@ -138,14 +143,15 @@ async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
 }
 
 async fn open_tunnel(proxy: Intercept, destination: Uri) -> io::Result<TcpStream> {
-    if proxy.uri().scheme_str() != Some("http") {
-        return Err(io::Error::other("the proxy's URL must begin with http://"));
-    }
     let mut tunnel = Tunnel::new(proxy.uri().clone(), HttpConnector::new());
     if let Some(credentials) = proxy.basic_auth() {
         tunnel = tunnel.with_auth(credentials.clone());
     }
-    Ok(tunnel.call(destination).await.map_err(io::Error::other)?.into_inner())
+    let stream = tunnel.call(destination.clone()).await.map_err(|error| {
+        let address = destination.authority().map_or("", |address| address.as_str());
+        io::Error::other(format!("{}; the proxy must allow CONNECT to {address}", describe_error(&error)))
+    })?;
+    Ok(stream.into_inner())
 }
 
 fn describe_stage_error(error: &io::Error) -> String {

@@ -5,7 +5,9 @@
 
 mod client;
 mod connector;
+mod draining_body;
 mod link;
+mod proxy;
 mod request_body;
 mod server;
 mod socket;
@@ -15,7 +17,7 @@ use std::path::PathBuf;
 
 pub use client::{HttpsOptions, HttpsTransport};
 pub use link::{Link, LinkShape};
-pub use server::{ServerTls, raise_open_file_limit, serve_https};
+pub use server::{ConnectionInfo, ServerTls, raise_open_file_limit, serve_https};
 
 /// Flow-control window of an HTTP/2 stream: the largest chunk is sent without waiting for a window update.
 const STREAM_WINDOW_BYTES: u32 = 5 << 20;

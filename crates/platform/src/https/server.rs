@@ -3,6 +3,7 @@
 //! The server buffers a request body, up to the connection's window, only while its handler does not read it. A handler
 //! that reads or refuses its body at once therefore keeps the memory of a connection near one frame.
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -11,9 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::ConnectInfo;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
@@ -22,10 +24,11 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::draining_body::DrainingBody;
 use super::socket::Socket;
 use super::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES, load_server_config};
 use super::{HEADER_TABLE_BYTES, HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
@@ -43,7 +46,19 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// All sites may connect in the same instant, and a dropped SYN costs its sender one second.
 const LISTEN_BACKLOG: i32 = 4096;
 const MAX_CONNECTION_COUNT: u64 = 32768;
+/// Connections beyond the limit last this long, which suffices for a health check or a refusal.
+const EXCESS_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const LIMIT_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+
+/// Request extension that describes the request's connection.
+#[derive(Clone, Debug)]
+pub struct ConnectionInfo {
+    /// The common name in the client's certificate.
+    pub client_name: Option<Arc<str>>,
+    /// The limit on connections, if this one is beyond it and will soon be closed.
+    pub exceeded_limit: Option<usize>,
+}
 
 #[derive(Clone, Debug)]
 pub struct ServerTls {
@@ -73,7 +88,8 @@ const PEER_LIMITS: Http2Limits =
 
 /// Serves `router` until the future is dropped, which closes all connections. Returns only if the set-up fails.
 ///
-/// Each new connection uses the current contents of the files in `tls`. Requests carry `ConnectInfo<SocketAddr>`.
+/// Each new connection uses the current contents of the files in `tls`. Requests carry `ConnectInfo<SocketAddr>` and
+/// [`ConnectionInfo`].
 pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) -> Result<(), HttpsSetupError> {
     let is_peer_port = tls.client_ca_file.is_some();
     let tls = load_server_config(tls)?;
@@ -82,35 +98,52 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
     // Accepted sockets inherit this option.
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SEND_PROGRESS_TIMEOUT)).map_err(HttpsSetupError::Listener)?;
-    // A quarter of the file descriptors stay available for the disk and for outgoing connections.
+    // The other file descriptors stay available for the disk and for outgoing connections.
     let max_connection_count = MAX_CONNECTION_COUNT.min(raise_open_file_limit() / 4 * 3) as usize;
-    let mut connections = FuturesUnordered::new();
+    let max_excess_count = max_connection_count / 12;
+    let (mut connections, mut excess_connections) = (FuturesUnordered::new(), VecDeque::new());
+    let mut next_warning_at = Instant::now();
     loop {
-        tokio::select! {
+        let accepted = tokio::select! {
             biased;
-            Some(_) = connections.next() => {}
-            accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
-                Ok((stream, address)) => {
-                    let limits = match (is_peer_port, connections.len() < MAX_LARGE_FRAME_CONNECTION_COUNT) {
-                        (true, _) => PEER_LIMITS,
-                        (false, true) => SITE_LIMITS,
-                        (false, false) => SMALL_FRAME_SITE_LIMITS,
-                    };
-                    let connection = serve_connection(stream, address, tls.get_config(), router.clone(), limits);
-                    let task = spawn_movable(async move {
-                        if let Err(error) = connection.await {
-                            tracing::debug!(%address, error = describe_error(&*error), "connection failed");
-                        }
-                    });
-                    connections.push(AbortOnDropHandle::new(task));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            },
+            Some(_) = connections.next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        let Ok((stream, address)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a connection"))
+        else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let limits = match (is_peer_port, connections.len() < MAX_LARGE_FRAME_CONNECTION_COUNT) {
+            (true, _) => PEER_LIMITS,
+            (false, true) => SITE_LIMITS,
+            (false, false) => SMALL_FRAME_SITE_LIMITS,
+        };
+        let exceeded_limit = (connections.len() >= max_connection_count).then_some(max_connection_count);
+        let connection = serve_connection(stream, address, tls.get_config(), router.clone(), limits, exceeded_limit);
+        let connection = connection.unwrap_or_else(
+            move |error| tracing::debug!(%address, error = describe_error(&*error), "connection failed"),
+        );
+        if exceeded_limit.is_none() {
+            connections.push(AbortOnDropHandle::new(spawn_movable(connection)));
+            continue;
         }
+        if Instant::now() >= next_warning_at {
+            next_warning_at = Instant::now() + LIMIT_WARNING_INTERVAL;
+            tracing::warn!(
+                max_connection_count,
+                "the connection limit is reached: raise the limit on open files or add nodes"
+            );
+        }
+        excess_connections
+            .push_front(AbortOnDropHandle::new(spawn_movable(timeout(EXCESS_CONNECTION_TIMEOUT, connection))));
+        excess_connections.truncate(max_excess_count);
     }
+}
+
+fn read_client_name(session: &rustls::ServerConnection) -> Option<Arc<str>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(session.peer_certificates()?.first()?).ok()?;
+    certificate.subject().iter_common_name().next()?.as_str().ok().map(Arc::from)
 }
 
 /// Raises the soft limit on open files, commonly 1,024, to the hard limit. Returns the limit in effect.
@@ -128,6 +161,7 @@ async fn serve_connection(
     tls: Arc<ServerConfig>,
     router: Router,
     limits: Http2Limits,
+    exceeded_limit: Option<usize>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     // Boxed, because the task's future would otherwise have space for several copies of the TLS state.
     let handshake = Box::pin(TlsAcceptor::from(tls).accept(Socket::new(stream, Arc::default())?));
@@ -135,13 +169,15 @@ async fn serve_connection(
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(SEND_BUFFER_BYTES.min(limits.frame_bytes as usize * 2)));
     let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
+    let info = ConnectionInfo { client_name: read_client_name(session), exceeded_limit };
 
     let has_request = AtomicBool::new(false);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: http::Request<Incoming>| {
         has_request.store(true, Ordering::Relaxed);
         request.extensions_mut().insert(ConnectInfo(address));
-        router.call(request)
+        request.extensions_mut().insert(info.clone());
+        router.call(request.map(|body| if is_http2 { Body::new(body) } else { Body::new(DrainingBody(Some(body))) }))
     });
     if !is_http2 {
         let mut builder = http1::Builder::new();

@@ -11,12 +11,13 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use moefed_ledger::Ledger;
 use moefed_protocol::admin::Role;
-use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER};
+use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER};
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 
 use super::HttpError;
 use super::extractors::reserve_ledger_wait;
 use crate::admission::RateLimiter;
+use crate::fencing::check_client_restore;
 use crate::node::NodeContext;
 
 /// Not a valid account name, so the ledger accepts no action under it.
@@ -87,7 +88,10 @@ impl<A: Access> Caller<A> {
                     access: PhantomData,
                 });
             }
-            return Err(ApiError::unavailable("the cluster has not been created, so it knows no accounts yet"));
+            return Err(ApiError::unavailable(
+                "the cluster has not been created, so it knows no accounts yet; a creation or a restore needs the \
+                 token of bootstrap_token_hash in node.toml",
+            ));
         }
         let account = ledger.find_account_by_token(&token_hash).ok_or_else(|| {
             let message = format!("the token is unknown to cluster {}, or has been rotated", context.config.cluster_id);
@@ -108,6 +112,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
 
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
         let token_hash = compute_token_hash(parts)?;
+        check_client_restore(context, parse_integer_header(parts, RESTORED_VERSION_HEADER)?)?;
         let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
         let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level);
         let client_index =
@@ -124,6 +129,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
                 context.ledger.read_or_catch_up(identify_caller).await?
             }
         };
+        context.admission.connection_limit.admit_request(parts, caller.role)?;
         if !A::ROLES.contains(&caller.role) {
             let message =
                 format!("account {} has the role {:?}, but this needs one of {:?}", caller.name, caller.role, A::ROLES);

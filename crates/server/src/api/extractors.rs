@@ -11,7 +11,7 @@ use http::Method;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use moefed_platform::process::run_compute;
-use moefed_protocol::limits::MAX_STRIPE_BYTES;
+use moefed_protocol::limits::{MAX_REQUEST_BYTES, MAX_STRIPE_BYTES, estimate_manifest_bytes};
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
 use moefed_shard::CacheReservation;
 pub(super) use moefed_shard::attach_reservation;
@@ -132,6 +132,12 @@ pub(super) async fn read_json<T: DeserializeOwned + Send + 'static>(
     let parse = move || serde_json::from_slice(data.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&data));
     let result = if is_small { parse() } else { run_compute(parse).await };
     Ok((result.map_err(|error| create_parse_error(format_args!("invalid JSON body: {error}")))?, reservation))
+}
+
+/// Returns the limit on a manifest, which admits a submission with every expert.
+pub(super) fn get_max_manifest_bytes(context: &NodeContext) -> usize {
+    MAX_REQUEST_BYTES
+        .max(context.ledger.read(|ledger| ledger.get_layout().map_or(0, |layout| estimate_manifest_bytes(layout))))
 }
 
 /// Returns the size of a stripe as raw f32.

@@ -4,15 +4,16 @@ use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
 use moefed_protocol::ApiError;
+use moefed_protocol::limits::{MAX_STRIPE_BYTES, get_max_chunk_bytes};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller};
 use super::error::HttpResult;
-use super::extractors::{Binary, Query, load_response, read_body};
+use super::extractors::{Binary, Query, get_max_manifest_bytes, load_response, read_body};
 use crate::node::NodeContext;
 
-const MAX_BODY_BYTES: usize = 1 << 20;
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -35,11 +36,12 @@ pub(super) async fn test_link(
     body: Body,
 ) -> HttpResult<Bytes> {
     caller.check_rate(&context.admission.metadata_requests)?;
-    if response_bytes > MAX_BODY_BYTES {
-        let message = format!("response_bytes is {response_bytes}, expected at most {MAX_BODY_BYTES}");
+    if response_bytes > MAX_RESPONSE_BYTES {
+        let message = format!("response_bytes is {response_bytes}, expected at most {MAX_RESPONSE_BYTES}");
         return Err(ApiError::invalid_input(message).into());
     }
-    read_body(&context, &caller.name, body, MAX_BODY_BYTES).await?;
+    let max_body_bytes = get_max_manifest_bytes(&context).max(get_max_chunk_bytes(MAX_STRIPE_BYTES as usize / 4));
+    read_body(&context, &caller.name, body, max_body_bytes).await?;
     let generate = async || {
         let mut data = vec![0; response_bytes];
         blake3::Hasher::new().finalize_xof().fill(&mut data);

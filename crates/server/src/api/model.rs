@@ -126,6 +126,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         pending_count: ledger.get_pending_count(),
         settings: ledger.get_settings().restrict_to(caller.feature_level),
         feature_level: Some(ledger.get_feature_level().into()),
+        restores: ledger.get_restores().clone(),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: context.view.get_current().down_nodes.clone(),
     })

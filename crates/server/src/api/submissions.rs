@@ -11,7 +11,6 @@ use axum::extract::{Request, State};
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
-use moefed_protocol::limits::MAX_REQUEST_BYTES;
 use moefed_protocol::{
     ApiError, ErrorCode, FeatureLevel, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version,
     quote_excerpt,
@@ -23,7 +22,9 @@ use utoipa::IntoParams;
 
 use super::authentication::{Caller, Site};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, Query, attach_reservation, read_body, read_json, reserve_ledger_wait};
+use super::extractors::{
+    Binary, Path, Query, attach_reservation, get_max_manifest_bytes, read_body, read_json, reserve_ledger_wait,
+};
 use crate::node::NodeContext;
 
 /// Attempts at a commit while the placement keeps changing under it.
@@ -196,7 +197,8 @@ pub(super) async fn begin_submission(
     body: Body,
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
-    let (manifest, _reservation) = read_json::<Manifest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    let (manifest, _reservation) =
+        read_json::<Manifest>(&context, &caller.name, body, get_max_manifest_bytes(&context)).await?;
     if manifest.site != *caller.name {
         let message = format!(
             "the manifest names site {}, but the token belongs to {}",

@@ -47,7 +47,7 @@ async fn restore_backup(
     backup: &BackupDirectory,
     version: Option<Version>,
 ) -> moefed_client::Result<Version> {
-    cluster.admin.restore_backup(backup, cluster.options.list_node_specs(), version).await
+    moefed_test_cluster::restore_backup(&cluster.admin, backup, cluster.options.list_node_specs(), version).await
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn restore_keeps_published_receipts_and_moves_sites_that_saw_later_versions_forw
 }
 
 #[test]
-fn backup_of_a_restored_cluster_is_restored_in_turn_with_a_token_that_it_does_not_know() {
+fn backup_of_a_restored_cluster_is_restored_in_turn_after_an_interruption() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let [first_receipt, _] = cluster.run_round().await;
         let (_, backup) = create_backup(&cluster).await;
@@ -115,7 +115,11 @@ fn backup_of_a_restored_cluster_is_restored_in_turn_with_a_token_that_it_does_no
             backup: backup.get_ledger().clone(),
             nodes: cluster.options.list_node_specs(),
             version: Version(200),
-            operator_token_hash: Hash::compute(b"rotated"),
+            operator_token_hash: Hash::compute(b"operator"),
+            known_version: Version(0),
+            reverted_to: None,
+            later_actions: Vec::new(),
+            former_nodes: Vec::new(),
         };
         let node = cluster.get_node(0);
         let send = async |restore: &_| {
@@ -129,7 +133,6 @@ fn backup_of_a_restored_cluster_is_restored_in_turn_with_a_token_that_it_does_no
         let stale = RawSubmission::new(&cluster, 0, 0, &[1]);
         assert_error(stale.begin(&node).await, ErrorCode::Unavailable, "not imported");
         assert_eq!(restore_backup(&cluster, &backup, Some(Version(300))).await.unwrap(), Version(200));
-        node.call("rotated", "GET /v1/accounts", ()).await.unwrap();
         assert_eq!(
             cluster.admin.list_receipts("site-0", None, None).await.unwrap(),
             [first_receipt.clone(), second_receipt]
@@ -152,7 +155,7 @@ fn restore_refuses_a_running_cluster_a_low_version_and_a_damaged_backup() {
         assert!(overwrite.is_err_and(|error| error.to_string().contains("not empty")));
         assert_refused(9, "already exists").await;
         replace_all_disks(&cluster).await;
-        assert_refused(1, "expected above the backup's version 1").await;
+        assert_refused(1, "expected above the published version 1").await;
         for name in ["version-1", "archive"] {
             let file = disk.open(&Path::new(BACKUP_PATH).join(name), OpenMode::Existing).unwrap();
             file.write_all_at(b"damage", 10).unwrap();

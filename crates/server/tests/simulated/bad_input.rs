@@ -184,3 +184,23 @@ fn cluster_opens_only_with_a_valid_genesis_and_all_its_weights() {
         cluster.run_round().await;
     });
 }
+
+#[test]
+fn manifest_for_every_expert_is_read_although_it_exceeds_the_limit_of_other_requests() {
+    run_simulation(1, async |simulation| {
+        let options = ClusterOptions { node_count: 3, parameter_count: 5000, ..ClusterOptions::default() };
+        let mut cluster = TestCluster::start_empty(simulation, options).await;
+        let mut layout = cluster.layout.get_spec().clone();
+        layout.striping.max_stripe_bytes = 4;
+        (cluster.layout, cluster.options.parameter_count) = (layout.try_into().unwrap(), 1);
+        let moefed_client::ClusterSpec { layout, nodes, accounts, settings } = cluster.create_spec();
+        let stripe_hashes = vec![Hash::default(); layout.get_stripe_count()];
+        let genesis = Genesis { cluster_id: CLUSTER_ID.into(), layout, stripe_hashes, nodes, accounts, settings };
+        let node = cluster.get_node(0);
+        node.call("operator", "POST /v1/cluster", serde_json::to_vec(&genesis).unwrap()).await.unwrap();
+        let submission = RawSubmission::new(&cluster, 0, 0, &Vec::from_iter(0..crate::cluster::EXPERT_COUNT));
+        assert!(serde_json::to_vec(&submission.manifest).unwrap().len() > MAX_REQUEST_BYTES);
+        // The ledger refuses the begin, so the node has read and validated the manifest.
+        assert_error(submission.begin(&node).await, ErrorCode::Unavailable, "not imported");
+    });
+}

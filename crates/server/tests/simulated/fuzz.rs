@@ -139,8 +139,16 @@ fn mutated_operator_requests_are_refused_or_applied() {
             settings: spec.settings.clone(),
         };
         let backup = node.call_json("operator", "GET /v1/backup", ()).await.unwrap();
-        let restore =
-            Restore { backup, nodes: spec.nodes, version: Version(9), operator_token_hash: Hash::compute(b"operator") };
+        let restore = Restore {
+            known_version: Version(0),
+            reverted_to: Some(Version(0)),
+            later_actions: cluster.admin.list_actions().await.unwrap(),
+            former_nodes: Vec::new(),
+            backup,
+            nodes: spec.nodes,
+            version: Version(9),
+            operator_token_hash: Hash::compute(b"operator"),
+        };
         let token_hash = Hash::compute(b"new");
         let actions = [
             AdminAction::CloseRound { round: Version(1) },

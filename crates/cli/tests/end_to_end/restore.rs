@@ -1,0 +1,154 @@
+//! `moefed backup restore`, and what the operator's directory adds to a backup.
+
+use std::fs;
+
+use moefed_provision::NodeProcess;
+use serde_json::{Value, json};
+
+use crate::deployment::{provision_nodes, reserve_ports, start_three_nodes};
+use crate::support::{BINARY, Moefed, TestCluster, wait_until};
+
+fn build_backup_command(cluster: &TestCluster, arguments: &str) -> Moefed {
+    let mut command = Moefed::new(&format!("backup {arguments} backup"));
+    command.0.current_dir(cluster.directory.path());
+    command
+}
+
+/// Restarts every node on an empty directory, and keeps its previous one under `old_name`.
+fn replace_disks(cluster: &TestCluster, old_name: &str) {
+    cluster.nodes.stop().unwrap();
+    for name in cluster.nodes.list_node_names() {
+        let path = cluster.nodes.get_node_data_directory(&name);
+        fs::rename(&path, path.with_file_name(old_name)).unwrap();
+        cluster.nodes.start_node(&name).unwrap();
+    }
+}
+
+fn list_accounts_with(cluster: &TestCluster, config: &str, expected_status: i32) -> Value {
+    Moefed::new("account list").with_option("--config", cluster.get_path(config)).expect_json(expected_status)
+}
+
+#[test]
+fn backup_is_restored_onto_new_nodes_and_sites_move_forward() {
+    let (mut cluster, _) = start_three_nodes("");
+    let receipt = cluster.submit_accepted("north", &[(1, 1), (2, 2)]);
+    cluster.close_round();
+    build_backup_command(&cluster, "verify").expect_error(2, "not a complete backup");
+    assert_eq!(build_backup_command(&cluster, "create").expect_json(0)["version"], 1);
+    build_backup_command(&cluster, "verify").expect_json(0);
+    let discarded = cluster.prepare_submission("south", &[(1, 4)]);
+    cluster.submit(&discarded, "accepted");
+    cluster.close_round();
+    cluster.sync_site("south");
+    fs::copy(cluster.get_path("sites/north.toml"), cluster.get_path("sites/old-north.toml")).unwrap();
+
+    let (_ports, addresses) = reserve_ports(3);
+    provision_nodes(cluster.directory.path(), "", 3, &addresses);
+    let new_nodes =
+        [3, 4, 5].map(|index| NodeProcess::new(BINARY.into(), cluster.get_path(&format!("nodes/node-{index}"))));
+    new_nodes.iter().for_each(|node| node.start().unwrap());
+    build_backup_command(&cluster, "restore").expect_error(3, "old node node-0");
+    cluster.nodes.stop().unwrap();
+    let version = build_backup_command(&cluster, "restore").expect_json(0)["version"].as_u64().unwrap();
+    assert!(version > 2);
+    assert_eq!(cluster.submit(&discarded, "refused")["reason"], "stale_base");
+    assert_eq!(cluster.build_site_command("south", "site receipts").expect_json(0)["receipts"][0]["status"], "refused");
+    assert_eq!(cluster.build_sync_command("south").expect_json(0)["version"], version);
+    cluster.versions[1].assert_equals_file(&cluster.get_path("sync.safetensors"));
+    assert_eq!(cluster.run_admin_command("receipts north")["receipts"][0]["submission_id"], receipt["submission_id"]);
+    let mut submission = cluster.prepare_submission("south", &[(3, 1)]);
+    cluster.submit(&submission, "refused");
+    submission.base_version = version;
+    cluster.submit(&submission, "accepted");
+    assert_eq!(cluster.run_admin_command("round close")["version"], version + 1);
+    build_backup_command(&cluster, "restore").expect_error(3, "already exists on these nodes");
+    for audited_version in [version, version + 1] {
+        assert_eq!(cluster.run_admin_command(&format!("audit --version {audited_version}"))["matches"], true);
+    }
+
+    cluster.nodes.list_node_names().iter().for_each(|name| cluster.nodes.start_node(name).unwrap());
+    wait_until("every old node to refuse sites", || {
+        let output = cluster.build_site_command("old-north", "site check --timeout 1s").run();
+        String::from_utf8_lossy(&output.stdout).matches("restored on other nodes").count() == 3
+    });
+}
+
+#[test]
+fn restore_repeats_later_actions_and_a_node_with_its_old_disk_catches_up() {
+    let (mut cluster, addresses) = start_three_nodes("");
+    cluster.run_admin_command("model pin --version 0");
+    cluster.submit_accepted("north", &[(1, 1)]);
+    cluster.close_round();
+    build_backup_command(&cluster, "create").expect_json(0);
+    let commands = [
+        "account revoke south",
+        "account add alice --role operator",
+        "account rotate-token north",
+        "settings set --site-token-cap 77",
+        "model revert --version 0",
+        "model pin --version 2",
+        "account suspend operator",
+    ];
+    commands.iter().for_each(|command| drop(cluster.run_admin_command(command)));
+    provision_nodes(cluster.directory.path(), "", 0, &addresses);
+    replace_disks(&cluster, "old-data");
+    let report = build_backup_command(&cluster, "restore --config accounts/alice.toml").expect_json(0);
+    let count_actions = |key: &str| report[key].as_array().unwrap().len();
+    assert_eq!((count_actions("repeated_actions"), count_actions("failed_actions")), (6, 1), "{report}");
+    list_accounts_with(&cluster, "admin.toml", 3);
+    Moefed::new("account resume operator")
+        .with_option("--config", cluster.get_path("accounts/alice.toml"))
+        .expect_json(0);
+    cluster.build_sync_command("south").expect_error(3, "revoked");
+    assert_eq!(cluster.build_sync_command("north").expect_json(0)["version"], report["version"]);
+    cluster.versions[0].assert_equals_file(&cluster.get_path("sync.safetensors"));
+    assert_eq!(cluster.run_admin_command("status")["settings"]["policy"]["site_token_cap"], 77);
+
+    cluster.wait_until_ready();
+    cluster.nodes.kill_node("node-1").unwrap();
+    let data_directory = cluster.nodes.get_node_data_directory("node-1");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(data_directory.with_file_name("old-data"), &data_directory).unwrap();
+    cluster.nodes.start_node("node-1").unwrap();
+    cluster.wait_until_ready();
+    assert!(fs::read_dir(&data_directory).unwrap().any(|entry| entry.unwrap().path().join("ledger").exists()));
+    cluster.nodes.kill_node("node-0").unwrap();
+    assert_eq!(cluster.build_sync_command("north").expect_json(0)["version"], report["version"]);
+}
+
+#[test]
+fn restore_never_lowers_the_version_nor_publishes_reverted_weights_unasked() {
+    let (mut cluster, _) = start_three_nodes("");
+    cluster.submit_accepted("north", &[(1, 1)]);
+    cluster.close_round();
+    build_backup_command(&cluster, "create").expect_json(0);
+    cluster.run_admin_command("model revert --version 0");
+    replace_disks(&cluster, "first-data");
+    build_backup_command(&cluster, "restore").expect_error(3, "the backup lacks version 0");
+    // This version is far ahead of any clock.
+    let arguments = format!("restore --ignore-revert --version {}", 1u64 << 50);
+    build_backup_command(&cluster, &arguments).expect_json(0);
+    replace_disks(&cluster, "second-data");
+    build_backup_command(&cluster, &arguments).expect_error(2, "expected above the published version");
+    let report = build_backup_command(&cluster, "restore --ignore-revert").expect_json(0);
+    assert!(report["version"].as_u64().unwrap() > 1 << 50, "{report}");
+}
+
+#[test]
+fn rotated_tokens_stay_invalid_without_a_history_although_one_of_them_runs_the_restore() {
+    let (cluster, _) = start_three_nodes("");
+    build_backup_command(&cluster, "create").expect_json(0);
+    let accounts = list_accounts_with(&cluster, "admin.toml", 0);
+    fs::copy(cluster.get_path("admin.toml"), cluster.get_path("old.toml")).unwrap();
+    cluster.run_admin_command("account rotate-token north");
+    cluster.run_admin_command("account rotate-token operator");
+    // Release 0.1.0 kept no history. The nodes' files still name the old token.
+    fs::remove_dir_all(cluster.get_path("authority/history")).unwrap();
+    replace_disks(&cluster, "old-data");
+    let report = build_backup_command(&cluster, "restore --config old.toml").expect_json(0);
+    assert_eq!((&report["is_caller_token_replaced"], &report["outdated_accounts"]), (&json!(true), &json!([])));
+    cluster.wait_until_ready();
+    assert_eq!(list_accounts_with(&cluster, "admin.toml", 0), accounts);
+    list_accounts_with(&cluster, "old.toml", 3);
+    cluster.build_sync_command("north").expect_json(0);
+}

@@ -1,0 +1,143 @@
+//! Stops the nodes that still hold the cluster from before a restore.
+//!
+//! The restored cluster sends a notice to its former nodes and to its members that do not answer. A former node that
+//! gets it refuses all requests until its process ends. A member moves its data aside and restarts as an empty node.
+//! Only a node that reaches a majority of its voters sends notices, so a single misplaced disk cannot stop a cluster.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::time::Duration;
+
+use axum::extract::State;
+use bytes::Bytes;
+use futures::future::join_all;
+use moefed_ledger::Ledger;
+use moefed_platform::FileSystem;
+use moefed_platform::process::{generate_random_u64, restart_process, run_blocking, spawn};
+use moefed_protocol::backup::{Restore, create_running_node_error};
+use moefed_protocol::{ApiError, NodeId, NodeSpec, Version};
+use moefed_record::{decode_message, encode_message};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::api::HttpError;
+use crate::node::NodeContext;
+use crate::peer_filter::{create_superseded_error, parse_incarnation};
+
+pub(crate) const NOTICE_PATH: &str = "/peer/restore-notice";
+const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Former nodes get notices for a month of 15-minute rounds. Their addresses may belong to other machines later.
+const NOTICE_ROUND_COUNT: u64 = 3000;
+/// If this file exists at the start, the node's data moves aside.
+const MARKER_PATH: &str = "ledger/superseded";
+
+#[derive(Serialize, Deserialize)]
+struct RestoreNotice {
+    incarnation: Option<u64>,
+    version: Version,
+    /// The member that the restored cluster expects at the recipient's address.
+    member: Option<NodeId>,
+}
+
+/// Returns the response of a node of any incarnation.
+async fn send_request(context: NodeContext, address: String, body: Bytes) -> Option<http::Response<Bytes>> {
+    let request = http::Request::post(format!("https://{address}{NOTICE_PATH}")).body(body).ok()?;
+    timeout(REQUEST_TIMEOUT, context.peer_filter.unfiltered_transport.send(request)).await.ok()?.ok()
+}
+
+/// Fails if a former node answers and has a ledger. It refuses the empty notice, and thereby names its incarnation.
+pub(crate) async fn check_former_nodes(context: &NodeContext, restore: &Restore) -> Result<(), ApiError> {
+    let check_node = async |node: &NodeSpec| {
+        let is_running = restore.nodes.iter().all(|member| member.peer_address != node.peer_address)
+            && (send_request(context.clone(), node.peer_address.clone(), Bytes::new()).await)
+                .is_some_and(|response| parse_incarnation(response.headers()).is_some());
+        if is_running { Err(create_running_node_error(node)) } else { Ok(()) }
+    };
+    join_all(restore.former_nodes.iter().map(check_node)).await.into_iter().collect()
+}
+
+/// Fails if this node's cluster has been superseded, according to a notice or to the client's `restored_version`.
+pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Version) -> Result<(), ApiError> {
+    if restored_version > Version(0) && is_older_than_restore(context, restored_version) {
+        return Err(create_superseded_error(restored_version));
+    }
+    context.peer_filter.check_not_superseded()
+}
+
+/// A node that has not applied its first command cannot tell, and may be of a later incarnation.
+fn is_older_than_restore(context: &NodeContext, version: Version) -> bool {
+    context.ledger.read(|ledger| ledger.get_layout().is_some() && ledger.get_restored_version() < Some(version))
+}
+
+pub(crate) async fn send_notices(context: NodeContext) {
+    let mut applied = context.ledger.consensus.subscribe_applied();
+    while context.ledger.read(|ledger| ledger.get_layout().is_none()) && applied.changed().await.is_ok() {}
+    let Some(version) = context.ledger.read(Ledger::get_restored_version) else { return };
+    loop {
+        for (address, member) in list_recipients(&context, version) {
+            let notice = RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member };
+            spawn(send_request(context.clone(), address, encode_message(&notice).into()));
+        }
+        sleep(NOTICE_INTERVAL).await;
+    }
+}
+
+/// The leader notifies the nodes that are down. Without a leader, restarted voters notify the minority that they await.
+fn list_recipients(context: &NodeContext, restored_version: Version) -> Vec<(String, Option<NodeId>)> {
+    let (status, view) = (context.ledger.consensus.get_status(), context.view.get_current());
+    context.ledger.read(|ledger| {
+        let has_majority = 2 * status.waiting_for.len() < ledger.iterate_nodes().filter(|node| node.is_voter).count();
+        let includes_former = ledger.get_latest_version().0 < restored_version.0 + NOTICE_ROUND_COUNT;
+        let iterate_members = || ledger.iterate_nodes().map(|node| &node.spec);
+        let silent_members = iterate_members().filter(|node| {
+            (status.is_leader && view.down_nodes.contains(&node.id))
+                || (has_majority && status.waiting_for.contains(&node.id.0))
+        });
+        let former_nodes = ledger.get_former_nodes().iter().filter(|node| {
+            status.is_leader
+                && includes_former
+                && iterate_members().all(|member| member.peer_address != node.peer_address)
+        });
+        let recipients = silent_members.map(|node| (node.peer_address.clone(), Some(node.id)));
+        recipients.chain(former_nodes.map(|node| (node.peer_address.clone(), None))).collect()
+    })
+}
+
+pub(crate) async fn handle_notice(State(context): State<NodeContext>, body: Bytes) -> Result<(), HttpError> {
+    let RestoreNotice { incarnation, version, member } =
+        decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
+    if !(context.peer_filter.is_other_incarnation(incarnation) && is_older_than_restore(&context, version)) {
+        return Ok(());
+    }
+    if context.peer_filter.superseding_version.set(version).is_ok() {
+        tracing::error!(%version, "this node's disk is from before a restore, so it no longer serves from it");
+    }
+    if member != Some(context.config.node_id) {
+        return Ok(());
+    }
+    let marker_path = context.config.data_directory.join(MARKER_PATH);
+    let written = run_blocking(move || context.file_system.write_file_atomically(&marker_path, &[])).await;
+    written.map_err(|error| ApiError::unavailable(format!("cannot write {MARKER_PATH}: {error}")))?;
+    restart_process().await
+}
+
+/// Moves the store and the ledger into a subdirectory if a notice has superseded them. They may be the only copy of
+/// the rounds that the restore discarded, so only an operator deletes them.
+pub(crate) fn move_superseded_data(file_system: &dyn FileSystem, data_directory: &Path) -> io::Result<()> {
+    match file_system.read_file(&data_directory.join(MARKER_PATH)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let destination = data_directory.join(format!("superseded-{:016x}", generate_random_u64()));
+    file_system.create_directory(&destination)?;
+    let names = file_system.list_directory(data_directory)?;
+    // The ledger is last, because the marker moves with it.
+    for name in ["store", "ledger"].into_iter().filter(|name| names.iter().any(|existing| existing == name)) {
+        file_system.rename(&data_directory.join(name), &destination.join(name))?;
+        file_system.sync_directory(&destination)?;
+        file_system.sync_directory(data_directory)?;
+    }
+    tracing::warn!(?destination, "moved the data from before the restore aside; delete it to free its space");
+    file_system.remove_file(&destination.join(MARKER_PATH))
+}
