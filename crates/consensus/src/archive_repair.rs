@@ -1,90 +1,161 @@
-//! Copies archive records from peers: with a snapshot, on a read of a corrupt record, and in the background.
+//! Verifies the local archive records, and copies the missing ones from peers: on a read, and in the background.
+//!
+//! A snapshot carries only the index, so a node with an empty disk serves rounds while it copies the records. Every
+//! voter held the whole archive when it was promoted, so a record is lost if a majority of the voters answers and no
+//! node that answers has it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use futures::{StreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use crate::config::PAGE_BYTES;
 use crate::node::Node;
 use crate::peer::ReadArchive;
-use crate::storage::{Archive, RecordHash};
+use crate::storage::RecordHash;
 use crate::{ConsensusError, StateMachine};
 
 const PAGE_RECORD_COUNT: usize = 256;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Fetched records are written together, as one pack, once they have this size or their batch ends.
+const FLUSH_BYTES: usize = 12 << 20;
+const BATCH_RECORD_COUNT: usize = 4096;
+const CONCURRENT_BATCH_COUNT: usize = 2;
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
-/// Limits the scrub to 50 records a second.
+/// Limits every scrub but the first to 50 records a second.
 const SCRUB_RECORD_INTERVAL: Duration = Duration::from_millis(20);
+const SCRUB_READ_BYTES: usize = 8 << 20;
+
+/// The addresses of the peers that have failed to answer during one fetch. They are not asked again in it.
+type FailedPeers = Mutex<BTreeSet<String>>;
 
 impl<M: StateMachine> Node<M> {
     pub async fn read_archive_record(&self, key: &str) -> Result<Option<Bytes>, ConsensusError> {
         let Some(hash) = self.storage.state.get_archive_hash(key) else { return Ok(None) };
-        if let Some(value) = self.storage.archive.read_value(&hash).await {
+        let read_local_value = async || self.read_archive_page(vec![hash]).await.pop().flatten();
+        if let Some(value) = read_local_value().await {
             return Ok(Some(value));
         }
-        let fetch = self.fetch_archive_records(BTreeSet::from([hash.clone()]));
+        let failed_peers = FailedPeers::default();
+        let fetch = self.fetch_archive_records(vec![hash], &failed_peers);
+        let absent_hashes = timeout(self.config.tuning.request_timeout, fetch).await.unwrap_or_default();
         // The value is readable before it is durable, so a full disk does not fail the read.
-        let _ = tokio::time::timeout(self.config.tuning.request_timeout, fetch).await;
-        let value = self.storage.archive.read_value(&hash).await;
-        value
-            .map(Some)
-            .ok_or_else(|| ConsensusError::Unavailable(format!("no reachable node has archive record {key}")))
-    }
-
-    pub async fn read_archive_page(&self, hashes: Vec<RecordHash>) -> Vec<Option<Bytes>> {
-        let (mut page, mut page_bytes) = (Vec::new(), 0);
-        for hash in hashes.iter().take(PAGE_RECORD_COUNT) {
-            let value = self.storage.archive.read_value(hash).await;
-            page_bytes += value.as_ref().map_or(0, Bytes::len);
-            page.push(value);
-            if page_bytes >= PAGE_BYTES {
-                break;
+        match read_local_value().await {
+            Some(value) => Ok(Some(value)),
+            None if self.storage.state.get_archive_hash(key).is_none() => Ok(None),
+            None if !absent_hashes.is_empty() && self.has_majority_answered(&failed_peers) => {
+                Err(ConsensusError::RecordLost(key.to_owned()))
             }
+            None => Err(ConsensusError::Unavailable(format!("no reachable node has archive record {key}"))),
         }
-        page
     }
 
-    /// Stores those of `hashes` that a reachable member has. The leader is asked first, because it is known to be up.
-    pub async fn fetch_archive_records(&self, mut hashes: BTreeSet<RecordHash>) {
+    pub async fn read_archive_page(&self, mut hashes: Vec<RecordHash>) -> Vec<Option<Bytes>> {
+        hashes.truncate(PAGE_RECORD_COUNT);
+        self.storage.archive.read_values(hashes, PAGE_BYTES).await
+    }
+
+    /// Returns those of `hashes` that no member has sent. The leader is asked first, because it is known to be up.
+    async fn fetch_archive_records(&self, mut hashes: Vec<RecordHash>, failed_peers: &FailedPeers) -> Vec<RecordHash> {
         let leader_address = self.leader.get_contact().map(|contact| contact.address);
-        for address in leader_address.into_iter().chain(self.list_member_addresses()) {
-            let mut unrequested: Vec<_> = hashes.iter().cloned().collect();
-            while !unrequested.is_empty() {
-                let request = ReadArchive(unrequested.iter().take(PAGE_RECORD_COUNT).cloned().collect());
-                let page = match self.network.client.send_request(&address, None, &request, PAGE_TIMEOUT).await {
-                    Ok(page) if (1..=request.0.len()).contains(&page.len()) => page,
-                    _ => break,
+        let mut addresses = self.list_member_addresses();
+        addresses.sort_by_key(|address| Some(address) != leader_address.as_ref());
+        let (mut records, mut record_bytes) = (Vec::new(), 0);
+        for address in addresses {
+            let mut unrequested = std::mem::take(&mut hashes);
+            while !unrequested.is_empty() && !failed_peers.lock().contains(&address) {
+                let Some(page) = self.request_archive_page(&address, &unrequested).await else {
+                    failed_peers.lock().insert(address);
+                    break;
                 };
-                unrequested.drain(..page.len());
-                for value in page.into_iter().flatten() {
-                    if hashes.remove(&Archive::compute_hash(&value)) {
-                        self.storage.archive.insert_value(value);
+                for (hash, value) in unrequested.drain(..page.len()).zip(page) {
+                    record_bytes += value.as_ref().map_or(0, Bytes::len);
+                    match value.filter(|value| RecordHash::compute(value) == hash) {
+                        Some(value) => records.push((hash, value)),
+                        None => hashes.push(hash),
                     }
                 }
-                self.storage.archive.flush_values().await;
+                if record_bytes >= FLUSH_BYTES {
+                    record_bytes = 0;
+                    self.storage.archive.supply_values(std::mem::take(&mut records));
+                    self.storage.archive.flush_values().await;
+                }
             }
+            hashes.append(&mut unrequested);
         }
+        self.storage.archive.supply_values(records);
+        hashes
+    }
+
+    /// Returns the peer's answers for a nonempty prefix of `hashes`.
+    async fn request_archive_page(&self, address: &str, hashes: &[RecordHash]) -> Option<Vec<Option<Bytes>>> {
+        let request = ReadArchive(hashes.iter().take(PAGE_RECORD_COUNT).copied().collect());
+        let page = self.network.client.send_request(address, None, &request, PAGE_TIMEOUT).await.ok()?;
+        (1..=request.0.len()).contains(&page.len()).then_some(page)
+    }
+
+    fn has_majority_answered(&self, failed_peers: &FailedPeers) -> bool {
+        self.raft.get().is_some_and(|raft| {
+            let stored = raft.server_metrics().borrow_watched().membership_config.clone();
+            let voters: Vec<_> = stored.voter_ids().filter_map(|id| stored.membership().get_node(&id)).collect();
+            2 * voters.iter().filter(|voter| failed_peers.lock().contains(&voter.address)).count() < voters.len()
+        })
     }
 
     pub async fn repair_archive(&self) {
         loop {
-            if self.storage.archive.get_missing_count() > 0 {
-                self.fetch_archive_records(self.storage.archive.list_missing()).await;
+            let (archive, failed_peers) = (&self.storage.archive, FailedPeers::default());
+            let batches: Vec<_> = archive.list_missing().chunks(BATCH_RECORD_COUNT).map(<[_]>::to_vec).collect();
+            let repairs = stream::iter(batches).map(|hashes| self.repair_batch(hashes, &failed_peers));
+            let absent_hashes = repairs.buffer_unordered(CONCURRENT_BATCH_COUNT).concat().await;
+            let lost_hashes: BTreeSet<_> = absent_hashes.into_iter().filter(|hash| archive.is_awaited(*hash)).collect();
+            // A state that lags may list a record that the peers have deleted.
+            if !lost_hashes.is_empty()
+                && self.has_majority_answered(&failed_peers)
+                && self.wait_for_read_barrier().await.is_ok()
+            {
+                for (key, hash) in self.storage.state.find_archive_keys(&lost_hashes) {
+                    tracing::error!(key = &*key, "an archive record is lost on every reachable node");
+                    archive.mark_lost(hash, key);
+                }
             }
             sleep(REPAIR_INTERVAL).await;
         }
     }
 
-    /// Reads every record, which marks a corrupt one as missing.
+    /// Returns those of `hashes` that no member has sent.
+    async fn repair_batch(&self, hashes: Vec<RecordHash>, failed_peers: &FailedPeers) -> Vec<RecordHash> {
+        let absent_hashes = self.fetch_archive_records(hashes, failed_peers).await;
+        self.storage.archive.flush_values().await;
+        // The local read may have failed for a transient cause, such as the limit on open files.
+        self.verify_records(&absent_hashes, drop).await;
+        absent_hashes
+    }
+
+    /// Reads the records at full speed, which marks a corrupt one as missing.
+    async fn verify_records(&self, mut hashes: &[RecordHash], report_remaining_count: impl Fn(usize)) {
+        while !hashes.is_empty() {
+            let batch = hashes.iter().take(BATCH_RECORD_COUNT).copied().collect();
+            hashes = &hashes[self.storage.archive.read_values(batch, SCRUB_READ_BYTES).await.len()..];
+            report_remaining_count(hashes.len());
+        }
+    }
+
+    /// The first pass runs at full speed, because the node is not ready before it ends.
     pub async fn scrub_archive(&self) {
+        let archive = &self.storage.archive;
+        self.verify_records(&archive.list_stored().await, |count| archive.set_unchecked_count(count)).await;
+        archive.set_unchecked_count(0);
         loop {
-            for hash in self.storage.state.list_archive_hashes() {
-                self.storage.archive.read_value(&hash).await;
+            sleep(self.config.tuning.archive_scrub_interval).await;
+            for hash in archive.list_stored().await {
+                self.verify_records(&[hash], drop).await;
                 sleep(SCRUB_RECORD_INTERVAL).await;
             }
-            sleep(self.config.tuning.archive_scrub_interval).await;
         }
     }
 }

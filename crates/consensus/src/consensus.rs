@@ -13,7 +13,8 @@ use tokio::sync::watch;
 use crate::forwarding::encode_command;
 use crate::membership::MAX_LAG_ENTRY_COUNT;
 use crate::node::Node;
-use crate::{ConsensusConfig, ConsensusError, StateMachine};
+use crate::storage::RecordHash;
+use crate::{ArchiveStatus, ConsensusConfig, ConsensusError, StateMachine};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsensusStatus {
@@ -23,7 +24,7 @@ pub struct ConsensusStatus {
     /// This node hears the leader, but its proposals or read barriers get no response.
     #[serde(default)]
     pub is_forwarding_stalled: bool,
-    /// The node has caught up, holds the whole archive, is in its desired role, and sees no membership change in
+    /// The node has caught up, has verified its whole archive, is in its desired role, and sees no membership change in
     /// progress. It is then safe to restart the next node.
     pub has_settled_role: bool,
     /// The nodes without which this restarted node cannot resume, unless [`Consensus::resume_on_majority`] is called.
@@ -35,7 +36,13 @@ pub struct ConsensusStatus {
     /// The size of the log's files.
     pub log_bytes: u64,
     pub snapshot_bytes: u64,
+    /// The missing and the lost records of `archive`. Nodes of release 0.1.0 require this field.
     pub missing_archive_record_count: u64,
+    #[serde(default)]
+    pub archive: ArchiveStatus,
+    /// A write of the log, the snapshot or the archive waits for free blocks or inodes.
+    #[serde(default)]
+    pub is_disk_full: bool,
 }
 
 /// One node of a replicated state machine. Its tasks run until the process ends.
@@ -105,6 +112,17 @@ impl<M: StateMachine> Consensus<M> {
         Box::new(move || log.get_incarnation_id())
     }
 
+    /// Returns the BLAKE3 hash of the value that [`Self::read_archive`] returns, without reading it.
+    pub fn get_archive_hash(&self, key: &str) -> Option<[u8; 32]> {
+        self.node.storage.state.get_archive_hash(key).map(|hash| hash.0)
+    }
+
+    /// Stores `value` if it is that of a record which this node lacks. The other nodes then fetch it from here.
+    pub async fn repair_archive_record(&self, value: Bytes) {
+        self.node.storage.archive.supply_values(vec![(RecordHash::compute(&value), value)]);
+        self.node.storage.archive.flush_values().await;
+    }
+
     pub fn subscribe_leader(&self) -> watch::Receiver<Option<u32>> {
         self.node.leader.leader_id.subscribe()
     }
@@ -129,7 +147,7 @@ impl<M: StateMachine> Consensus<M> {
 
     pub fn get_status(&self) -> ConsensusStatus {
         let (node, storage) = (&self.node, &self.node.storage);
-        let leader = node.leader.get_leader();
+        let (leader, archive) = (node.leader.get_leader(), storage.archive.get_status());
         let mut status = ConsensusStatus {
             leader,
             is_leader: leader == Some(node.config.node_id),
@@ -139,7 +157,9 @@ impl<M: StateMachine> Consensus<M> {
             applied_index: storage.state.get_applied_index(),
             log_bytes: storage.log.get_file_bytes(),
             snapshot_bytes: storage.state.get_snapshot_bytes(),
-            missing_archive_record_count: storage.archive.get_missing_count() as u64,
+            missing_archive_record_count: archive.missing_count + archive.lost_count,
+            archive,
+            is_disk_full: storage.is_disk_full(),
             ..ConsensusStatus::default()
         };
         let Some(raft) = node.raft.get() else { return status };
@@ -156,7 +176,7 @@ impl<M: StateMachine> Consensus<M> {
         status.has_settled_role = leader.is_some()
             && node.has_caught_up.load(Ordering::Relaxed)
             && status.applied_index + MAX_LAG_ENTRY_COUNT >= committed_index
-            && status.missing_archive_record_count == 0
+            && status.archive.is_complete()
             && is_membership_settled
             && is_in_desired_role;
         status

@@ -9,6 +9,8 @@ pub enum ConsensusError {
     /// A retry may succeed. A proposal that ends with this error may still commit.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
+    #[error("archive record {0} is lost on every reachable node")]
+    RecordLost(String),
     #[error("the cluster has already been created")]
     AlreadyCreated,
     #[error("the command has {actual_bytes} bytes, but the limit is {limit_bytes}")]

@@ -13,7 +13,7 @@ use crate::peer::{
     ReadEntries, RelayedAppend, Reply, Request, SnapshotPage, TrustDisk,
 };
 use crate::raft_types::{LogId, Snapshot, Types, Vote};
-use crate::storage::SnapshotRecord;
+use crate::storage::decode_snapshot_meta;
 use crate::{ConsensusError, StateMachine};
 
 impl<M: StateMachine> Node<M> {
@@ -141,11 +141,9 @@ impl<M: StateMachine> Node<M> {
             }
         };
         let record_bytes = encoded.clone();
-        let record = process::run_blocking(move || SnapshotRecord::decode::<M>(&record_bytes)).await;
-        let record = record.map_err(ConsensusError::from_cause)?;
-        // The archive comes first, so that the leader does not promote a node that lacks it.
-        self.fetch_archive_records(self.storage.archive.find_absent(record.archive_index.values())).await;
-        let response = raft.install_full_snapshot(page.vote, Snapshot { meta: record.meta, snapshot: encoded }).await;
+        let meta = process::run_blocking(move || decode_snapshot_meta::<M>(&record_bytes)).await;
+        let snapshot = Snapshot { meta: meta.map_err(ConsensusError::from_cause)?, snapshot: encoded };
+        let response = raft.install_full_snapshot(page.vote, snapshot).await;
         Ok(Some(response.map_err(ConsensusError::from_cause)?.vote))
     }
 }

@@ -27,3 +27,4 @@ pub use config::{ConsensusConfig, MAX_COMMAND_BYTES, MAX_PEER_BODY_BYTES, Tuning
 pub use consensus::{Consensus, ConsensusStatus};
 pub use error::ConsensusError;
 pub use state_machine::{Member, StateMachine};
+pub use storage::ArchiveStatus;

@@ -108,9 +108,10 @@ impl<M: StateMachine> Node<M> {
     }
 
     /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
-    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum.
+    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum. Voters
+    /// without the archive could replace the last nodes that have it.
     pub async fn is_peer_complete(&self, address: &str) -> bool {
-        self.fetch_report(address).await.is_ok_and(|report| report.is_complete)
+        self.fetch_report(address).await.is_ok_and(|report| report.is_complete && !report.is_archive_partial)
     }
 
     /// Returns this node, which leads, and the nodes that respond and have caught up.

@@ -105,6 +105,7 @@ impl<M: StateMachine> Node<M> {
         while self.wait_for_read_barrier().await.is_err() {}
         self.storage.log.flush_changes().await;
         self.has_caught_up.store(true, Ordering::Relaxed);
+        self.storage.archive.enable_compaction();
         tracing::info!(applied_index = self.storage.state.get_applied_index(), "the ledger has caught up");
     }
 

@@ -12,10 +12,10 @@ pub struct Member {
     pub is_voter: bool,
 }
 
-/// A deterministic state machine. Its serialized form is the snapshot.
+/// A deterministic state machine. The snapshot is the serialized form of a clone, which must be cheap.
 ///
 /// A node stops at a command or a snapshot that it cannot decode and encode again to the same bytes.
-pub trait StateMachine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Must be idempotent: a proposal that is retried across a leader change can be applied twice.
     type Command: Clone + Debug + Serialize + DeserializeOwned + Send + Sync;
     type Response: Clone + Debug + Serialize + DeserializeOwned + Send + Sync;
@@ -28,7 +28,8 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned + Send + Sync + '
         Self::LATEST_FORMAT_VERSION
     }
 
-    /// Applies `command`. Each `(key, value)` pushed to `archive` is stored permanently, outside the state.
+    /// Applies `command`. Each `(key, value)` pushed to `archive` is stored outside the state, until an empty
+    /// value deletes the key.
     fn apply(&mut self, log_index: u64, command: Self::Command, archive: &mut Vec<(String, Vec<u8>)>)
     -> Self::Response;
 

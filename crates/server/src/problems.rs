@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
+use moefed_consensus::ArchiveStatus;
 use moefed_ledger::Ledger;
 use moefed_protocol::{ModelLayout, NodeId, StripePlacement};
 
@@ -132,9 +133,18 @@ fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, probes: &NodeProb
 
 fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> {
     let (shard, mut problems) = (&probe.report.shard, Vec::new());
-    if probes.find_leader().is_some() && !(probe.has_quorum && probe.report.consensus.has_settled_role) {
+    let consensus = &probe.report.consensus;
+    let is_unsettled = !consensus.has_settled_role && consensus.archive.is_complete();
+    if probes.find_leader().is_some() && (!probe.has_quorum || is_unsettled) {
         problems.push(format!("{name} has not caught up with the ledger or taken its role in it."));
     }
+    if consensus.is_disk_full {
+        problems.push(format!(
+            "{name} cannot write its ledger or its archive of receipts and rounds: its disk has no free space or no \
+             free inodes. Check `df` and `df -i`."
+        ));
+    }
+    problems.extend(describe_archive(name, &consensus.archive));
     if shard.missing_blob_count > 0 {
         problems.push(format!("{name} is fetching {} missing chunks or weights.", shard.missing_blob_count));
     }
@@ -151,6 +161,29 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
         problems.push(format!(
             "{name} computed weights that differed from another replica's {} times: check its memory.",
             shard.hash_mismatch_count
+        ));
+    }
+    problems
+}
+
+fn describe_archive(name: &str, archive: &ArchiveStatus) -> Vec<String> {
+    let ArchiveStatus { record_count, unchecked_count, missing_count, lost_count, .. } = *archive;
+    let mut problems = Vec::new();
+    if unchecked_count > 0 {
+        problems.push(format!(
+            "{name} is verifying its archive: {unchecked_count} records remain. It serves rounds meanwhile."
+        ));
+    }
+    if missing_count > 0 {
+        problems.push(format!(
+            "{name} is fetching the archive: {missing_count} of {record_count} records remain. It serves rounds meanwhile."
+        ));
+    }
+    if lost_count > 0 {
+        problems.push(format!(
+            "{name} lacks {lost_count} archive records that no reachable node has, among them {}. Rounds and backups go \
+             on. `moefed backup repair DIRECTORY` copies them from an earlier backup.",
+            format_list(&archive.lost_keys)
         ));
     }
     problems

@@ -26,7 +26,7 @@ const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const BARRIER_DELAY: Duration = Duration::from_millis(50);
 const CACHED_BASE_COUNT: usize = 4;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(transparent)]
 pub(crate) struct LedgerMachine {
     ledger: Ledger,

@@ -57,7 +57,8 @@ pub(crate) struct Probe {
 
 impl Probe {
     pub fn is_ready(&self) -> bool {
-        self.has_quorum && self.report.consensus.has_settled_role && self.report.shard.is_reconciled
+        let consensus = &self.report.consensus;
+        self.has_quorum && consensus.has_settled_role && !consensus.is_disk_full && self.report.shard.is_reconciled
     }
 }
 
@@ -104,12 +105,17 @@ impl NodeProbes {
 pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     let round_duration = context.ledger.read(|ledger| ledger.get_settings().round_duration);
     let last_disk_refusal = *context.admission.last_disk_refusal.lock();
+    let (mut shard, consensus) = (context.shard.get_report(), context.ledger.consensus.get_status());
+    if consensus.archive.missing_count > 0 {
+        // The end of a drain tells the operator that the old node can go, and it may have the last copy of the archive.
+        shard.completed_moves.clear();
+    }
     NodeReport {
-        shard: context.shard.get_report(),
-        consensus: context.ledger.consensus.get_status(),
         space_refusal_age: last_disk_refusal.map(|instant| instant.elapsed()),
         disk_full_count: context.shard.get_disk_full_count(),
         requested_holds: context.hold_requests.list_recent_versions(),
+        shard,
+        consensus,
         has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 const VOTER_COUNT: u32 = 5;
 const FIRST_PORT: u32 = 14_300;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct MemberList(Vec<Member>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -233,6 +233,7 @@ impl<M: StateMachine> Node<M> {
             incarnation_id: self.storage.log.get_incarnation_id().unwrap_or(0),
             is_leader: self.leader.get_leader() == Some(node_id),
             is_complete: self.storage.log.is_complete(),
+            is_archive_partial: !self.storage.archive.get_status().is_complete(),
             log,
         })
     }

@@ -57,6 +57,9 @@ pub(crate) struct Report {
     pub is_leader: bool,
     /// False while the node knows that its directory was empty or corrupt and has not caught up since.
     pub is_complete: bool,
+    /// The node has yet to verify or to fetch archive records.
+    #[serde(default)]
+    pub is_archive_partial: bool,
     pub log: LogSummary,
 }
 

@@ -1,95 +1,130 @@
-//! The local copies of archive records: one immutable file per record, named by the hash of its value.
+//! The local copies of archive records, addressed by the hash of their value.
 //!
 //! The replicated state maps keys to hashes, so a lost or corrupt file is noticed and never reads as an absent key.
-//! A hash is in at most one of three sets: pending (in memory, not yet durable), stored, or missing.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use moefed_platform::process;
-use moefed_record::{decode_record, encode_record};
+use moefed_record::RecordError;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
-use super::FORMAT_VERSION;
+use super::archive_files::{RecordHash, list_file_records, read_stored_value};
+use super::archive_inventory::Inventory;
 use super::disk::Directory;
 use crate::ConsensusError;
 
-const CONCURRENT_WRITE_COUNT: usize = 16;
+const MAX_REPORTED_KEY_COUNT: usize = 8;
 
-/// The BLAKE3 hash of a value, in hexadecimal.
-pub(crate) type RecordHash = String;
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub record_count: u64,
+    /// The records that this process has yet to verify on its disk.
+    pub unchecked_count: u64,
+    /// The records that this node has yet to fetch.
+    pub missing_count: u64,
+    /// The records that no reachable node has. They are not part of `missing_count`.
+    pub lost_count: u64,
+    /// The keys of the first lost records.
+    pub lost_keys: Vec<Arc<str>>,
+}
+
+impl ArchiveStatus {
+    /// Returns whether the node has verified, or fetched, every record that can be had.
+    pub fn is_complete(&self) -> bool {
+        self.unchecked_count == 0 && self.missing_count == 0
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Archive {
-    directory: Directory,
-    inventory: Arc<Mutex<Inventory>>,
-    write_request: Arc<Notify>,
-    write_completion: watch::Sender<()>,
-}
-
-#[derive(Default)]
-struct Inventory {
-    pending: BTreeMap<RecordHash, Bytes>,
-    stored: BTreeSet<RecordHash>,
-    missing: BTreeSet<RecordHash>,
-}
-
-impl Inventory {
-    fn contains(&self, hash: &RecordHash) -> bool {
-        self.stored.contains(hash) || self.pending.contains_key(hash)
-    }
+    pub(super) directory: Directory,
+    pub(super) inventory: Arc<Mutex<Inventory>>,
+    pub(super) write_request: Arc<Notify>,
+    pub(super) write_completion: watch::Sender<()>,
+    pub(super) is_compaction_enabled: Arc<AtomicBool>,
 }
 
 impl Archive {
     pub(super) fn load(directory: Directory) -> Result<Self, ConsensusError> {
-        let stored = directory.list_names()?.into_iter().filter(|name| blake3::Hash::from_hex(name).is_ok()).collect();
-        let inventory = Arc::new(Mutex::new(Inventory { stored, ..Inventory::default() }));
-        Ok(Self { directory, inventory, write_request: Arc::default(), write_completion: watch::Sender::new(()) })
-    }
-
-    pub fn compute_hash(value: &[u8]) -> RecordHash {
-        blake3::hash(value).to_string()
-    }
-
-    /// Makes `value` readable at once and durable soon.
-    pub fn insert_value(&self, value: Bytes) -> RecordHash {
-        let hash = Self::compute_hash(&value);
-        let mut inventory = self.inventory.lock();
-        if !inventory.contains(&hash) {
-            inventory.missing.remove(&hash);
-            inventory.pending.insert(hash.clone(), value);
-            self.write_request.notify_one();
-        }
-        hash
-    }
-
-    pub(super) async fn run_writer(self) {
-        loop {
-            let batch: Vec<_> = {
-                let pending = &self.inventory.lock().pending;
-                pending.iter().take(CONCURRENT_WRITE_COUNT).map(|(hash, value)| (hash.clone(), value.clone())).collect()
-            };
-            if batch.is_empty() {
-                self.write_request.notified().await;
+        let mut inventory = Inventory::default();
+        for name in directory.list_names()? {
+            if name.ends_with(".tmp") {
+                directory.remove_file(&name).map_err(|error| directory.describe_io_error(&name, error))?;
+                continue;
             }
-            futures::future::join_all(batch.into_iter().map(|(hash, value)| self.write_value(hash, value))).await;
+            let records = match list_file_records(&directory, &name.into()) {
+                Err(
+                    error @ (ConsensusError::Format { source: RecordError::Corrupt, .. } | ConsensusError::Io { .. }),
+                ) => {
+                    tracing::warn!(%error, "ignoring a damaged pack; it can be deleted once this node is ready");
+                    continue;
+                }
+                result => result?,
+            };
+            for (hash, location) in records {
+                // A repair or an interrupted compaction leaves two copies, of which one may be damaged.
+                if inventory.get_location(hash).is_none() {
+                    inventory.unchecked_count += 1;
+                } else if read_stored_value(&directory, hash, &location).is_none() {
+                    inventory.files_with_garbage.insert(location.file_name);
+                    continue;
+                }
+                inventory.set_location(hash, location);
+            }
         }
+        Ok(Self {
+            directory,
+            inventory: Arc::new(Mutex::new(inventory)),
+            write_request: Arc::default(),
+            write_completion: watch::Sender::new(()),
+            is_compaction_enabled: Arc::default(),
+        })
     }
 
-    async fn write_value(&self, hash: RecordHash, value: Bytes) {
-        self.directory.write_file(&hash, encode_record(FORMAT_VERSION, &value).into()).await;
+    /// Counts one more key for each of `records`, which are readable at once and durable soon.
+    pub(super) fn insert_values(&self, records: Vec<(RecordHash, Bytes)>) {
         let mut inventory = self.inventory.lock();
-        inventory.pending.remove(&hash);
-        inventory.stored.insert(hash);
-        self.write_completion.send_replace(());
+        for (hash, value) in records {
+            inventory.add_reference(hash);
+            inventory.supply_value(hash, value);
+        }
+        self.write_request.notify_one();
     }
 
-    /// Returns once every value inserted earlier is durable.
+    /// Counts one more key for each of `added`, and one fewer for each of `removed`.
+    pub(super) fn update_references(
+        &self,
+        added: impl IntoIterator<Item = RecordHash>,
+        removed: impl IntoIterator<Item = RecordHash>,
+    ) {
+        let mut inventory = self.inventory.lock();
+        added.into_iter().for_each(|hash| inventory.add_reference(hash));
+        removed.into_iter().for_each(|hash| inventory.remove_reference(hash));
+        self.write_completion.send_replace(());
+        self.write_request.notify_one();
+    }
+
+    /// Permits the deletion of records that no key refers to. The state must have caught up: an older one lacks keys.
+    pub fn enable_compaction(&self) {
+        self.is_compaction_enabled.store(true, Ordering::Relaxed);
+        self.write_request.notify_one();
+    }
+
+    /// Takes the missing ones of `records`, which are verified. They are readable at once and durable soon.
+    pub fn supply_values(&self, records: Vec<(RecordHash, Bytes)>) {
+        let mut inventory = self.inventory.lock();
+        records.into_iter().for_each(|(hash, value)| inventory.supply_value(hash, value));
+        self.write_request.notify_one();
+    }
+
+    /// Returns once every value inserted earlier is durable or no longer required.
     pub async fn flush_values(&self) {
         let mut completion = self.write_completion.subscribe();
-        let hashes: Vec<_> = self.inventory.lock().pending.keys().cloned().collect();
+        let hashes: Vec<_> = self.inventory.lock().pending.keys().copied().collect();
         for hash in hashes {
             while self.inventory.lock().pending.contains_key(&hash) {
                 completion.changed().await.expect("the archive owns the sender");
@@ -97,45 +132,81 @@ impl Archive {
         }
     }
 
-    /// Returns the verified value. An unreadable file becomes missing.
-    pub async fn read_value(&self, hash: &RecordHash) -> Option<Bytes> {
-        {
-            let inventory = self.inventory.lock();
-            if !inventory.stored.contains(hash) {
-                return inventory.pending.get(hash).cloned();
+    /// Returns the verified value, and blocks. An unreadable record becomes missing.
+    pub(super) fn load_value(&self, hash: RecordHash) -> Option<Bytes> {
+        loop {
+            let location = {
+                let inventory = self.inventory.lock();
+                if let Some(value) = inventory.pending.get(&hash) {
+                    return Some(value.clone());
+                }
+                inventory.get_location(hash)?.clone()
+            };
+            let value = read_stored_value(&self.directory, hash, &location);
+            if self.inventory.lock().record_read(hash, &location, value.is_none()) {
+                return value;
             }
         }
-        let (directory, name) = (self.directory.clone(), hash.clone());
-        let value = process::run_blocking(move || {
-            let value: Bytes = decode_record(FORMAT_VERSION, &directory.read_file(&name).ok()?).ok()?;
-            (Self::compute_hash(&value) == name).then_some(value)
+    }
+
+    /// Returns the values of the shortest nonempty prefix of `hashes` that has `min_bytes`, or else of all.
+    pub async fn read_values(&self, hashes: Vec<RecordHash>, min_bytes: usize) -> Vec<Option<Bytes>> {
+        let archive = self.clone();
+        process::run_blocking(move || {
+            let (mut values, mut total_bytes) = (Vec::new(), 0);
+            for value in hashes.into_iter().map(|hash| archive.load_value(hash)) {
+                total_bytes += value.as_ref().map_or(0, Bytes::len);
+                values.push(value);
+                if total_bytes >= min_bytes {
+                    break;
+                }
+            }
+            values
         })
-        .await;
-        let mut inventory = self.inventory.lock();
-        if value.is_none() && inventory.stored.remove(hash) {
-            tracing::warn!(hash, "an archive record is unreadable; fetching it again from the peers");
-            inventory.missing.insert(hash.clone());
-        }
-        value
+        .await
     }
 
-    /// Returns those of `hashes` that have no local copy.
-    pub fn find_absent<'a>(&self, hashes: impl Iterator<Item = &'a RecordHash>) -> BTreeSet<RecordHash> {
+    /// Returns the records in the order of their locations, so that reading them is sequential.
+    pub async fn list_stored(&self) -> Vec<RecordHash> {
+        let inventory = self.inventory.clone();
+        process::run_blocking(move || {
+            let mut records = inventory.lock().list_stored();
+            records.sort_unstable();
+            records.into_iter().map(|(_, hash)| hash).collect()
+        })
+        .await
+    }
+
+    pub fn list_missing(&self) -> Vec<RecordHash> {
+        self.inventory.lock().missing.iter().copied().collect()
+    }
+
+    pub fn set_unchecked_count(&self, record_count: usize) {
+        self.inventory.lock().unchecked_count = record_count as u64;
+    }
+
+    /// Returns whether the record is missing and not yet marked as lost.
+    pub fn is_awaited(&self, hash: RecordHash) -> bool {
         let inventory = self.inventory.lock();
-        hashes.filter(|hash| !inventory.contains(hash)).cloned().collect()
+        inventory.missing.contains(&hash) && !inventory.lost.contains_key(&hash)
     }
 
-    /// Declares `hashes` to be all the records that this node must hold.
-    pub(super) fn set_required<'a>(&self, hashes: impl Iterator<Item = &'a RecordHash>) {
+    /// Does nothing unless the record is missing. The mark lasts until a copy is found.
+    pub fn mark_lost(&self, hash: RecordHash, key: Arc<str>) {
         let mut inventory = self.inventory.lock();
-        inventory.missing = hashes.filter(|hash| !inventory.contains(hash)).cloned().collect();
+        if inventory.missing.contains(&hash) {
+            inventory.lost.insert(hash, key);
+        }
     }
 
-    pub fn list_missing(&self) -> BTreeSet<RecordHash> {
-        self.inventory.lock().missing.clone()
-    }
-
-    pub fn get_missing_count(&self) -> usize {
-        self.inventory.lock().missing.len()
+    pub fn get_status(&self) -> ArchiveStatus {
+        let inventory = self.inventory.lock();
+        ArchiveStatus {
+            record_count: inventory.required_count,
+            unchecked_count: inventory.unchecked_count,
+            missing_count: (inventory.missing.len() - inventory.lost.len()) as u64,
+            lost_count: inventory.lost.len() as u64,
+            lost_keys: inventory.lost.values().take(MAX_REPORTED_KEY_COUNT).cloned().collect(),
+        }
     }
 }

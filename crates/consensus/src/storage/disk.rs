@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,19 +18,26 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) struct Directory {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
+    /// The writes that wait for space, in the root directory and all its subdirectories.
+    blocked_write_count: Arc<AtomicU32>,
 }
 
 impl Directory {
     /// Creates `path` if it is missing, and makes the entries that a crashed process left in it durable.
     pub fn open(file_system: Arc<dyn FileSystem>, path: PathBuf) -> Result<Self, ConsensusError> {
-        let directory = Self { file_system, path };
+        let directory = Self { file_system, path, blocked_write_count: Arc::default() };
         let result = directory.file_system.create_directory(&directory.path).and_then(|()| directory.sync());
         result.map_err(|source| directory.describe_io_error("", source))?;
         Ok(directory)
     }
 
     pub fn open_subdirectory(&self, name: &str) -> Result<Self, ConsensusError> {
-        Self::open(self.file_system.clone(), self.path.join(name))
+        let directory = Self::open(self.file_system.clone(), self.path.join(name))?;
+        Ok(Self { blocked_write_count: self.blocked_write_count.clone(), ..directory })
+    }
+
+    pub fn has_blocked_write(&self) -> bool {
+        self.blocked_write_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn lock(&self) -> Result<Box<dyn Send + Sync>, ConsensusError> {
@@ -74,19 +82,23 @@ impl Directory {
         self.retry_while_full(move || file_system.write_file_atomically(&path, &contents)).await;
     }
 
-    /// Runs `write`, which must be repeatable, until the disk has space for it.
+    /// Runs `write`, which must be repeatable, until the disk has space for it. It must not be cancelled.
     pub async fn retry_while_full<T: Send + 'static>(
         &self,
         write: impl Fn() -> io::Result<T> + Send + Sync + 'static,
     ) -> T {
         let write = Arc::new(write);
-        let mut has_warned = false;
+        let mut is_blocked = false;
         loop {
             let attempt = write.clone();
             match process::run_blocking(move || attempt()).await {
-                Ok(output) => return output,
+                Ok(output) => {
+                    self.blocked_write_count.fetch_sub(is_blocked.into(), Ordering::Relaxed);
+                    return output;
+                }
                 Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-                    if !std::mem::replace(&mut has_warned, true) {
+                    if !std::mem::replace(&mut is_blocked, true) {
+                        self.blocked_write_count.fetch_add(1, Ordering::Relaxed);
                         tracing::warn!(directory = %self.path.display(), "the disk is full; waiting for space");
                     }
                     tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;

@@ -7,6 +7,9 @@
 mod archive;
 #[cfg(test)]
 mod conformance;
+mod archive_files;
+mod archive_inventory;
+mod archive_writer;
 mod disk;
 mod log_segments;
 mod log_state;
@@ -18,13 +21,15 @@ use std::sync::Arc;
 use moefed_platform::{FileSystem, process};
 use moefed_record::RecordError;
 
-pub(crate) use self::archive::{Archive, RecordHash};
+pub(crate) use self::archive::Archive;
+pub use self::archive::ArchiveStatus;
+pub(crate) use self::archive_files::RecordHash;
 use self::disk::Directory;
 use self::log_segments::SegmentWriter;
 use self::log_state::LogState;
 pub(crate) use self::log_store::LogStore;
 use self::state_store::LoadedSnapshot;
-pub(crate) use self::state_store::{SnapshotRecord, StateStore};
+pub(crate) use self::state_store::{StateStore, decode_snapshot_meta};
 use crate::{ConsensusConfig, ConsensusError, StateMachine};
 
 /// The version of every record in the directory.
@@ -52,6 +57,11 @@ impl<M: StateMachine> Storage<M> {
         let log = LogStore::start(loaded.log_state, loaded.writer);
         let state = StateStore::new(loaded.directory, loaded.snapshot, log.clone(), archive.clone());
         Ok(Self { log, state, archive, _directory_lock: directory_lock })
+    }
+
+    /// Returns whether a write of the log, the snapshot or the archive waits for free blocks or inodes.
+    pub fn is_disk_full(&self) -> bool {
+        self.archive.directory.has_blocked_write()
     }
 }
 

@@ -3,7 +3,7 @@
 //! A snapshot is written only after the log changes and archive records that precede it are durable. The snapshot
 //! file therefore never contradicts the log, and purging the log loses no archive record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -25,24 +25,30 @@ use crate::{ConsensusError, StateMachine, Tuning};
 
 const SNAPSHOT_FILE: &str = "snapshot";
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SnapshotRecord {
-    pub meta: SnapshotMeta,
-    pub archive_index: BTreeMap<String, RecordHash>,
-    machine: Bytes,
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct AppliedState<M> {
+    meta: SnapshotMeta,
+    archive_index: BTreeMap<Arc<str>, RecordHash>,
+    machine: M,
 }
 
-impl SnapshotRecord {
-    pub fn decode<M: StateMachine>(encoded: &[u8]) -> Result<Self, RecordError> {
-        decode_record(M::LATEST_FORMAT_VERSION, encoded)
+/// The contents of a snapshot, with the machine in its encoded form.
+type SnapshotRecord = AppliedState<Bytes>;
+
+impl<M: StateMachine> AppliedState<M> {
+    fn encode_snapshot(self) -> Snapshot {
+        let Self { meta, archive_index, machine } = self;
+        let record = SnapshotRecord { meta, archive_index, machine: encode_message(&machine).into() };
+        Snapshot { snapshot: encode_record(machine.get_format_version(), &record).into(), meta: record.meta }
     }
 }
 
-#[derive(Default)]
-struct AppliedState<M> {
-    machine: M,
-    meta: SnapshotMeta,
-    archive_index: BTreeMap<String, RecordHash>,
+pub(crate) fn decode_snapshot_meta<M: StateMachine>(encoded: &[u8]) -> Result<SnapshotMeta, RecordError> {
+    #[derive(Deserialize)]
+    struct SnapshotHeader {
+        meta: SnapshotMeta,
+    }
+    decode_record(M::LATEST_FORMAT_VERSION, encoded).map(|SnapshotHeader { meta }| meta)
 }
 
 pub(super) struct LoadedSnapshot<M> {
@@ -60,7 +66,7 @@ impl<M: StateMachine> LoadedSnapshot<M> {
     }
 
     fn decode(encoded: Bytes) -> Result<Self, RecordError> {
-        let SnapshotRecord { meta, archive_index, machine } = SnapshotRecord::decode::<M>(&encoded)?;
+        let SnapshotRecord { meta, archive_index, machine } = decode_record(M::LATEST_FORMAT_VERSION, &encoded)?;
         Ok(Self { state: AppliedState { machine: decode_exact(&machine)?, meta, archive_index }, encoded })
     }
 
@@ -134,11 +140,12 @@ impl<M: StateMachine> StateStore<M> {
     }
 
     pub fn get_archive_hash(&self, key: &str) -> Option<RecordHash> {
-        self.0.state.read_recursive().archive_index.get(key).cloned()
+        self.0.state.read_recursive().archive_index.get(key).copied()
     }
 
-    pub fn list_archive_hashes(&self) -> Vec<RecordHash> {
-        self.0.state.read_recursive().archive_index.values().cloned().collect()
+    pub fn find_archive_keys(&self, hashes: &BTreeSet<RecordHash>) -> Vec<(Arc<str>, RecordHash)> {
+        let index = &self.0.state.read_recursive().archive_index;
+        index.iter().filter(|(_, hash)| hashes.contains(hash)).map(|(key, hash)| (key.clone(), *hash)).collect()
     }
 
     pub fn get_snapshot_bytes(&self) -> u64 {
@@ -154,8 +161,9 @@ impl<M: StateMachine> StateStore<M> {
 
     fn replace_state(&self, state: AppliedState<M>) {
         let applied_index = state.meta.last_log_id.map_or(0, |log_id| log_id.index);
-        self.0.archive.set_required(state.archive_index.values());
-        let _previous_state = std::mem::replace(&mut *self.0.state.write(), state);
+        self.0.archive.update_references(state.archive_index.values().copied(), []);
+        let previous_state = std::mem::replace(&mut *self.0.state.write(), state);
+        self.0.archive.update_references([], previous_state.archive_index.into_values());
         *self.0.growth.lock() = LogGrowth::default();
         self.0.applied_index.send_replace(applied_index);
     }
@@ -173,26 +181,26 @@ impl<M: StateMachine> StateStore<M> {
         let mut records = Vec::new();
         let mut state = self.0.state.write();
         let response = command.map(|command| state.machine.apply(entry.log_id.index, command, &mut records));
+        let (mut values, mut replaced_hashes) = (Vec::new(), Vec::new());
         for (key, value) in records {
-            state.archive_index.insert(key, self.0.archive.insert_value(value.into()));
+            let previous_hash = if value.is_empty() {
+                state.archive_index.remove(key.as_str())
+            } else {
+                let hash = RecordHash::compute(&value);
+                values.push((hash, value.into()));
+                state.archive_index.insert(key.into(), hash)
+            };
+            replaced_hashes.extend(previous_hash);
+        }
+        if !values.is_empty() || !replaced_hashes.is_empty() {
+            self.0.archive.insert_values(values);
+            self.0.archive.update_references([], replaced_hashes);
         }
         if let EntryPayload::Membership(membership) = entry.payload {
             state.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
         }
         state.meta.last_log_id = Some(entry.log_id);
         Ok(response)
-    }
-
-    fn encode_snapshot(&self) -> Snapshot {
-        let (format_version, record) = {
-            let state = self.0.state.read();
-            let machine = encode_message(&state.machine).into();
-            let record =
-                SnapshotRecord { meta: state.meta.clone(), archive_index: state.archive_index.clone(), machine };
-            (state.machine.get_format_version(), record)
-        };
-        *self.0.growth.lock() = LogGrowth::default();
-        Snapshot { snapshot: encode_record(format_version, &record).into(), meta: record.meta }
     }
 
     /// Makes `snapshot` durable, unless a later one already is.
@@ -210,15 +218,17 @@ impl<M: StateMachine> StateStore<M> {
 
 pub(crate) struct SnapshotBuilder<M> {
     store: StateStore<M>,
-    snapshot: Snapshot,
+    state: AppliedState<M>,
 }
 
 impl<M: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.store.save_snapshot(self.snapshot.clone()).await;
-        Ok(self.snapshot.clone())
+        let state = std::mem::take(&mut self.state);
+        let snapshot = process::run_blocking(move || state.encode_snapshot()).await;
+        self.store.save_snapshot(snapshot.clone()).await;
+        Ok(snapshot)
     }
 }
 
@@ -247,10 +257,12 @@ impl<M: StateMachine> RaftStateMachine<Types> for StateStore<M> {
         Ok(())
     }
 
-    /// Serializes here, where no entry is being applied, so that no writer waits for the lock and blocks the readers.
+    /// No entry is applied during this call, so it only clones the state. The builder runs once, in another task.
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder<M> {
+        *self.0.growth.lock() = LogGrowth::default();
         let store = self.clone();
-        process::run_blocking(move || SnapshotBuilder { snapshot: store.encode_snapshot(), store }).await
+        let state = process::run_blocking(move || store.0.state.read().clone()).await;
+        SnapshotBuilder { store: self.clone(), state }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, encoded: Bytes) -> io::Result<()> {

@@ -17,7 +17,7 @@ pub const DIRECTORY: &str = "/ledger";
 /// Simulated time after which a wait is reported as a lack of progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NumberList {
     members: Vec<Member>,
     /// The log index at which each value was first applied.

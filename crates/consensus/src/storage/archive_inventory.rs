@@ -1,0 +1,122 @@
+//! Which archive records the applied state requires, and where this node has them. It performs no I/O.
+//!
+//! A required record is missing unless it is pending or has an undamaged location. A damaged location is kept until
+//! another copy is durable, because the read error may be transient.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::archive_files::{Location, RecordHash, is_loose_file};
+
+#[derive(Default)]
+struct Entry {
+    /// The number of keys that have this value.
+    key_count: u32,
+    location: Option<Location>,
+    /// The latest read of `location` failed.
+    is_damaged: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Inventory {
+    entries: BTreeMap<RecordHash, Entry>,
+    /// Values that are not durable yet.
+    pub pending: BTreeMap<RecordHash, Bytes>,
+    pub missing: BTreeSet<RecordHash>,
+    /// The missing records that the peers lack too, with their keys.
+    pub lost: BTreeMap<RecordHash, Arc<str>>,
+    pub loose_files: BTreeSet<Arc<str>>,
+    /// Files with a record that is not required, or that has a newer location.
+    pub files_with_garbage: BTreeSet<Arc<str>>,
+    pub required_count: u64,
+    /// The stored records that the first scrub of this process has yet to read.
+    pub unchecked_count: u64,
+}
+
+impl Inventory {
+    /// Applies `change` to the entry of `hash`, and updates everything that is derived from it.
+    fn update_entry(&mut self, hash: RecordHash, change: impl FnOnce(&mut Entry)) {
+        let entry = self.entries.entry(hash).or_default();
+        self.required_count -= u64::from(entry.key_count > 0);
+        change(entry);
+        self.required_count += u64::from(entry.key_count > 0);
+        if entry.key_count > 0 && (entry.location.is_none() || entry.is_damaged) && !self.pending.contains_key(&hash) {
+            self.missing.insert(hash);
+            return;
+        }
+        self.missing.remove(&hash);
+        self.lost.remove(&hash);
+        if entry.key_count == 0 {
+            self.pending.remove(&hash);
+            match &entry.location {
+                Some(location) => drop(self.files_with_garbage.insert(location.file_name.clone())),
+                None => drop(self.entries.remove(&hash)),
+            }
+        }
+    }
+
+    pub fn add_reference(&mut self, hash: RecordHash) {
+        self.update_entry(hash, |entry| entry.key_count += 1);
+    }
+
+    pub fn remove_reference(&mut self, hash: RecordHash) {
+        self.update_entry(hash, |entry| entry.key_count -= 1);
+    }
+
+    /// Does nothing unless the record is missing.
+    pub fn supply_value(&mut self, hash: RecordHash, value: Bytes) {
+        if self.missing.contains(&hash) {
+            self.pending.insert(hash, value);
+            self.update_entry(hash, |_| {});
+        }
+    }
+
+    pub fn get_location(&self, hash: RecordHash) -> Option<&Location> {
+        self.entries.get(&hash)?.location.as_ref()
+    }
+
+    pub fn set_location(&mut self, hash: RecordHash, location: Location) {
+        self.files_with_garbage.extend(self.get_location(hash).map(|previous| previous.file_name.clone()));
+        self.loose_files.extend(is_loose_file(&location.file_name).then(|| location.file_name.clone()));
+        self.pending.remove(&hash);
+        self.update_entry(hash, |entry| (entry.location, entry.is_damaged) = (Some(location), false));
+    }
+
+    /// Returns false, and records nothing, if the record has left `location` during the read.
+    pub fn record_read(&mut self, hash: RecordHash, location: &Location, is_damaged: bool) -> bool {
+        let is_current = self.get_location(hash) == Some(location);
+        if is_current && self.entries[&hash].is_damaged != is_damaged {
+            if is_damaged {
+                tracing::warn!(file = &*location.file_name, "an archive record is unreadable; asking the peers for it");
+            }
+            self.update_entry(hash, |entry| entry.is_damaged = is_damaged);
+        }
+        is_current
+    }
+
+    /// Returns whether `location` is where this node keeps a required record.
+    pub fn is_live(&self, hash: RecordHash, location: &Location) -> bool {
+        self.get_location(hash) == Some(location) && self.entries[&hash].key_count > 0
+    }
+
+    /// Forgets the file `name`, which holds `records`, and returns true, unless one of them is live.
+    pub fn try_remove_file(&mut self, name: &str, records: &[(RecordHash, Location)]) -> bool {
+        if records.iter().any(|(hash, location)| self.is_live(*hash, location)) {
+            return false;
+        }
+        for (hash, location) in records {
+            if self.get_location(*hash) == Some(location) {
+                self.entries.remove(hash);
+            }
+        }
+        self.loose_files.remove(name);
+        self.files_with_garbage.remove(name);
+        true
+    }
+
+    pub fn list_stored(&self) -> Vec<(Location, RecordHash)> {
+        self.entries.iter().filter_map(|(hash, entry)| Some((entry.location.clone()?, *hash))).collect()
+    }
+}
