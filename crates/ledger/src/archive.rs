@@ -1,8 +1,9 @@
-//! The keys and encoding of the immutable records that leave the ledger's state. Each key is written once.
+//! The keys and encoding of the immutable records that leave the ledger's state. Each key is written once,
+//! and only those of manifests are deleted.
 
 use std::collections::BTreeMap;
 
-use moefed_protocol::Version;
+use moefed_protocol::{SubmissionId, Version};
 use moefed_record::{RecordError, decode_record, encode_record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use crate::BaseHistory;
 
 const ARCHIVE_FORMAT: u32 = 1;
 
-/// Keys with their encoded values.
+/// Keys with their encoded values. An empty value deletes its key.
 pub type ArchiveRecords = Vec<(String, Vec<u8>)>;
 
 /// The final histories of one base version, by site.
@@ -34,6 +35,11 @@ pub fn format_round_key(round: Version) -> String {
 /// The key of an [`moefed_protocol::admin::ActionRecord`]. Actions are numbered from zero.
 pub fn format_action_key(action_index: u64) -> String {
     format!("action-{action_index}")
+}
+
+/// The key of the [`moefed_protocol::Manifest`] of a submission whose round is published and retained.
+pub fn format_manifest_key(id: SubmissionId) -> String {
+    format!("manifest-{id}")
 }
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {

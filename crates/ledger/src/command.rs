@@ -57,6 +57,12 @@ pub enum Operation {
     ReleaseRound {
         round: Version,
     },
+    /// Releases the weights of `version` ahead of retention, unless a pin, a round or a possible submission needs them.
+    ReleaseVersion {
+        version: Version,
+    },
+    /// Moves these submissions' manifests to the archive if their round is published, and deletes the released ones.
+    ArchiveManifests(Vec<SubmissionId>),
     /// The proposer found the weights with `hashes` durable under the placement of `placement_epoch`.
     PublishRound {
         round: Version,
@@ -122,6 +128,7 @@ impl Operation {
             | Self::SetNodeFailed { .. }
             | Self::ApplyMovePlan(_)
             | Self::CompleteMoves(_) => FeatureLevel::V1,
+            Self::ReleaseVersion { .. } | Self::ArchiveManifests(_) => FeatureLevel::V2,
             // This entry stops a node that lacks the new level, which is its purpose.
             Self::RaiseFeatureLevel { .. } => FeatureLevel::V1,
             Self::Initialize { .. } | Self::RegisterSubmission { .. } => FeatureLevel::V2,

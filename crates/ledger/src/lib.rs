@@ -11,6 +11,7 @@ mod backup;
 mod command;
 mod eviction;
 mod feature_level;
+mod manifests;
 mod nodes;
 mod outliers;
 pub mod placement;
@@ -21,6 +22,7 @@ mod retention;
 mod rounds;
 mod state;
 mod submissions;
+mod version_series;
 
 pub use command::{Command, Operation, Outcome, Response};
 pub use nodes::{NodeRecord, NodeState};

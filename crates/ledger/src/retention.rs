@@ -2,6 +2,7 @@
 //!
 //! A retained round keeps everything that its recomputation needs: its chunks, the version that it starts from, the
 //! version that it published, and the base of each submission. Nodes delete only what an entry has released here.
+//! Other old versions stay while the disks have room: the last few, and those of [`crate::version_series`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -78,10 +79,25 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
+    /// Returns the version that full disks give up next: the oldest that nothing requires, with version 0 last.
+    pub fn find_releasable_version(&self) -> Option<Version> {
+        let oldest_version = self.iterate_optional_versions().min_by_key(|version| (*version == Version(0), *version));
+        oldest_version.filter(|_| self.get_feature_level() >= FeatureLevel::V2)
+    }
+
+    pub(crate) fn release_version_early(&mut self, version: Version) -> Response {
+        if self.iterate_optional_versions().any(|optional_version| optional_version == version) {
+            self.versions.remove(&version);
+            self.version_series.remove_version(version);
+        }
+        Ok(Outcome::Applied)
+    }
+
     fn release_oldest_round(&mut self) {
         let (_, round) = self.rounds.pop_first().expect("a published round is retained");
         for id in &round.submissions {
             self.submissions.remove(id);
+            self.released_manifests.extend(self.archived_submissions.remove(id).map(|_| *id));
         }
     }
 
@@ -90,13 +106,25 @@ impl Ledger {
         for _ in self.settings.retained_rounds as usize..published_count {
             self.release_oldest_round();
         }
+        self.version_series.thin_versions(self.latest_version, self.settings.version_history.unwrap_or_default());
+        let history_length = self.settings.retained_rounds + self.settings.max_staleness;
+        let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
+        let is_expired =
+            |version: &Version| *version < oldest_version && !self.version_series.contains_version(*version);
+        for version in Vec::from_iter(self.iterate_optional_versions().filter(is_expired)) {
+            self.versions.remove(&version);
+        }
+    }
+
+    /// Yields the retained versions that are stale, and that no pin, revert, round or submission requires.
+    fn iterate_optional_versions(&self) -> impl Iterator<Item = Version> {
         let mut required_versions = self.pinned_versions.clone();
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
         required_versions.extend(&self.held_versions);
-        let history_length = self.settings.retained_rounds + self.settings.max_staleness;
-        let oldest_version = Version(self.latest_version.0.saturating_sub(history_length)).min(self.min_base);
-        self.versions.retain(|version, _| *version >= oldest_version || required_versions.contains(version));
+        required_versions.extend(self.archived_submissions.values().map(|submission| submission.base_version));
+        let stale_versions = self.versions.range(..self.min_base.min(self.latest_version)).map(|(version, _)| *version);
+        stale_versions.filter(move |version| !required_versions.contains(version))
     }
 }

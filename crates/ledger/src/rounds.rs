@@ -77,9 +77,12 @@ impl Ledger {
         Some(round.deadline_ms.saturating_sub(time_ms).min(round.duration_ms))
     }
 
-    /// Returns the record of a round that [`Self::get_round`] returns. Every published round's is in the archive.
+    /// Returns the record of a round whose manifests are all in the state. Every published round's is in the archive.
     pub fn build_round_record(&self, round: Version) -> Option<RoundRecord> {
         let state = self.rounds.get(&round)?;
+        if !state.submissions.iter().all(|id| self.submissions.contains_key(id)) {
+            return None;
+        }
         let contributions = state.submissions.iter().map(|id| {
             let record = &self.submissions[id];
             Contribution {
@@ -223,6 +226,11 @@ impl Ledger {
         reverted_to: Option<Version>,
         archive: &mut ArchiveRecords,
     ) {
+        if self.settings.version_history.is_some() {
+            let state = &self.rounds[&round];
+            let elapsed_ms = state.closed_at_ms.unwrap_or(0).saturating_sub(state.opened_at_ms);
+            self.version_series.add_version(self.latest_version, elapsed_ms.min(state.duration_ms));
+        }
         self.latest_version = round;
         self.versions.insert(round, hashes);
         let record = self.build_round_record(round).expect("the round being published is retained");

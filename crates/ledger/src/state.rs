@@ -16,8 +16,10 @@ use crate::accounts::Accounts;
 use crate::actions::ActionLog;
 use crate::archive::ArchiveRecords;
 use crate::outliers::OutlierWindow;
+use crate::manifests::ArchivedSubmission;
 use crate::placement::compute_initial_placement;
 use crate::rounds::Revert;
+use crate::version_series::VersionSeries;
 use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +35,7 @@ pub struct Ledger {
     pub(crate) nodes: BTreeMap<NodeId, NodeRecord>,
     pub(crate) removed_nodes: BTreeSet<NodeId>,
     pub(crate) placement: Placement,
-    /// Submissions that are pending, or whose round is in `rounds`.
+    /// Submissions that are pending, or whose round is in `rounds`, apart from `archived_submissions`.
     pub(crate) submissions: BTreeMap<SubmissionId, SubmissionRecord>,
     /// By site, then by base version from `min_base` on.
     pub(crate) histories: BTreeMap<String, BTreeMap<Version, BaseHistory>>,
@@ -50,6 +52,14 @@ pub struct Ledger {
     pub(crate) held_versions: BTreeSet<Version>,
     pub(crate) versions: BTreeMap<Version, Arc<[Hash]>>,
     pub(crate) pinned_versions: BTreeSet<Version>,
+    #[serde(skip_serializing_if = "moefed_protocol::is_default")]
+    pub(crate) version_series: VersionSeries,
+    /// Submissions of published rounds in `rounds` whose manifests are in the archive.
+    #[serde(skip_serializing_if = "moefed_protocol::is_default")]
+    pub(crate) archived_submissions: BTreeMap<SubmissionId, ArchivedSubmission>,
+    /// Released submissions whose manifests are still in the archive.
+    #[serde(skip_serializing_if = "moefed_protocol::is_default")]
+    pub(crate) released_manifests: Vec<SubmissionId>,
     /// For each restore, the version that it published and the version of its backup.
     pub(crate) restores: BTreeMap<Version, Version>,
     /// The records that a restore has yet to import.
@@ -95,6 +105,8 @@ impl Ledger {
                 self.record_stale_refusal(&site, id, base_version)
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
+            Operation::ArchiveManifests(ids) => self.archive_manifests(&ids, archive),
+            Operation::ReleaseVersion { version } => self.release_version_early(version),
             Operation::ReleaseRound { round } => self.release_round_early(round),
             Operation::PublishRound { round, placement_epoch, hashes } => {
                 self.publish_round(round, placement_epoch, hashes, time_ms, archive)

@@ -19,7 +19,7 @@ use crate::receipts::create_refusal;
 use crate::state::create_conflict;
 use crate::{BaseHistory, Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
 
-/// A submission whose chunks are not released.
+/// A submission whose manifest is in the state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubmissionRecord {
     pub manifest: Arc<Manifest>,
@@ -45,11 +45,12 @@ fn check_refusal_limit(history: &BaseHistory, site: &str, base_version: Version)
 }
 
 impl Ledger {
+    /// Returns `None` once the manifest is archived, which is soon after the publication of its round.
     pub fn get_submission(&self, id: &SubmissionId) -> Option<&SubmissionRecord> {
         self.submissions.get(id)
     }
 
-    /// Yields exactly the submissions whose chunks are not released. Their base versions are retained.
+    /// Yields the retained submissions whose manifests are not archived. Their base versions are retained.
     pub fn iterate_submissions(&self) -> impl Iterator<Item = (&SubmissionId, &SubmissionRecord)> {
         self.submissions.iter()
     }
@@ -60,7 +61,8 @@ impl Ledger {
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.submissions.len() - self.rounds.values().map(|round| round.submissions.len()).sum::<usize>()
+        self.submissions.len() + self.archived_submissions.len()
+            - self.rounds.values().map(|round| round.submissions.len()).sum::<usize>()
     }
 
     /// Checks a manifest against the cluster, the model and the current limits.

@@ -42,6 +42,10 @@ pub struct Settings {
     pub max_staleness: u64,
     /// The number of published rounds whose chunks are kept for audits.
     pub retained_rounds: u64,
+    /// How far back a thinning series of old versions reaches. Version 0 is kept too, unless this is zero.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, example = "30days")]
+    pub version_history: Option<Duration>,
     /// The largest token count that a submission may claim for one expert.
     pub max_token_count: u32,
     /// A delta's magnitude must be below this value. A submission keeps the limit that applied when it began.
@@ -65,6 +69,7 @@ impl Default for Settings {
             policy: MergePolicy::default(),
             max_staleness: 1,
             retained_rounds: 2,
+            version_history: Some(Duration::from_secs(30 * 86_400)),
             max_token_count: u32::MAX,
             max_abs_delta: MAX_ABS_DELTA,
             replace_node_after: Duration::from_secs(5 * 60),
@@ -81,6 +86,7 @@ impl Settings {
         Self {
             outlier_count_factor: self.outlier_count_factor.or(fallback.outlier_count_factor).filter(|_| has_v2),
             outlier_rms_factor: self.outlier_rms_factor.or(fallback.outlier_rms_factor).filter(|_| has_v2),
+            version_history: self.version_history.or(fallback.version_history).filter(|_| has_v2),
             ..self.clone()
         }
     }
@@ -107,6 +113,8 @@ impl Settings {
         check_range("replace_node_after", self.replace_node_after, durations)?;
         check_range("max_staleness", self.max_staleness, 0..=16)?;
         check_range("retained_rounds", self.retained_rounds, 1..=1000)?;
+        let history_durations = Duration::ZERO..=Duration::from_secs(3660 * 86_400);
+        check_range("version_history", self.version_history.unwrap_or_default(), history_durations)?;
         check_range("max_token_count", self.max_token_count, 1..=u32::MAX)?;
         check_range("max_abs_delta", self.max_abs_delta, f32::MIN_POSITIVE..=MAX_ABS_DELTA)?;
         for (name, factor) in

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
-use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key};
+use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key, format_manifest_key};
 use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, SubmissionId, Version};
 use moefed_shard::LedgerView;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -78,6 +78,7 @@ pub(crate) fn convert_consensus_error(error: ConsensusError) -> ApiError {
     let code = match error {
         ConsensusError::CommandTooLarge { .. } => ErrorCode::TooLarge,
         ConsensusError::AlreadyCreated => ErrorCode::Conflict,
+        ConsensusError::RecordLost(_) => ErrorCode::Released,
         _ => ErrorCode::Unavailable,
     };
     ApiError::new(code, error.to_string())
@@ -253,6 +254,10 @@ impl LedgerView for ReplicatedLedger {
 
     fn subscribe_applied(&self) -> watch::Receiver<u64> {
         self.consensus.subscribe_applied()
+    }
+
+    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+        self.read_archive(&format_manifest_key(id)).await
     }
 
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_ledger::Ledger;
-use moefed_protocol::{ApiError, Hash, ModelLayout, NodeId, StripeIndex, StripePlacement};
+use moefed_protocol::{ApiError, Hash, Manifest, ModelLayout, NodeId, StripeIndex, StripePlacement, SubmissionId};
 use tokio::sync::watch;
+
+use crate::upload::create_released_error;
 
 /// How long a request waits for this node to apply an entry that its sender has applied.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,6 +21,18 @@ pub trait LedgerView: Send + Sync {
     fn subscribe_applied(&self) -> watch::Receiver<u64>;
     /// Returns once every entry that was committed before the call has been applied.
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError>;
+    /// Returns the manifest if the ledger has moved it to the archive and not deleted it.
+    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError>;
+
+    /// Returns a manifest from the state or the archive. The error's code is `Released` if no retry can succeed.
+    async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+        let mut manifest = None;
+        self.read(&mut |ledger| manifest = ledger.get_submission(&id).map(|record| record.manifest.clone()));
+        match manifest {
+            Some(manifest) => Ok(manifest),
+            None => self.read_archived_manifest(id).await?.ok_or_else(|| create_released_error(id)),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -33,6 +47,10 @@ impl LedgerReader {
         let (mut reader, mut output) = (Some(reader), None);
         self.0.read(&mut |ledger| output = reader.take().map(|reader| reader(ledger)));
         output.expect("LedgerView::read calls its reader once")
+    }
+
+    pub async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+        self.0.load_manifest(id).await
     }
 
     pub fn get_applied_index(&self) -> u64 {

@@ -99,7 +99,7 @@ impl Shard {
         self.publisher.results.send_replace(Results { round, ..Results::default() });
         let find_published = |ledger: &Ledger| (ledger.get_closing_round() != Some(round)).then_some(());
         loop {
-            if let Some(plan) = self.plan_round(round) {
+            if let Some(plan) = self.plan_round(round).await {
                 self.compute_stripes(plan).await;
             }
             self.publisher.record_attempt(Attempted::AllStripes);
@@ -228,7 +228,7 @@ impl Shard {
     /// Restores published weights that no replica holds, from the previous version and the round's chunks.
     pub(crate) async fn recompute_weights(&self, blob: BlobId, version: Version) -> Result<(), ApiError> {
         let create_error = || ApiError::unavailable(format!("cannot recompute {blob} from round {version}"));
-        let mut plan = self.plan_round(version).ok_or_else(create_error)?;
+        let mut plan = self.plan_round(version).await.ok_or_else(create_error)?;
         let target = plan.targets.remove(&blob.stripe).ok_or_else(create_error)?;
         let sum = self.sums.create_sum(&plan.layout, blob.stripe, plan.round);
         match self.merge_stripe(&plan.layout, blob.stripe, version, sum, target).await? {

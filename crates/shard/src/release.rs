@@ -64,7 +64,7 @@ impl Shard {
     fn is_expected(&self, ledger: &Ledger, key: &BlobKey) -> bool {
         match *key {
             BlobKey::Chunk { submission, stripe } => {
-                ledger.get_submission(&submission).is_some()
+                ledger.is_submission_retained(&submission)
                     && ledger.get_placement().get_stripe(stripe).is_held_by(self.node_id)
             }
             // While a round is closing, weights that no version lists may be its result.

@@ -3,13 +3,14 @@
 //! A skipped fan-out, a restart, an empty or old disk, bit rot and an incoming move are all the same case here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::LostChunk;
-use moefed_protocol::{ApiError, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ApiError, ErrorCode, Manifest, StripeIndex, SubmissionId, Version};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Shard;
@@ -23,6 +24,8 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// A batch holds this much time's worth of the repair rate, so that the report and the priorities stay current.
 const BATCH_DURATION: Duration = Duration::from_millis(500);
 const MAX_BATCH_LENGTH: usize = 2048;
+/// A scan reads archived manifests for at most this long, so that they do not delay urgent repairs.
+const MANIFEST_LOAD_DURATION: Duration = Duration::from_secs(1);
 const REPAIR_CONCURRENCY: usize = 16;
 const MAX_REPORTED_LOST_CHUNKS: usize = 100;
 
@@ -45,6 +48,8 @@ struct RepairState {
     /// The retained versions at the last scan, if none of their weights was missing.
     complete_versions: Vec<Version>,
     failure_counts: BTreeMap<BlobId, u32>,
+    /// The manifests of the submissions with missing chunks, so that each scan need not read them from the archive.
+    incomplete_manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
     /// The revisions of the ledger and the store before the last scan, if it found nothing missing.
     complete_revisions: Option<(u64, u64)>,
 }
@@ -57,7 +62,7 @@ impl Shard {
             let started_at = Instant::now();
             let uploaded_bytes = self.reporter.received_chunk_bytes.load(Ordering::Relaxed);
             let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
-            let mut missing_blobs = self.update_inventory(&mut state, resources.reserved_disk_bytes);
+            let mut missing_blobs = self.update_inventory(&mut state, resources.reserved_disk_bytes).await;
             let placement_epoch = state.validity.0;
 
             missing_blobs.retain(|missing| !self.is_being_computed(missing));
@@ -93,13 +98,13 @@ impl Shard {
     }
 
     /// Returns the missing blobs. An idle node whose store is complete does not scan it.
-    fn update_inventory(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> Vec<MissingBlob> {
+    async fn update_inventory(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> Vec<MissingBlob> {
         let revisions = self.get_revisions();
         if state.complete_revisions == Some(revisions) {
             return Vec::new();
         }
-        let (missing_blobs, inventory) = self.scan_store(state, reserved_disk_bytes);
-        state.complete_revisions = missing_blobs.is_empty().then_some(revisions);
+        let (missing_blobs, inventory) = self.scan_store(state, reserved_disk_bytes).await;
+        state.complete_revisions = (missing_blobs.is_empty() && inventory.missing_blob_count == 0).then_some(revisions);
         self.store.set_reserved_bytes(inventory.reserved_bytes);
         *self.reporter.inventory.lock() = Some(inventory);
         missing_blobs
@@ -138,7 +143,7 @@ impl Shard {
         Ok(())
     }
 
-    fn scan_store(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> (Vec<MissingBlob>, Inventory) {
+    async fn scan_store(&self, state: &mut RepairState, reserved_disk_bytes: u64) -> (Vec<MissingBlob>, Inventory) {
         let corrupt_blob_count = self.store.get_usage().corrupt_blob_count;
         let (layout, held_stripes, epoch, incoming_moves, versions, submissions) = self.ledger.read(|ledger| {
             let placement = ledger.get_placement();
@@ -151,8 +156,10 @@ impl Shard {
                 .collect();
             let versions: BTreeMap<_, _> =
                 ledger.iterate_versions().map(|(version, hashes)| (version, hashes.clone())).collect();
-            let submissions: Vec<_> =
-                ledger.iterate_submissions().map(|(id, record)| (*id, record.round, record.manifest.clone())).collect();
+            let submissions = ledger.iterate_submissions();
+            let submissions = submissions.map(|(id, record)| (*id, record.round, Some(record.manifest.clone())));
+            let archived = ledger.iterate_archived_submissions().map(|(id, round)| (id, Some(round), None));
+            let submissions: Vec<_> = submissions.chain(archived).collect();
             (
                 get_layout(ledger),
                 HeldStripes::new(ledger, self.node_id),
@@ -187,10 +194,23 @@ impl Shard {
         }
         state.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();
 
+        let mut known_manifests = std::mem::take(&mut state.incomplete_manifests);
+        let (load_deadline, mut unscanned_count) = (Instant::now() + MANIFEST_LOAD_DURATION, 0);
         for (submission, round, manifest) in submissions {
             let (mut stored_bytes, mut absent_chunks) =
                 (known_complete.get(&submission).copied().unwrap_or(0), Vec::new());
             if !known_complete.contains_key(&submission) {
+                let manifest = match manifest.or_else(|| known_manifests.remove(&submission)) {
+                    Some(manifest) => Ok(manifest),
+                    None if Instant::now() < load_deadline => {
+                        self.ledger.load_manifest(submission).await.map_err(|error| error.code)
+                    }
+                    None => Err(ErrorCode::Unavailable),
+                };
+                let Ok(manifest) = manifest.inspect_err(|code| unscanned_count += u64::from(code.is_retryable()))
+                else {
+                    continue;
+                };
                 for chunk in Chunk::iterate_held(submission, &manifest, &held_stripes) {
                     let (blob, length) = (chunk.get_blob(), u64::from(chunk.get_info().length));
                     match self.store.contains(&blob.get_key()) {
@@ -198,6 +218,7 @@ impl Shard {
                         false => absent_chunks.push((blob, length)),
                     }
                 }
+                state.incomplete_manifests.extend((!absent_chunks.is_empty()).then_some((submission, manifest)));
             }
             let Some(round) = round else {
                 inventory.expected_bytes += absent_chunks.iter().map(|(_, length)| length).sum::<u64>();
@@ -219,10 +240,13 @@ impl Shard {
         let missing_ids: BTreeSet<_> = missing_blobs.iter().map(|missing| missing.blob).collect();
         state.failure_counts.retain(|blob, _| missing_ids.contains(blob));
         let incomplete_stripes: BTreeSet<StripeIndex> = missing_ids.iter().map(|blob| blob.stripe).collect();
-        inventory.completed_moves =
-            incoming_moves.into_iter().filter(|(stripe, _)| !incomplete_stripes.contains(stripe)).collect();
+        inventory.completed_moves = incoming_moves
+            .into_iter()
+            .filter(|(stripe, _)| unscanned_count == 0 && !incomplete_stripes.contains(stripe))
+            .collect();
+        // A submission whose manifest is not loaded yet counts as one missing blob.
         inventory.missing_blob_count =
-            missing_blobs.iter().filter(|missing| !self.is_being_computed(missing)).count() as u64;
+            unscanned_count + missing_blobs.iter().filter(|missing| !self.is_being_computed(missing)).count() as u64;
         inventory.lost_chunks = missing_blobs
             .iter()
             .filter(|missing| missing.is_urgent && state.failure_counts.contains_key(&missing.blob))

@@ -28,16 +28,21 @@ pub(crate) struct RoundPlan {
 
 impl Shard {
     /// Returns `None` if `round` has been released or is a revert. The open round includes the pending submissions.
-    pub(crate) fn plan_round(&self, round: Version) -> Option<RoundPlan> {
-        let (layout, policy, held_stripes, manifests) = self.ledger.read(|ledger| {
+    pub(crate) async fn plan_round(&self, round: Version) -> Option<RoundPlan> {
+        let (layout, policy, held_stripes, mut manifests, archived_ids) = self.ledger.read(|ledger| {
             let policy = ledger.get_round(round)?.policy;
             let manifests: Vec<_> = ledger
                 .iterate_submissions()
                 .filter(|(_, record)| record.round.unwrap_or(ledger.get_open_round()) == round)
                 .map(|(submission, record)| (*submission, record.manifest.clone()))
                 .collect();
-            Some((get_layout(ledger), policy, HeldStripes::new(ledger, self.node_id), manifests))
+            let archived = ledger.iterate_archived_submissions().filter(|(_, archived_round)| *archived_round == round);
+            let archived_ids: Vec<_> = archived.map(|(submission, _)| submission).collect();
+            Some((get_layout(ledger), policy, HeldStripes::new(ledger, self.node_id), manifests, archived_ids))
         })?;
+        for submission in archived_ids {
+            manifests.push((submission, self.ledger.load_manifest(submission).await.ok()?));
+        }
         let mut targets = BTreeMap::<_, ChunkSet>::new();
         let feature_level = self.ledger.read(|ledger| Some(ledger.get_round(round)?.feature_level))?;
         let counts = manifests.iter().map(|(_, manifest)| (manifest.site.as_str(), &manifest.tokens));
@@ -58,7 +63,7 @@ impl Shard {
                 self.sums.begin_round(SumRound { round, policy });
             }
             if self.sums.take_catch_up_request()
-                && let Some(mut plan) = self.plan_round(round)
+                && let Some(mut plan) = self.plan_round(round).await
             {
                 for stripe in self.sums.list_stripes() {
                     plan.targets.entry(stripe).or_default();

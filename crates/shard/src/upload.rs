@@ -97,7 +97,7 @@ impl Shard {
 
     /// Returns a stored chunk, from whichever replica has it.
     pub async fn read_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Bytes, ApiError> {
-        self.blobs.load_chunk(&self.find_chunk(submission, stripe)?).await
+        self.blobs.load_chunk(&Chunk::find(submission, self.ledger.load_manifest(submission).await?, stripe)?).await
     }
 
     fn find_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Chunk, ApiError> {

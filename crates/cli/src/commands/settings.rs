@@ -47,6 +47,9 @@ pub struct SettingsOptions {
     /// How many published rounds keep their chunks for audits
     #[arg(long, value_name = "ROUNDS")]
     retained_rounds: Option<u64>,
+    /// How far back a thinning series of old versions reaches; 0s keeps none, nor version 0
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    version_history: Option<Duration>,
     /// The largest token count that a submission may claim for one expert
     #[arg(long, value_name = "TOKENS")]
     max_token_count: Option<u32>,
@@ -89,6 +92,7 @@ impl SettingsOptions {
             },
             max_staleness: self.max_staleness.unwrap_or(current.max_staleness),
             retained_rounds: self.retained_rounds.unwrap_or(current.retained_rounds),
+            version_history: self.version_history.or(current.version_history),
             max_token_count: self.max_token_count.unwrap_or(current.max_token_count),
             outlier_count_factor: self.outlier_count_factor.or(current.outlier_count_factor),
             outlier_rms_factor: self.outlier_rms_factor.or(current.outlier_rms_factor),

@@ -148,12 +148,12 @@ async fn load_round_record(context: &NodeContext, round: Version) -> Result<Roun
     record.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("there is no round {round}")))
 }
 
-async fn find_manifest(context: &NodeContext, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+async fn check_retained(context: &NodeContext, id: SubmissionId) -> Result<(), ApiError> {
     let create_error =
         || ApiError::new(ErrorCode::Released, format!("submission {id} is unknown, or its chunks have been released"));
     context
         .ledger
-        .read_or_catch_up(|ledger| Ok(ledger.get_submission(&id).ok_or_else(create_error)?.manifest.clone()))
+        .read_or_catch_up(|ledger| ledger.is_submission_retained(&id).then_some(()).ok_or_else(create_error))
         .await
 }
 
@@ -164,7 +164,8 @@ pub(super) async fn get_manifest(
     State(context): State<NodeContext>,
     Path(id): Path<SubmissionId>,
 ) -> HttpResult<Json<Arc<Manifest>>> {
-    Ok(Json(find_manifest(&context, id).await?))
+    check_retained(&context, id).await?;
+    Ok(Json(moefed_shard::LedgerView::load_manifest(&*context.ledger, id).await?))
 }
 
 /// Download a stored chunk
@@ -177,7 +178,7 @@ pub(super) async fn download_chunk(
     State(context): State<NodeContext>,
     Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
 ) -> HttpResult<Bytes> {
-    find_manifest(&context, id).await?;
+    check_retained(&context, id).await?;
     let read = || context.shard.read_chunk(id, stripe);
     Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

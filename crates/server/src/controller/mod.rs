@@ -7,6 +7,7 @@ mod disk_space;
 mod heartbeats;
 mod holds;
 mod leadership;
+mod manifests;
 mod membership;
 mod rounds;
 
@@ -34,6 +35,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
     });
+    spawn_essential(controller.clone().run_manifest_archival());
     spawn_essential(controller.clone().run_heartbeats());
     spawn_essential(controller.clone().run_leadership());
     spawn_essential(controller.clone().run_disk_space());

@@ -41,6 +41,10 @@ impl LedgerView for SharedLedger {
         self.applied.subscribe()
     }
 
+    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+        Ok(None)
+    }
+
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {
         Ok(*self.applied.borrow())
     }
@@ -60,6 +64,10 @@ impl LedgerView for OutdatedLedger {
 
     fn subscribe_applied(&self) -> watch::Receiver<u64> {
         self.state.subscribe_applied()
+    }
+
+    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+        Ok(None)
     }
 
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {

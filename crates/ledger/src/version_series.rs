@@ -1,0 +1,46 @@
+//! The thinning series of old versions, to which an operator can still revert after their rounds are released.
+//!
+//! A version whose number is a multiple of `2^k` stays for `2^(k + 2)` rounds. That keeps two versions for each doubling
+//! of the age, and before any version one that is less than twice as old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use moefed_protocol::Version;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VersionSeries {
+    /// The sum of the published rounds' durations. Neither a pause nor a jump of a node's clock advances it.
+    training_ms: u64,
+    /// Each version, with the value of `training_ms` at its publication.
+    versions: BTreeMap<Version, u64>,
+}
+
+impl VersionSeries {
+    pub fn contains_version(&self, version: Version) -> bool {
+        self.versions.contains_key(&version)
+    }
+
+    pub fn remove_version(&mut self, version: Version) {
+        self.versions.remove(&version);
+    }
+
+    /// Adds the version that a round of `round_ms` has replaced.
+    pub fn add_version(&mut self, version: Version, round_ms: u64) {
+        self.versions.insert(version, self.training_ms);
+        self.training_ms = self.training_ms.saturating_add(round_ms);
+    }
+
+    /// Of the versions that are at least `history` old, only the newest and version 0 remain.
+    pub fn thin_versions(&mut self, latest_version: Version, history: Duration) {
+        let is_expired = |published_at_ms: u64| u128::from(self.training_ms - published_at_ms) >= history.as_millis();
+        let newest_expired = self.versions.iter().rfind(|(_, published_at_ms)| is_expired(**published_at_ms));
+        let oldest_version = newest_expired.map_or(Version(0), |(version, _)| *version);
+        self.versions.retain(|version, _| {
+            let is_recent = || ((latest_version.0 - version.0) / 4) >> version.0.trailing_zeros() == 0;
+            let is_endpoint = [Version(0), oldest_version].contains(version);
+            !history.is_zero() && (is_endpoint || (*version > oldest_version && is_recent()))
+        });
+    }
+}
