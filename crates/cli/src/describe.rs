@@ -48,7 +48,7 @@ pub fn format_receipts(receipts: &[Receipt]) -> String {
     format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], rows)
 }
 
-pub fn list_settings(settings: &Settings) -> [[String; 2]; 10] {
+pub fn list_settings(settings: &Settings) -> [[String; 2]; 11] {
     let format_factor =
         |factor: Option<f64>| factor.filter(|factor| *factor > 0.0).map_or("off".into(), |factor| factor.to_string());
     [
@@ -57,6 +57,7 @@ pub fn list_settings(settings: &Settings) -> [[String; 2]; 10] {
         ("site_token_cap", settings.policy.site_token_cap.map_or("off".into(), |cap| cap.to_string())),
         ("max_staleness", settings.max_staleness.to_string()),
         ("retained_rounds", settings.retained_rounds.to_string()),
+        ("version_history", format_optional(settings.version_history.map(humantime::format_duration))),
         ("max_token_count", settings.max_token_count.to_string()),
         ("outlier_count_factor", format_factor(settings.outlier_count_factor)),
         ("outlier_rms_factor", format_factor(settings.outlier_rms_factor)),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use moefed_ledger::Ledger;
 use moefed_platform::{OsFileSystem, Transport, TransportError};
 use moefed_protocol::config::NodeResources;
-use moefed_protocol::{ApiError, NodeId};
+use moefed_protocol::{ApiError, Manifest, NodeId, SubmissionId};
 use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreOptions};
 use tokio::sync::watch;
@@ -26,6 +26,10 @@ impl LedgerView for AbsentCluster {
 
     fn subscribe_applied(&self) -> watch::Receiver<u64> {
         self.0.subscribe()
+    }
+
+    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+        Ok(None)
     }
 
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError> {

@@ -29,6 +29,7 @@ pub struct NumberList {
 pub enum Command {
     SetMembers { version: u64, members: Vec<Member> },
     Add { value: u64, padding: Bytes },
+    UpdateArchive { added: Vec<u64>, deleted: Vec<u64> },
 }
 
 impl StateMachine for NumberList {
@@ -42,6 +43,11 @@ impl StateMachine for NumberList {
                     (self.membership_version, self.members) = (version, members);
                 }
                 self.membership_version
+            }
+            Command::UpdateArchive { added, deleted } => {
+                archive.extend(added.into_iter().map(|value| (value.to_string(), create_archive_value(value))));
+                archive.extend(deleted.into_iter().map(|value| (value.to_string(), Vec::new())));
+                log_index
             }
             Command::Add { value, .. } => *self.indexes.entry(value).or_insert_with(|| {
                 if value.is_multiple_of(ARCHIVE_STRIDE) {

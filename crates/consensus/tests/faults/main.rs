@@ -2,6 +2,7 @@
 //!
 //! `CONSENSUS_SEEDS=first..end` replaces the seeds of every test, and `RUST_LOG` prints the nodes' logs.
 
+mod archive;
 mod cluster;
 mod fuzz;
 mod leadership;

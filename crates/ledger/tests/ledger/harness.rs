@@ -101,7 +101,11 @@ impl Harness {
         let _ = repeated_ledger.apply(command.clone(), &mut records);
         assert!(repeated_ledger == self.ledger, "{command:?} is not idempotent");
         for (key, value) in records {
-            assert!(self.archive.insert(key.clone(), value).is_none(), "archive record {key} was written twice");
+            if value.is_empty() {
+                assert!(self.archive.remove(&key).is_some(), "the deleted archive record {key} does not exist");
+            } else {
+                assert!(self.archive.insert(key.clone(), value).is_none(), "archive record {key} was written twice");
+            }
         }
         decode_message(&encode_message(&response)).unwrap()
     }

@@ -7,5 +7,6 @@ mod outliers;
 mod placement;
 mod properties;
 mod recorded_logs;
+mod retention;
 mod rounds;
 mod verdicts;

@@ -123,6 +123,7 @@ fn published_version_never_changes() {
 #[test]
 fn retention_keeps_the_last_rounds_and_pinned_versions() {
     let mut harness = Harness::new();
+    harness.update_settings(|settings| settings.version_history = Some(Duration::ZERO));
     harness.run_rounds(1);
     harness.execute(AdminAction::PinVersion { version: Version(1) }).unwrap();
     harness.run_rounds(9);
@@ -138,6 +139,7 @@ fn retention_keeps_the_last_rounds_and_pinned_versions() {
 #[test]
 fn state_size_levels_off_over_hundreds_of_rounds() {
     let mut harness = Harness::new();
+    harness.update_settings(|settings| settings.version_history = Some(Duration::from_millis(8 * PERIOD_MS)));
     let mut sizes = Vec::new();
     for round in 1..=400 {
         harness.begin_pending(0, round - 1);
