@@ -8,16 +8,17 @@ mod admin;
 mod connection;
 mod error;
 mod options;
+mod receipts;
 mod site;
 mod stripe_io;
 mod weights;
 
-pub use admin::{Admin, AuditReport, BackupDirectory, ClusterSpec, ExpertShares, OperatorHistory, SiteShare};
+pub use admin::{Admin, AuditReport, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, OperatorHistory, SiteShare};
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use site::{
-    AddressCheck, CheckReport, CheckStage, LinkCheck, LinkRates, PreparedSubmission, Site, SubmissionInput,
-    SyncOutcome, check_site, load_site_config, read_receipts,
+    AddressCheck, CheckReport, CheckStage, LinkCheck, LinkRates, PreparedSubmission, RETAINED_BASE_COUNT, Site,
+    SubmissionInput, SyncOutcome, check_site, fetch_receipts, load_site_config, read_receipts,
 };
 pub use stripe_io::{StripeSink, StripeSource};
 pub use weights::list_model_stripes;

@@ -117,6 +117,10 @@ impl<M: StateMachine> Consensus<M> {
         self.node.storage.state.get_archive_hash(key).map(|hash| hash.0)
     }
 
+    pub fn list_lost_archive_keys(&self) -> Vec<Arc<str>> {
+        self.node.storage.archive.list_lost_keys()
+    }
+
     /// Stores `value` if it is that of a record which this node lacks. The other nodes then fetch it from here.
     pub async fn repair_archive_record(&self, value: Bytes) {
         self.node.storage.archive.supply_values(vec![(RecordHash::compute(&value), value)]);

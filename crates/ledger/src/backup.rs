@@ -1,7 +1,9 @@
 //! A backup of the ledger, and the import of its archive into a restored cluster.
 
-use moefed_protocol::backup::Backup;
+use bytes::Bytes;
+use moefed_protocol::backup::{Backup, LOST_RECORD};
 use moefed_protocol::{ApiError, Receipt, RefusalReason, Version};
+use moefed_record::RecordError;
 
 use crate::archive::{
     ArchiveRecords, SiteHistories, decode_value, encode_value, format_action_key, format_history_key, format_round_key,
@@ -54,31 +56,37 @@ impl Ledger {
         histories.map(|(site, history)| (site.clone(), history.clone())).collect()
     }
 
-    /// Does nothing if the record has been imported, or the backup does not list it.
-    pub(crate) fn import_archive_record(
+    /// Skips a record that has been imported, or that the backup does not list.
+    pub(crate) fn import_archive_records(
         &mut self,
-        key: String,
-        value: &[u8],
+        mut records: Vec<(String, Bytes)>,
         archive: &mut ArchiveRecords,
     ) -> Response {
         let Some((_, backup_version)) = self.restores.last_key_value() else {
             return Err(create_conflict("the cluster was not restored from a backup"));
         };
-        if self.missing_archive_keys.contains(&key) {
-            let create_error = |error| ApiError::invalid_input(format!("archive record {key}: {error}"));
-            let value = if parse_history_key(&key).is_some() {
-                let mut histories: SiteHistories = decode_value(value).map_err(create_error)?;
-                histories.values_mut().for_each(|history| history.discard_rounds_after(*backup_version));
-                encode_value(&histories)
-            } else {
-                decode_value::<serde::de::IgnoredAny>(value).map_err(create_error)?;
-                value.to_vec()
-            };
-            self.missing_archive_keys.remove(&key);
-            archive.push((key, value));
-        }
+        records.retain(|(key, _)| self.missing_archive_keys.contains(key));
+        let records = records.into_iter().map(|(key, value)| match convert_record(&key, &value, *backup_version) {
+            Ok(value) => Ok((key, value)),
+            Err(error) => Err(ApiError::invalid_input(format!("archive record {key}: {error}"))),
+        });
+        let records = records.collect::<Result<ArchiveRecords, _>>()?;
+        archive.extend(records.into_iter().filter(|(key, _)| self.missing_archive_keys.remove(key)));
         Ok(Outcome::Applied)
     }
+}
+
+/// Returns the value that a cluster restored to `backup_version` stores for a record of the backup.
+fn convert_record(key: &str, value: &[u8], backup_version: Version) -> Result<Vec<u8>, RecordError> {
+    if value == LOST_RECORD {
+        return Ok(value.to_vec());
+    }
+    if parse_history_key(key).is_none() {
+        return decode_value::<serde::de::IgnoredAny>(value).map(|_| value.to_vec());
+    }
+    let mut histories: SiteHistories = decode_value(value)?;
+    histories.values_mut().for_each(|history| history.discard_rounds_after(backup_version));
+    Ok(encode_value(&histories))
 }
 
 impl BaseHistory {

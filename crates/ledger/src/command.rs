@@ -30,6 +30,7 @@ pub enum Operation {
         key: String,
         value: Bytes,
     },
+    ImportArchiveRecords(Vec<(String, Bytes)>),
     /// Ends the import of the model and starts the first round.
     OpenCluster,
     /// The form of `RegisterSubmission` at feature level 1, for which each node computes the id.
@@ -128,7 +129,7 @@ impl Operation {
             | Self::SetNodeFailed { .. }
             | Self::ApplyMovePlan(_)
             | Self::CompleteMoves(_) => FeatureLevel::V1,
-            Self::ReleaseVersion { .. } | Self::ArchiveManifests(_) => FeatureLevel::V2,
+            Self::ReleaseVersion { .. } | Self::ArchiveManifests(_) | Self::ImportArchiveRecords(_) => FeatureLevel::V2,
             // This entry stops a node that lacks the new level, which is its purpose.
             Self::RaiseFeatureLevel { .. } => FeatureLevel::V1,
             Self::Initialize { .. } | Self::RegisterSubmission { .. } => FeatureLevel::V2,
@@ -142,6 +143,7 @@ impl Operation {
                 | Self::CreateCluster(_)
                 | Self::RestoreCluster(_)
                 | Self::ImportArchiveRecord { .. }
+                | Self::ImportArchiveRecords(_)
                 | Self::OpenCluster
         )
     }

@@ -34,6 +34,8 @@ pub trait FileSystem: Send + Sync {
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Gives the file `source` the further name `destination`, which must not exist.
+    fn create_hard_link(&self, source: &Path, destination: &Path) -> io::Result<()>;
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Removes `path` with everything below it.
     fn remove_directory(&self, path: &Path) -> io::Result<()>;

@@ -98,6 +98,10 @@ impl FileSystem for OsFileSystem {
         fs::rename(source, destination)
     }
 
+    fn create_hard_link(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::hard_link(source, destination)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::layout::LayoutSpec;
-use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Receipt, Settings, Version};
 
 /// The name of the first operator's account.
 pub const OPERATOR_NAME: &str = "operator";
@@ -180,4 +180,19 @@ pub struct ActionRecord {
     pub action: AdminAction,
     /// The version that a close or a revert publishes.
     pub version: Option<Version>,
+}
+
+/// The receipts for the highest base versions of a range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReceiptPage {
+    pub receipts: Vec<Receipt>,
+    /// The `to_version` of the request for the rest of the range; absent on the last page.
+    pub next_to_version: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum ReceiptList {
+    Unpaged(Vec<Receipt>),
+    Page(ReceiptPage),
 }

@@ -4,8 +4,10 @@
 //! |---|---|---|
 //! | `GET /v1/backup` | operator | [`Backup`] |
 //! | `GET /v1/archive/{key}` | operator | the encoded record |
+//! | `POST /v1/archive` with a list of [`RecordQuery`] | operator | a page of encoded records |
 //! | `POST /v1/cluster/restore` with a [`Restore`] | bootstrap token | [`RestoreOutcome`]; idempotent |
 //! | `PUT /v1/archive/{key}` with the encoded record | operator | 204; only until the restored cluster opens |
+//! | `PUT /v1/archive` with a page of keys and encoded records | operator | the same |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +17,16 @@ use utoipa::ToSchema;
 use crate::admin::{Account, ActionRecord};
 use crate::layout::LayoutSpec;
 use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
+
+/// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
+pub const LOST_RECORD: &[u8] = b"lost";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordQuery {
+    pub key: String,
+    /// The value is not sent if it has this hash.
+    pub known_hash: Option<Hash>,
+}
 
 /// The ledger as of its latest published version. Submissions of later rounds are not part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -158,6 +158,13 @@ pub enum RefusalReason {
     Outlier,
 }
 
+impl Receipt {
+    /// Omits a reason that a client at `level` cannot parse.
+    pub fn restrict_to(self, level: FeatureLevel) -> Self {
+        Self { reason: self.reason.filter(|reason| reason.get_required_level() <= level), ..self }
+    }
+}
+
 impl RefusalReason {
     /// Returns the lowest level whose clients can parse this reason.
     pub fn get_required_level(self) -> FeatureLevel {

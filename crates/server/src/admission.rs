@@ -48,6 +48,8 @@ pub(crate) struct Admission {
     /// Reads of the round, versions, placement and layout.
     pub metadata_requests: RateLimiter,
     pub connection_limit: ConnectionLimit,
+    /// Pages of receipts, each of which reads hundreds of archive records.
+    pub receipt_requests: RateLimiter,
     /// When this node last refused a submission for lack of disk space.
     pub last_disk_refusal: Mutex<Option<Instant>>,
 }
@@ -76,6 +78,7 @@ impl Admission {
             connection_limit: ConnectionLimit::default(),
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
+            receipt_requests: RateLimiter::new("receipt", 2, 10),
             last_disk_refusal: Mutex::default(),
         }
     }

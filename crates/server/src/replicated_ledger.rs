@@ -10,6 +10,7 @@ use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
 use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key, format_manifest_key};
 use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
+use moefed_protocol::backup::LOST_RECORD;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, SubmissionId, Version};
 use moefed_shard::LedgerView;
 use parking_lot::Mutex;
@@ -220,6 +221,9 @@ impl ReplicatedLedger {
 
     pub async fn read_archive<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
         let encoded = self.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
+        if encoded.as_deref() == Some(LOST_RECORD) {
+            return Err(convert_consensus_error(ConsensusError::RecordLost(key.to_owned())));
+        }
         let value = encoded.map(|encoded| decode_value(&encoded)).transpose();
         value.map_err(|error| ApiError::unavailable(format!("cannot read archive record {key}: {error}")))
     }

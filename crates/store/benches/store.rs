@@ -32,6 +32,7 @@ impl FileSystem for BufferedFileSystem {
         list_directory(path: &Path) -> Vec<String>;
         sync_directory(path: &Path) -> ();
         rename(source: &Path, destination: &Path) -> ();
+        create_hard_link(source: &Path, destination: &Path) -> ();
         remove_file(path: &Path) -> ();
         remove_directory(path: &Path) -> ();
         get_available_bytes(path: &Path) -> u64;

@@ -1,16 +1,19 @@
 //! `moefed backup`.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use moefed_client::BackupDirectory;
+use moefed_client::{Admin, BackupDirectory, BackupOutcome};
 use moefed_platform::OsFileSystem;
 use serde_json::json;
 
 use super::restore::RestoreCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
+use crate::describe::{format_bytes, format_list};
 use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
@@ -21,6 +24,19 @@ pub enum BackupCommand {
         #[command(flatten)]
         admin: AdminOptions,
         /// A new or empty directory
+        directory: PathBuf,
+        /// The backup whose unchanged contents are shared through hard links [default: the newest one beside DIRECTORY]
+        #[arg(long, value_name = "DIRECTORY")]
+        previous: Option<PathBuf>,
+        /// Download everything, and share no file with another backup
+        #[arg(long, conflicts_with = "previous")]
+        full: bool,
+    },
+    /// Copy the receipts and records that every node has lost from a backup to the running cluster
+    #[command(after_help = "Example:\n  moefed backup repair backups/2027-01-06 --config admin.toml")]
+    Repair {
+        #[command(flatten)]
+        admin: AdminOptions,
         directory: PathBuf,
     },
     /// Check every byte of a backup against its hashes, without a cluster
@@ -35,17 +51,25 @@ impl BackupCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let file_system = Arc::new(OsFileSystem);
         match self {
-            Self::Create { admin, directory } => {
-                print_contents(
-                    context,
-                    &admin.connect(context)?.create_backup(&directory, file_system).await?,
-                    "Saved",
-                )?;
+            Self::Create { admin, directory, previous, full } => {
+                let client = admin.connect(context)?;
+                let previous = match previous {
+                    Some(path) => Some(BackupDirectory::open(&path, file_system.clone()).await?),
+                    None if full => None,
+                    None => find_previous_backup(&directory, client.get_cluster_id()).await,
+                };
+                let BackupOutcome { backup, added_bytes } =
+                    client.create_incremental_backup(&directory, file_system, previous.as_ref()).await?;
+                print_contents(context, &backup, Some(added_bytes))?;
+            }
+            Self::Repair { admin, directory } => {
+                let backup = BackupDirectory::open(&directory, file_system).await?;
+                return repair_records(context, &admin.connect(context)?, &backup).await;
             }
             Self::Verify { directory } => {
                 let backup = BackupDirectory::open(&directory, file_system).await?;
                 backup.verify_contents().await?;
-                print_contents(context, &backup, "Verified")?;
+                print_contents(context, &backup, None)?;
             }
             Self::Restore(command) => command.run(context).await?,
         }
@@ -53,22 +77,62 @@ impl BackupCommand {
     }
 }
 
-fn print_contents(context: &Context, backup: &BackupDirectory, verb: &str) -> Result<()> {
-    let ledger = backup.get_ledger();
+/// Returns the newest backup of the cluster beside `directory`. Another user's is skipped, because records are appended
+/// to its archive.
+async fn find_previous_backup(directory: &Path, cluster_id: &str) -> Option<BackupDirectory> {
+    let siblings = std::fs::read_dir(std::path::absolute(directory).ok()?.parent()?).ok()?;
+    let candidates = siblings.flatten().filter_map(|entry| {
+        entry.metadata().ok().filter(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())?;
+        Some((entry.path().join("index").metadata().ok()?.modified().ok()?, entry.path()))
+    });
+    for (_, path) in BTreeSet::from_iter(candidates).into_iter().rev() {
+        if let Ok(backup) = BackupDirectory::open(&path, Arc::new(OsFileSystem)).await
+            && backup.get_ledger().cluster_id == cluster_id
+        {
+            return Some(backup);
+        }
+    }
+    None
+}
+
+async fn repair_records(context: &Context, client: &Admin, backup: &BackupDirectory) -> Result<ExitStatus> {
+    let lost_keys = client.list_lost_records().await?;
+    client.repair_records(backup, &lost_keys).await?;
+    // The next request may reach another node, which fetches the records from the repaired one within a second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let remaining_keys = client.list_lost_records().await?;
+    let repaired_count = lost_keys.difference(&remaining_keys).count();
+    context.print_result(&json!({"repaired_count": repaired_count, "lost_records": remaining_keys}), || {
+        format!("Repaired {repaired_count} records. Still lost: {}.", format_list(&remaining_keys))
+    })?;
+    Ok(if remaining_keys.is_empty() { ExitStatus::Success } else { ExitStatus::Failure })
+}
+
+/// `added_bytes` is absent for a backup that was verified, not created.
+fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Option<u64>) -> Result<()> {
+    let (ledger, lost_keys) = (backup.get_ledger(), backup.list_lost_records());
     let contents = json!({
         "cluster_id": ledger.cluster_id,
         "created_at_ms": ledger.created_at_ms,
         "version": ledger.version,
         "pinned_versions": ledger.pinned_versions,
+        "lost_records": lost_keys,
     });
+    if let Some(added_bytes) = added_bytes {
+        eprintln!("Downloaded {} of new weights and records.", format_bytes(added_bytes));
+    }
+    if !lost_keys.is_empty() {
+        eprintln!("warning: the backup lacks records that every node had lost: {}", format_list(&lost_keys));
+    }
     context.print_result(&contents, || {
         format!(
-            "{verb} version {} of cluster {}, with {} pinned versions, {} accounts and {} records.",
+            "{} version {} of cluster {}, with {} pinned versions, {} accounts and {} records.",
+            if added_bytes.is_some() { "Saved" } else { "Verified" },
             ledger.version,
             ledger.cluster_id,
             ledger.pinned_versions.len(),
             ledger.accounts.len(),
-            ledger.archive_keys.len()
+            ledger.archive_keys.len() - lost_keys.len()
         )
     })?;
     Ok(())

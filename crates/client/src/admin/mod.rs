@@ -23,11 +23,12 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub use self::audit::{AuditReport, ExpertShares, SiteShare};
-pub use self::backup::BackupDirectory;
+pub use self::backup::{BackupDirectory, BackupOutcome};
 pub use self::model::ClusterSpec;
 pub use self::restore::OperatorHistory;
-use crate::connection::{Connection, Request, build_path, create_transport, parse_json};
 use crate::{ClientError, ClientOptions, Event, Result};
+use crate::connection::{Connection, Request, create_transport, parse_json};
+use crate::receipts::fetch_receipt_pages;
 
 #[derive(Clone)]
 pub struct Admin {
@@ -60,6 +61,10 @@ impl Admin {
 
     fn get_operator(&self) -> Result<&Arc<Connection>> {
         require_token(self.operator.as_ref(), "operator_token")
+    }
+
+    pub fn get_cluster_id(&self) -> &str {
+        &self.reader.cluster_id
     }
 
     pub async fn get_layout(&self) -> Result<Arc<ModelLayout>> {
@@ -154,7 +159,14 @@ impl Admin {
     }
 
     pub async fn list_actions(&self) -> Result<Vec<ActionRecord>> {
-        self.reader.request_json(Request::get("/v1/actions".into())).await
+        let mut records = Vec::new();
+        loop {
+            let request = Request::get(format!("/v1/actions?first_index={}", records.len()));
+            match self.reader.request_json::<Vec<ActionRecord>>(request).await? {
+                page if page.is_empty() => return Ok(records),
+                page => records.extend(page),
+            }
+        }
     }
 
     pub async fn list_accounts(&self) -> Result<Vec<AccountInfo>> {
@@ -169,11 +181,7 @@ impl Admin {
         to_version: Option<Version>,
     ) -> Result<Vec<Receipt>> {
         validate_name("site", site)?;
-        let parameters = [
-            from_version.map(|version| format!("from_version={version}")),
-            to_version.map(|version| format!("to_version={version}")),
-        ];
-        self.reader.request_json(Request::get(build_path(&format!("/v1/sites/{site}/receipts"), parameters))).await
+        fetch_receipt_pages(&self.reader, &format!("/v1/sites/{site}/receipts"), from_version, to_version).await
     }
 
     pub async fn get_round_record(&self, round: Version) -> Result<RoundRecord> {

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use moefed_platform::process::run_blocking;
-use moefed_protocol::ErrorCode;
 use moefed_protocol::api::{RoundInfo, SubmissionState};
+use moefed_protocol::{ErrorCode, Receipt, Version};
 
 use super::Site;
 use super::spool::SpooledSubmission;
@@ -101,7 +101,24 @@ impl Site {
 
     pub(super) async fn remove_spooled(&self, submission: &Arc<SpooledSubmission>) {
         submission.wait_until_complete().await;
-        let (spool, submission) = (self.spool.clone(), submission.clone());
-        run_blocking(move || spool.remove_submission(&submission)).await;
+        let (site, submission) = (self.clone(), submission.clone());
+        run_blocking(move || {
+            site.spool.remove_submission(&submission);
+            let spooled_bases = site.spool.list_submissions().into_iter().map(|other| other.entry.key.base_version);
+            let end_version = spooled_bases.fold(site.get_high_water_mark(), Version::min);
+            if let Err(error) = site.directory.prune_submissions(end_version) {
+                tracing::warn!(%error, "cannot prune the records of old submissions");
+            }
+        })
+        .await;
+    }
+
+    /// Returns the original receipt if `receipt` refuses `submission` as a duplicate of an earlier one of the same input.
+    pub(super) async fn resolve_duplicate(&self, submission: &SpooledSubmission, receipt: Receipt) -> Receipt {
+        let Some(original) = receipt.original.as_deref() else { return receipt };
+        let (directory, key, id) = (self.directory.clone(), submission.entry.key, original.submission_id);
+        let is_same_input = submission.entry.record.replaced_ids.contains(&id)
+            || run_blocking(move || directory.has_fingerprint(key, id)).await;
+        if is_same_input { original.clone() } else { receipt }
     }
 }

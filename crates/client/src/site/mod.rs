@@ -2,7 +2,7 @@
 //!
 //! A download goes through [`sync`] into the [`cache`]. Deltas go through [`prepare`] into the [`spool`], and from
 //! there through [`upload`] to the cluster; [`early_upload`] and [`backfill`] overlap the last two for a large input.
-//! [`submissions`] remembers each input's id and receipt for good.
+//! [`submissions`] remembers each input's id and receipt.
 
 mod backfill;
 mod cache;
@@ -39,7 +39,7 @@ pub use self::check::{AddressCheck, CheckReport, CheckStage, LinkCheck, check_si
 pub use self::prepare::{PreparedSubmission, SubmissionInput};
 use self::spool::Spool;
 use self::state_directory::{Durability, StateDirectory};
-pub use self::submissions::read_receipts;
+pub use self::submissions::{RETAINED_BASE_COUNT, fetch_receipts, read_receipts};
 pub use self::sync::SyncOutcome;
 use crate::connection::{Connection, Direction, Request, create_transport};
 use crate::{ClientError, ClientOptions, Result};
@@ -271,7 +271,7 @@ impl Site {
         }
     }
 
-    /// Returns the receipts that this site has received, by base version.
+    /// Returns the receipts that this site has received for its recent bases, by base version.
     pub async fn list_receipts(&self) -> Result<Vec<Receipt>> {
         let directory = self.directory.clone();
         run_blocking(move || directory.list_receipts()).await

@@ -1,19 +1,35 @@
-//! The permanent record of a site's submissions: which id each input got, and its receipt.
+//! The record of a site's submissions: which id each input got, and its receipt.
 //!
 //! The id is durable before the commit is sent, so the same input is never counted under a second id. A receipt is
 //! synced only when its spool is removed: until then, a lost one is fetched again.
+//!
+//! The records of old bases are deleted. A fingerprint of each one's counted input stays in a table of bounded size, by
+//! which a repetition of that input recognizes the original receipt in the cluster's `duplicate` refusal.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use moefed_platform::FileSystem;
+use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::{Hash, Receipt, SubmissionId, Version};
+use moefed_protocol::{Hash, Receipt, SubmissionId, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
 use super::state_directory::{Durability, StateDirectory};
-use crate::Result;
+use crate::connection::{Connection, create_transport};
+use crate::receipts::fetch_receipt_pages;
+use crate::{ClientOptions, Result};
 
 const SUBMISSIONS_DIRECTORY: &str = "submissions";
+/// One day of 15-minute rounds. At least this many bases keep their records.
+pub const RETAINED_BASE_COUNT: usize = 96;
+/// The bases that are pruned together: enough to share one fsync, and few enough not to delay a round.
+const PRUNED_BASE_COUNTS: RangeInclusive<usize> = 16..=512;
+/// Format 1: the fingerprint for base `b` is in slot `b % FINGERPRINT_SLOT_COUNT`.
+const FINGERPRINTS_FILE: &str = "fingerprints-1";
+/// Seven years of 15-minute rounds, in 2 MiB.
+const FINGERPRINT_SLOT_COUNT: u64 = 1 << 18;
+
+type Fingerprint = [u8; 8];
 
 /// Identifies the input of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +42,14 @@ pub(super) struct InputKey {
 impl InputKey {
     fn get_file_name(&self, extension: &str) -> String {
         format!("{}/{}.{extension}", get_base_directory(self.base_version), self.input_hash)
+    }
+
+    fn compute_fingerprint(&self, id: SubmissionId) -> Fingerprint {
+        *Hash::compute(&[self.input_hash.0, id.0.0].concat()).0.first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn get_fingerprint_offset(&self) -> u64 {
+        self.base_version.0 % FINGERPRINT_SLOT_COUNT * size_of::<Fingerprint>() as u64
     }
 }
 
@@ -68,17 +92,74 @@ impl StateDirectory {
         self.write_record(&key.get_file_name("receipt"), receipt, durability)
     }
 
+    /// Returns the base versions that have records, in ascending order.
+    fn list_bases(&self) -> Result<Vec<Version>> {
+        let names = self.list_directory(SUBMISSIONS_DIRECTORY)?;
+        let mut base_versions: Vec<Version> = names.iter().filter_map(|name| name.parse().ok()).collect();
+        base_versions.sort_unstable();
+        Ok(base_versions)
+    }
+
+    /// Returns the inputs for `base_version` that have a file whose name ends in `suffix`.
+    fn list_keys(&self, base_version: Version, suffix: &str) -> Result<Vec<InputKey>> {
+        let names = self.list_directory(&get_base_directory(base_version))?;
+        let input_hashes = names.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok());
+        Ok(input_hashes.map(|input_hash| InputKey { base_version, input_hash }).collect())
+    }
+
     pub(super) fn list_receipts(&self) -> Result<Vec<Receipt>> {
-        let mut receipts: Vec<Receipt> = Vec::new();
-        for base_version in self.list_directory(SUBMISSIONS_DIRECTORY)?.iter().filter_map(|name| name.parse().ok()) {
-            let base_directory = get_base_directory(base_version);
-            for name in self.list_directory(&base_directory)?.iter().filter(|name| name.ends_with(".receipt")) {
-                receipts.extend(self.read_record(&format!("{base_directory}/{name}"))?);
+        let mut receipts = Vec::new();
+        for base_version in self.list_bases()? {
+            for key in self.list_keys(base_version, ".receipt")? {
+                receipts.extend(self.read_receipt(key)?);
             }
         }
         self.apply_restores(&mut receipts)?;
         receipts.sort_by_key(|receipt| (receipt.base_version, receipt.submission_id));
         Ok(receipts)
+    }
+
+    /// Replaces the records of all but the latest [`RETAINED_BASE_COUNT`] bases below `end_version` with fingerprints.
+    pub(super) fn prune_submissions(&self, end_version: Version) -> Result<()> {
+        let base_versions = self.list_bases()?;
+        let excess_count =
+            base_versions.partition_point(|base| *base < end_version).saturating_sub(RETAINED_BASE_COUNT);
+        if excess_count < *PRUNED_BASE_COUNTS.start() {
+            return Ok(());
+        }
+        let pruned_bases = &base_versions[..excess_count.min(*PRUNED_BASE_COUNTS.end())];
+        let has_file = self.list_directory("")?.iter().any(|name| name == FINGERPRINTS_FILE);
+        let file = self.open_file(FINGERPRINTS_FILE, if has_file { OpenMode::Existing } else { OpenMode::Create })?;
+        for base_version in pruned_bases {
+            if let Some((key, id)) = self.find_counted_input(*base_version)? {
+                let (fingerprint, offset) = (key.compute_fingerprint(id), key.get_fingerprint_offset());
+                self.access_path(FINGERPRINTS_FILE, |_, _| file.write_all_at(&fingerprint, offset))?;
+            }
+        }
+        self.access_path("", |file_system, path| file.sync().and_then(|()| file_system.sync_directory(path)))?;
+        pruned_bases.iter().try_for_each(|base_version| {
+            self.access_path(&get_base_directory(*base_version), |file_system, path| file_system.remove_directory(path))
+        })
+    }
+
+    /// Returns the input that was acknowledged, or else one whose receipt never arrived.
+    fn find_counted_input(&self, base_version: Version) -> Result<Option<(InputKey, SubmissionId)>> {
+        let mut undecided_input = None;
+        for key in self.list_keys(base_version, ".input")? {
+            match self.read_receipt(key)? {
+                Some(receipt) if receipt.status != Verdict::Refused => return Ok(Some((key, receipt.submission_id))),
+                Some(_) => {}
+                None => undecided_input = self.read_input(key)?.map(|record| (key, record.submission_id)),
+            }
+        }
+        Ok(undecided_input)
+    }
+
+    /// Returns whether the pruned records said that the input `key` was submitted as `id`.
+    pub(super) fn has_fingerprint(&self, key: InputKey, id: SubmissionId) -> bool {
+        let (file, mut fingerprint) = (self.open_file(FINGERPRINTS_FILE, OpenMode::Existing), Fingerprint::default());
+        file.is_ok_and(|file| file.read_exact_at(&mut fingerprint, key.get_fingerprint_offset()).is_ok())
+            && fingerprint == key.compute_fingerprint(id)
     }
 }
 
@@ -86,4 +167,11 @@ impl StateDirectory {
 /// has the site open.
 pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Vec<Receipt>> {
     StateDirectory::new(file_system, config.state_directory.clone()).list_receipts()
+}
+
+/// Returns all the site's receipts from the cluster, by base version. It does not use the state directory.
+pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<Vec<Receipt>> {
+    let transport = create_transport(&config.connection, None)?;
+    let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
+    fetch_receipt_pages(&connection, "/v1/receipts", None, None).await
 }

@@ -229,12 +229,7 @@ impl Site {
 
     /// Stores the receipt, and removes the spool if the cluster cannot need it any more.
     pub(super) async fn record_receipt(&self, submission: &Arc<SpooledSubmission>, receipt: Receipt) -> Receipt {
-        let receipt = match &receipt.original {
-            Some(original) if submission.entry.record.replaced_ids.contains(&original.submission_id) => {
-                (**original).clone()
-            }
-            _ => receipt,
-        };
+        let receipt = self.resolve_duplicate(submission, receipt).await;
         self.connection.emit_event(Event::SubmissionDecided { receipt: &receipt });
         let (directory, key, stored) = (self.directory.clone(), submission.entry.key, receipt.clone());
         // The cluster has decided, so a failed write must not hide the verdict from the caller.

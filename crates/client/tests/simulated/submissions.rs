@@ -123,6 +123,25 @@ fn receipt_outlives_the_spool_and_other_deltas_for_its_base_are_a_duplicate() {
 }
 
 #[test]
+fn state_directory_stops_growing_and_a_pruned_input_still_gets_its_receipt() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let (site, mut receipts) = (north.open().await, Vec::new());
+        for base_version in 0..140 {
+            receipts.push(site.submit(create_input(base_version, [3], 1)).await.unwrap());
+            site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
+            assert!(north.list_files("submissions").len() < 112);
+        }
+        assert_eq!(site.list_receipts().await.unwrap(), receipts[32..]);
+        north.disk.lose_power();
+        let site = north.reopen(site).await;
+        assert_eq!(site.submit(create_input(5, [3], 1)).await.unwrap(), receipts[5]);
+        let refusal = site.submit(create_input(6, [3], 2)).await.unwrap();
+        assert_eq!((refusal.reason, refusal.original.as_deref()), (Some(RefusalReason::Duplicate), Some(&receipts[6])));
+    });
+}
+
+#[test]
 fn abandoned_submission_gets_a_refusal_and_frees_its_spool_once_its_base_is_stale() {
     run_with_cluster(async |cluster| {
         let north = cluster.create_site("north");

@@ -199,6 +199,10 @@ impl Archive {
         }
     }
 
+    pub fn list_lost_keys(&self) -> Vec<Arc<str>> {
+        self.inventory.lock().lost.values().cloned().collect()
+    }
+
     pub fn get_status(&self) -> ArchiveStatus {
         let inventory = self.inventory.lock();
         ArchiveStatus {

@@ -53,6 +53,8 @@ pub(super) struct Location {
     extent: Option<(u64, u32)>,
 }
 
+pub(super) type FileRecords = Vec<(RecordHash, Location)>;
+
 pub(super) fn is_loose_file(name: &str) -> bool {
     !name.starts_with(PACK_PREFIX)
 }
@@ -73,11 +75,7 @@ fn iterate_table(records: &[(RecordHash, Bytes)]) -> impl Iterator<Item = (Recor
 }
 
 /// Returns the locations of `records` in the file that [`encode_file`] made of them.
-pub(super) fn locate_encoded(
-    records: &[(RecordHash, Bytes)],
-    name: &Arc<str>,
-    file_bytes: usize,
-) -> Vec<(RecordHash, Location)> {
+pub(super) fn locate_encoded(records: &[(RecordHash, Bytes)], name: &Arc<str>, file_bytes: usize) -> FileRecords {
     let value_bytes: usize = records.iter().map(|(_, value)| value.len()).sum();
     assign_locations(iterate_table(records), name, (file_bytes - value_bytes) as u64)
 }
@@ -86,7 +84,7 @@ fn assign_locations(
     table: impl IntoIterator<Item = (RecordHash, u32)>,
     name: &Arc<str>,
     mut offset: u64,
-) -> Vec<(RecordHash, Location)> {
+) -> FileRecords {
     let locations = table.into_iter().map(|(hash, length)| {
         let extent = (!is_loose_file(name)).then_some((offset, length));
         offset += u64::from(length);
@@ -96,10 +94,7 @@ fn assign_locations(
 }
 
 /// Returns what the file `name` claims to hold, without reading a value. A foreign file holds nothing.
-pub(super) fn list_file_records(
-    directory: &Directory,
-    name: &Arc<str>,
-) -> Result<Vec<(RecordHash, Location)>, ConsensusError> {
+pub(super) fn list_file_records(directory: &Directory, name: &Arc<str>) -> Result<FileRecords, ConsensusError> {
     if is_loose_file(name) {
         return Ok(assign_locations(RecordHash::parse_hex(name).map(|hash| (hash, 0)), name, 0));
     }

@@ -10,7 +10,9 @@ use futures::future::join_all;
 use moefed_platform::process;
 
 use super::Archive;
-use super::archive_files::{Location, RecordHash, encode_file, is_loose_file, list_file_records, locate_encoded};
+use super::archive_files::{
+    FileRecords, Location, RecordHash, encode_file, is_loose_file, list_file_records, locate_encoded,
+};
 
 /// Fewer pending records are written as loose files, so that the packs do not become as numerous as the rounds.
 const MIN_PACK_RECORD_COUNT: usize = 16;
@@ -22,7 +24,7 @@ const MAX_LOOSE_FILE_COUNT: usize = 4096;
 /// The files that one step of a compaction replaces, and the live records that it has read from them.
 #[derive(Default)]
 struct Compaction {
-    files: Vec<(Arc<str>, Vec<(RecordHash, Location)>)>,
+    files: Vec<(Arc<str>, FileRecords)>,
     records: Vec<(RecordHash, Bytes)>,
 }
 

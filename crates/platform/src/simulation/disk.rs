@@ -277,6 +277,16 @@ impl FileSystem for SimulatedDisk {
         Ok(())
     }
 
+    fn create_hard_link(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        begin_change()?;
+        let mut state = self.state.lock();
+        if state.visible.contains_key(destination) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        let contents = state.get_file(source)?;
+        state.change_directory(None, Some((destination, Entry::File(contents))))
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         begin_change()?;
         let mut state = self.state.lock();

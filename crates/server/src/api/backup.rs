@@ -1,21 +1,31 @@
 //! The ledger's side of a backup and of its import. The weights pass through the ordinary download and import.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use moefed_ledger::archive::{encode_value, parse_history_key};
-use moefed_ledger::{Ledger, Operation};
+use moefed_consensus::MAX_COMMAND_BYTES;
+use moefed_ledger::Operation;
+use moefed_ledger::archive::{SiteHistories, encode_value, parse_history_key};
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::backup::Backup;
-use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode};
+use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery};
+use moefed_protocol::limits::{MAX_REQUEST_BYTES, validate_name};
+use moefed_protocol::{ApiError, ErrorCode, Hash};
+use moefed_record::{decode_message, encode_message};
 
 use super::authentication::{Caller, Operator};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, read_body};
+use super::extractors::{Binary, Path, read_body, read_json};
 use crate::node::NodeContext;
 use crate::replicated_ledger::convert_consensus_error;
+
+/// A page ends with the record that reaches this size.
+const PAGE_BYTES: usize = 4 << 20;
+const CONCURRENT_READ_COUNT: usize = 4;
 
 /// Get the ledger as of its latest published version
 #[utoipa::path(get, path = "/v1/backup", tag = "operator", responses((status = 200, body = Backup)))]
@@ -34,18 +44,65 @@ pub(super) async fn download_record(
     State(context): State<NodeContext>,
     Path(key): Path<String>,
 ) -> HttpResult<Vec<u8>> {
-    validate_name("archive record", &key)?;
     context.ledger.wait_for_barrier().await?;
-    if let Some(base_version) = parse_history_key(&key) {
-        let collect =
-            |ledger: &Ledger| (base_version >= ledger.get_min_base()).then(|| ledger.collect_histories(base_version));
-        return Ok(match context.ledger.read(collect) {
-            Some(histories) => encode_value(&histories),
-            None => encode_value(&context.ledger.read_histories(base_version).await?),
-        });
+    Ok(load_record(&context, &key).await?)
+}
+
+async fn load_record(context: &NodeContext, key: &str) -> Result<Vec<u8>, ApiError> {
+    // This also refuses the longer keys of manifests, which only auditors may read.
+    validate_name("archive record", key)?;
+    let base_version = parse_history_key(key);
+    let unarchived_histories = context.ledger.read(|ledger| {
+        let base_version = base_version.filter(|base_version| *base_version >= ledger.get_min_base());
+        ledger.check_open().map(|()| base_version.map(|base_version| ledger.collect_histories(base_version)))
+    })?;
+    if let Some(histories) = unarchived_histories {
+        return Ok(encode_value(&histories));
     }
-    let value = context.ledger.consensus.read_archive(&key).await.map_err(convert_consensus_error)?;
-    Ok(value.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the archive has no record {key}")))?)
+    let value = context.ledger.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
+    let value = value.or_else(|| base_version.map(|_| encode_value(&SiteHistories::new())));
+    value.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the archive has no record {key}")))
+}
+
+/// Download a page of the records that a backup lists
+///
+/// The response is a MessagePack array for a nonempty prefix of the queries: each record's bytes, nil if it has the
+/// known hash, or the bytes `lost` if no node has it.
+#[utoipa::path(
+    post, path = "/v1/archive", tag = "operator", request_body = Vec<RecordQuery>,
+    responses((status = 200, body = Binary, content_type = "application/octet-stream"))
+)]
+pub(super) async fn download_records(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<Vec<u8>> {
+    let (queries, _reservation) =
+        read_json::<Vec<RecordQuery>>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    context.ledger.wait_for_barrier().await?;
+    let mut values = stream::iter(queries).map(|query| answer_query(&context, query)).buffered(CONCURRENT_READ_COUNT);
+    let (mut page, mut page_bytes) = (Vec::new(), 0);
+    while page_bytes < PAGE_BYTES
+        && let Some(value) = values.try_next().await?
+    {
+        page_bytes += value.as_ref().map_or(0, Bytes::len);
+        page.push(value);
+    }
+    Ok(encode_message(&page))
+}
+
+async fn answer_query(
+    context: &NodeContext,
+    RecordQuery { key, known_hash }: RecordQuery,
+) -> Result<Option<Bytes>, ApiError> {
+    if known_hash.is_some() && context.ledger.consensus.get_archive_hash(&key).map(Hash) == known_hash {
+        return Ok(None);
+    }
+    let value = match load_record(context, &key).await {
+        Err(error) if error.code == ErrorCode::Released => LOST_RECORD.to_vec(),
+        result => result?,
+    };
+    Ok(known_hash.is_none_or(|hash| hash != Hash::compute(&value)).then(|| value.into()))
 }
 
 /// Import a record of the backup that is being restored
@@ -60,7 +117,49 @@ pub(super) async fn import_record(
     body: Body,
 ) -> HttpResult<StatusCode> {
     validate_name("archive record", &key)?;
-    let (value, _reservation) = read_body(&context, &caller.name, body, moefed_consensus::MAX_COMMAND_BYTES).await?;
+    let (value, _reservation) = read_body(&context, &caller.name, body, MAX_COMMAND_BYTES).await?;
     context.ledger.propose(Operation::ImportArchiveRecord { key, value }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Import a page of records of the backup that is being restored
+///
+/// The body is a MessagePack array of pairs of a key and the record's bytes.
+#[utoipa::path(
+    put, path = "/v1/archive", tag = "operator",
+    request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
+)]
+pub(super) async fn import_records(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    let (page, _reservation) = read_body(&context, &caller.name, body, MAX_COMMAND_BYTES).await?;
+    let records = decode_message(&page)
+        .map_err(|error| ApiError::invalid_input(format!("invalid page of records: {:.200}", error.to_string())))?;
+    context.ledger.propose(Operation::ImportArchiveRecords(records)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the keys of the archive records that no reachable node has
+#[utoipa::path(get, path = "/v1/lost-records", tag = "operator", responses((status = 200, body = Vec<String>)))]
+pub(super) async fn list_lost_records(_: Caller<Operator>, State(context): State<NodeContext>) -> Json<Vec<Arc<str>>> {
+    Json(context.ledger.consensus.list_lost_archive_keys())
+}
+
+/// Supply the bytes of a lost archive record
+///
+/// Bytes that do not have the hash of a record which the node lacks are ignored.
+#[utoipa::path(
+    put, path = "/v1/lost-records", tag = "operator",
+    request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
+)]
+pub(super) async fn repair_record(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    let (value, _reservation) = read_body(&context, &caller.name, body, MAX_COMMAND_BYTES).await?;
+    context.ledger.consensus.repair_archive_record(value).await;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -7,13 +7,13 @@ use axum::extract::State;
 use bytes::Bytes;
 use moefed_ledger::archive::{format_action_key, format_round_key};
 use moefed_ledger::{BaseHistory, Ledger};
-use moefed_protocol::admin::{AccountInfo, ActionRecord, AdminAction};
+use moefed_protocol::admin::{AccountInfo, ActionRecord, AdminAction, ReceiptList, ReceiptPage};
 use moefed_protocol::round::RoundRecord;
-use moefed_protocol::{ApiError, ErrorCode, Manifest, Receipt, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, StripeIndex, SubmissionId, Version};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor};
+use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor, Site};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::dashboard::{RoundActivity, build_activity};
@@ -21,6 +21,8 @@ use crate::node::NodeContext;
 
 /// The number of archive records that one request reads at most.
 const PAGE_LENGTH: usize = 1000;
+/// Each record of receipts covers all sites, so a page takes about 0.1 s to decode with 400 sites.
+const RECEIPT_PAGE_LENGTH: usize = 250;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -70,10 +72,14 @@ pub(super) async fn list_accounts(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ReceiptsQuery {
-    /// The first base version. At most 1000 stale versions may be in the range, and by default that many are.
+    /// The first base version. Unless `paged`, at most 1000 stale versions may be in the range, and by default that
+    /// many are.
     from_version: Option<Version>,
     /// The last base version; unlimited by default.
     to_version: Option<Version>,
+    /// Permits any range, and makes the response a page that says where the range continues.
+    #[serde(default)]
+    paged: bool,
 }
 
 /// List a site's receipts by base version
@@ -81,37 +87,66 @@ pub(super) struct ReceiptsQuery {
 /// A `stale_base` refusal is listed under the version that was the latest when it was given.
 #[utoipa::path(
     get, path = "/v1/sites/{name}/receipts", tag = "operator or auditor", params(ReceiptsQuery),
-    responses((status = 200, body = Vec<Receipt>))
+    responses((status = 200, body = ReceiptList))
 )]
 pub(super) async fn list_receipts(
-    _: Caller<OperatorOrAuditor>,
+    caller: Caller<OperatorOrAuditor>,
     State(context): State<NodeContext>,
     Path(name): Path<String>,
     Query(query): Query<ReceiptsQuery>,
-) -> HttpResult<Json<Vec<Receipt>>> {
+) -> HttpResult<Json<ReceiptList>> {
+    Ok(Json(build_receipt_list(&context, &name, query, caller.feature_level).await?))
+}
+
+/// List the calling site's receipts by base version
+#[utoipa::path(
+    get, path = "/v1/receipts", tag = "site", params(ReceiptsQuery), responses((status = 200, body = ReceiptList))
+)]
+pub(super) async fn list_own_receipts(
+    caller: Caller<Site>,
+    State(context): State<NodeContext>,
+    Query(query): Query<ReceiptsQuery>,
+) -> HttpResult<Json<ReceiptList>> {
+    caller.check_rate(&context.admission.receipt_requests)?;
+    Ok(Json(build_receipt_list(&context, &caller.name, query, caller.feature_level).await?))
+}
+
+async fn build_receipt_list(
+    context: &NodeContext,
+    site: &str,
+    query: ReceiptsQuery,
+    feature_level: FeatureLevel,
+) -> Result<ReceiptList, ApiError> {
     context.ledger.wait_for_barrier().await?;
     let base_versions = query.from_version.unwrap_or_default()..=query.to_version.unwrap_or(Version(u64::MAX));
-    let (mut stale_bases, recent_receipts) = context.ledger.read(|ledger| {
-        ledger.get_account(&name)?;
+    let (stale_bases, recent_receipts) = context.ledger.read(|ledger| {
+        ledger.get_account(site)?;
         let stale_bases =
             ledger.iterate_published_versions(*base_versions.end()).skip_while(|base| *base >= ledger.get_min_base());
         let stale_bases = stale_bases.take_while(|base| base_versions.contains(base)).take(PAGE_LENGTH + 1);
-        let histories = ledger.iterate_histories(&name).filter(|(base, _)| base_versions.contains(base));
+        let histories = ledger.iterate_histories(site).filter(|(base, _)| base_versions.contains(base));
         let receipts = histories.flat_map(|(_, history)| history.iterate_receipts()).cloned();
         Ok::<_, ApiError>((Vec::from_iter(stale_bases), Vec::from_iter(receipts)))
     })?;
-    if stale_bases.len() > PAGE_LENGTH && query.from_version.is_some() {
-        let message = format!("from_version and to_version span more than {PAGE_LENGTH} stale versions");
-        return Err(ApiError::invalid_input(message).into());
+    let page_length = if query.paged { RECEIPT_PAGE_LENGTH } else { PAGE_LENGTH };
+    let next_to_version = stale_bases.get(page_length).copied();
+    if next_to_version.is_some() && query.from_version.is_some() && !query.paged {
+        return Err(ApiError::invalid_input(format!(
+            "from_version and to_version span more than {PAGE_LENGTH} stale versions: add paged=true"
+        )));
     }
-    stale_bases.truncate(PAGE_LENGTH);
     let mut receipts = Vec::new();
-    for base_version in stale_bases.into_iter().rev() {
+    for base_version in stale_bases.into_iter().take(page_length).rev() {
         let histories = context.ledger.read_histories(base_version).await?;
-        receipts.extend(histories.get(&name).into_iter().flat_map(BaseHistory::iterate_receipts).cloned());
+        receipts.extend(histories.get(site).into_iter().flat_map(BaseHistory::iterate_receipts).cloned());
     }
-    receipts.extend(recent_receipts);
-    Ok(Json(receipts))
+    let receipts =
+        receipts.into_iter().chain(recent_receipts).map(|receipt| receipt.restrict_to(feature_level)).collect();
+    Ok(if query.paged {
+        ReceiptList::Page(ReceiptPage { receipts, next_to_version })
+    } else {
+        ReceiptList::Unpaged(receipts)
+    })
 }
 
 /// Get the record of an open, closing or published round

@@ -92,10 +92,7 @@ impl<'a> Submission<'a> {
         match progress {
             Progress::Pending(Durability { missing_stripes, .. }) => SubmissionState::Pending { missing_stripes },
             Progress::Decided(receipt) => SubmissionState::Decided {
-                receipt: Receipt {
-                    reason: receipt.reason.filter(|reason| reason.get_required_level() <= self.client_level),
-                    ..receipt
-                },
+                receipt: receipt.restrict_to(self.client_level),
                 lost_stripes: self.context.view.get_current().list_lost_stripes(self.id),
             },
         }

@@ -13,6 +13,7 @@ mod full_disks;
 mod fuzz;
 mod holds;
 mod links;
+mod history;
 mod log_index;
 mod membership;
 mod monitoring;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use moefed_client::{ClientOptions, Site, load_site_config, read_receipts};
+use moefed_client::{ClientOptions, RETAINED_BASE_COUNT, Site, fetch_receipts, load_site_config, read_receipts};
 use moefed_platform::{LinkShape, OsFileSystem};
 use serde_json::json;
 
@@ -24,9 +24,15 @@ use crate::exit::ExitStatus;
 pub enum SiteCommand {
     Sync(sync::SyncCommand),
     Submit(submit::SubmitCommand),
-    /// List the receipts that this site has received; needs no network
+    /// List this site's recent receipts; needs no network, except with --all
     #[command(after_help = "Example:\n  moefed site receipts --config site.toml")]
-    Receipts(SiteConfigOption),
+    Receipts {
+        #[command(flatten)]
+        site: SiteConfigOption,
+        /// Fetch all receipts from the cluster
+        #[arg(long)]
+        all: bool,
+    },
     Check(check::CheckCommand),
 }
 
@@ -35,7 +41,7 @@ impl SiteCommand {
         match self {
             Self::Sync(command) => command.run(context).await,
             Self::Submit(command) => command.run(context).await,
-            Self::Receipts(option) => print_receipts(context, &option),
+            Self::Receipts { site, all } => print_receipts(context, &site, all).await,
             Self::Check(command) => command.run(context).await,
         }
     }
@@ -81,8 +87,15 @@ fn create_client_options(context: &Context) -> ClientOptions {
     ClientOptions { timeout: context.timeout.unwrap_or(defaults.timeout), observer: Some(observer), ..defaults }
 }
 
-fn print_receipts(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
-    let receipts = read_receipts(&load_site_config(&option.config)?, Arc::new(OsFileSystem))?;
+async fn print_receipts(context: &Context, option: &SiteConfigOption, lists_all: bool) -> Result<ExitStatus> {
+    let config = load_site_config(&option.config)?;
+    let receipts = match lists_all {
+        true => fetch_receipts(&config, create_client_options(context)).await?,
+        false => read_receipts(&config, Arc::new(OsFileSystem))?,
+    };
+    if !lists_all && receipts.len() >= RETAINED_BASE_COUNT {
+        eprintln!("The state directory keeps recent receipts only. --all fetches every receipt from the cluster.");
+    }
     context.print_result(&json!({"receipts": receipts}), || format_receipts(&receipts))?;
     Ok(ExitStatus::Success)
 }

@@ -1,0 +1,226 @@
+//! The files of a backup, and their verification. [`creation`] writes them, and [`upload`] sends them to a cluster.
+//!
+//! ```text
+//! index        the ledger's state, and the offset, length and hash of each archive record
+//! archive      the records of receipts, rounds and actions, in any order
+//! version-N    the stripes of version N as raw f32, concatenated
+//! ```
+//!
+//! The index is written last, after everything else is durable, so a directory with an index is a complete backup.
+//! Backups may share files through hard links. A shared archive only grows, and each index refers to its own part.
+
+mod creation;
+mod upload;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use moefed_platform::process::run_blocking;
+use moefed_platform::{File, FileSystem, OpenMode};
+use moefed_protocol::admin::ActionRecord;
+use moefed_protocol::backup::{Backup, LOST_RECORD};
+use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
+use moefed_record::decode_record;
+use serde::{Deserialize, Serialize};
+
+pub use self::creation::BackupOutcome;
+use crate::stripe_io::map_stripes;
+use crate::{ClientError, Result, StripeSource};
+
+const BACKUP_FORMAT: u32 = 1;
+const INDEX_FILE: &str = "index";
+const ARCHIVE_FILE: &str = "archive";
+/// A page of records ends with the one that reaches this size.
+const PAGE_BYTES: usize = 1 << 20;
+const CONCURRENT_PAGE_COUNT: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct BackupIndex {
+    ledger: Backup,
+    /// One for each of the ledger's `archive_keys`.
+    records: Vec<Extent>,
+}
+
+/// A range of a file, with the hash of its bytes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent {
+    offset: u64,
+    length: usize,
+    hash: Hash,
+}
+
+#[derive(Clone)]
+struct BackupFile {
+    path: PathBuf,
+    file: Arc<dyn File>,
+}
+
+/// A complete backup in a directory.
+pub struct BackupDirectory {
+    path: PathBuf,
+    file_system: Arc<dyn FileSystem>,
+    index: BackupIndex,
+}
+
+fn format_weights_name(version: Version) -> String {
+    format!("version-{version}")
+}
+
+fn list_stripe_extents(layout: &ModelLayout, hashes: &[Hash]) -> Vec<Extent> {
+    let mut end = 0;
+    let extents = layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| {
+        let (offset, length) = (end, layout.get_stripe(stripe).get_f32_bytes());
+        end += length as u64;
+        Extent { offset, length, hash: *hash }
+    });
+    extents.collect()
+}
+
+/// Splits the indexes of `extents` into ranges of about [`PAGE_BYTES`].
+fn list_pages(extents: &[Extent]) -> Vec<Range<usize>> {
+    let (mut pages, mut start, mut page_bytes) = (Vec::new(), 0, 0);
+    for (index, extent) in extents.iter().enumerate() {
+        page_bytes = extent.length.saturating_add(page_bytes);
+        if page_bytes >= PAGE_BYTES || index + 1 == extents.len() {
+            pages.push(start..index + 1);
+            (start, page_bytes) = (index + 1, 0);
+        }
+    }
+    pages
+}
+
+impl Extent {
+    fn is_lost_record(&self) -> bool {
+        self.length == LOST_RECORD.len() && self.hash == Hash::compute(LOST_RECORD)
+    }
+}
+
+impl BackupIndex {
+    fn iterate_records(&self) -> impl Iterator<Item = (&str, Extent)> {
+        self.ledger.archive_keys.iter().map(String::as_str).zip(self.records.iter().copied())
+    }
+
+    fn is_consistent(&self) -> bool {
+        let stripe_count = self.ledger.layout.iterate_stripes().count();
+        self.records.len() == self.ledger.archive_keys.len()
+            && self.ledger.stripe_hashes.values().all(|hashes| hashes.len() == stripe_count)
+    }
+}
+
+impl BackupFile {
+    fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+        let file_bytes = self.file.get_length().map_err(ClientError::wrap_io(&self.path))?;
+        let expected_bytes = extent.offset.saturating_add(extent.length as u64);
+        if file_bytes < expected_bytes {
+            let path = self.path.display();
+            return Err(ClientError::InvalidInput(format!(
+                "{path} is truncated: it has {file_bytes} bytes, expected at least {expected_bytes}"
+            )));
+        }
+        let mut data = vec![0; extent.length];
+        self.file.read_exact_at(&mut data, extent.offset).map_err(ClientError::wrap_io(&self.path))?;
+        if Hash::compute(&data) != extent.hash {
+            let (path, Extent { offset, length, .. }) = (self.path.display(), extent);
+            return Err(ClientError::InvalidInput(format!(
+                "{path} is damaged within {length} bytes from offset {offset}"
+            )));
+        }
+        Ok(data.into())
+    }
+
+    async fn load_extent(&self, extent: Extent) -> Result<Bytes> {
+        Ok(self.load_extents(&[extent]).await?.remove(0))
+    }
+
+    async fn load_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let (file, extents) = (self.clone(), extents.to_vec());
+        run_blocking(move || extents.into_iter().map(|extent| file.read_extent(extent)).collect()).await
+    }
+
+    async fn access_file<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&dyn File) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let file = self.file.clone();
+        run_blocking(move || access(&*file)).await.map_err(ClientError::wrap_io(&self.path))
+    }
+}
+
+impl BackupDirectory {
+    pub async fn open(path: &Path, file_system: Arc<dyn FileSystem>) -> Result<Self> {
+        let path = path.to_owned();
+        run_blocking(move || {
+            let index_path = path.join(INDEX_FILE);
+            let create_error = |cause: &dyn std::fmt::Display| {
+                ClientError::InvalidInput(format!("{} is not a complete backup: {INDEX_FILE}: {cause}", path.display()))
+            };
+            let encoded = file_system.read_file(&index_path).map_err(|error| create_error(&error))?;
+            let index: BackupIndex = decode_record(BACKUP_FORMAT, &encoded).map_err(|error| create_error(&error))?;
+            if !index.is_consistent() {
+                return Err(create_error(&"it does not have one entry for each record and stripe"));
+            }
+            Ok(Self { path, file_system, index })
+        })
+        .await
+    }
+
+    pub fn get_ledger(&self) -> &Backup {
+        &self.index.ledger
+    }
+
+    async fn open_file(&self, name: &str, mode: OpenMode) -> Result<BackupFile> {
+        let (file_system, path) = (self.file_system.clone(), self.path.join(name));
+        run_blocking(move || {
+            Ok(BackupFile { file: file_system.open(&path, mode).map_err(ClientError::wrap_io(&path))?, path })
+        })
+        .await
+    }
+
+    /// Reads every record and every stripe, and checks it against its hash.
+    pub async fn verify_contents(&self) -> Result<()> {
+        let archive = self.open_file(ARCHIVE_FILE, OpenMode::Existing).await?;
+        for page in list_pages(&self.index.records) {
+            archive.load_extents(&self.index.records[page]).await?;
+        }
+        for (version, hashes) in &self.index.ledger.stripe_hashes {
+            self.verify_weights(*version, hashes).await?;
+        }
+        Ok(())
+    }
+
+    async fn verify_weights(&self, version: Version, hashes: &[Hash]) -> Result<()> {
+        let (layout, file) =
+            (&self.index.ledger.layout, &self.open_file(&format_weights_name(version), OpenMode::Existing).await?);
+        let extents = &list_stripe_extents(layout, hashes);
+        let verify = |stripe: StripeIndex| async move { file.load_extent(extents[stripe.to_usize()]).await.map(drop) };
+        map_stripes(layout, layout.iterate_stripes().collect(), verify).await.map(drop)
+    }
+
+    /// Returns the keys of the records that the cluster had lost when the backup was taken.
+    pub fn list_lost_records(&self) -> Vec<&str> {
+        self.index.iterate_records().filter(|(_, extent)| extent.is_lost_record()).map(|(key, _)| key).collect()
+    }
+
+    /// Returns the operators' actions, oldest first.
+    pub async fn read_actions(&self) -> Result<Vec<ActionRecord>> {
+        let (archive, mut actions) = (self.open_file(ARCHIVE_FILE, OpenMode::Existing).await?, Vec::new());
+        let records = self.index.ledger.archive_keys.iter().zip(&self.index.records);
+        for (key, extent) in records.filter(|(key, extent)| key.starts_with("action-") && !extent.is_lost_record()) {
+            let action = decode_record(BACKUP_FORMAT, &archive.load_extent(*extent).await?);
+            actions.push(action.map_err(|error| ClientError::InvalidInput(format!("record {key}: {error}")))?);
+        }
+        Ok(actions)
+    }
+
+    async fn open_weights(&self, version: Version, hashes: &[Hash]) -> Result<Arc<dyn StripeSource>> {
+        let file = self.open_file(&format_weights_name(version), OpenMode::Existing).await?;
+        let extents = list_stripe_extents(&self.index.ledger.layout, hashes);
+        Ok(Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
+            let data = file.read_extent(extents[stripe.to_usize()]).map_err(|error| error.to_string())?;
+            bytemuck::cast_slice_mut(output).copy_from_slice(&data);
+            Ok(())
+        }))
+    }
+}

@@ -1,0 +1,160 @@
+//! A long history: paged lists, archived manifests, lost records, and backups that share files.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moefed_client::{BackupDirectory, BackupOutcome};
+use moefed_platform::simulation::SimulatedDisk;
+use moefed_platform::{FileSystem, OpenMode};
+use moefed_protocol::admin::{AdminAction, ReceiptPage};
+use moefed_protocol::{ErrorCode, Version};
+use tokio::time::sleep;
+
+use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
+use crate::requests::RawSubmission;
+
+const ARCHIVE_PATH: &str = "/data/ledger/archive";
+
+fn build_options(node_count: u32) -> ClusterOptions {
+    let mut options = ClusterOptions { node_count, ..ClusterOptions::default() };
+    options.tuning.consensus.archive_scrub_interval = Duration::from_secs(5);
+    options
+}
+
+async fn create_backup(
+    cluster: &TestCluster,
+    disk: &Arc<SimulatedDisk>,
+    path: &str,
+    previous: Option<&BackupDirectory>,
+) -> BackupOutcome {
+    let outcome = cluster.admin.create_incremental_backup(Path::new(path), disk.clone(), previous).await.unwrap();
+    outcome.backup.verify_contents().await.unwrap();
+    outcome
+}
+
+async fn wipe_nodes(cluster: &TestCluster, indexes: &[u32]) {
+    for node in indexes.iter().map(|index| cluster.get_node(*index)) {
+        node.process.crash();
+        node.disk.wipe();
+    }
+    for index in indexes {
+        cluster.start_node(*index).await;
+    }
+}
+
+#[test]
+fn receipts_and_actions_of_more_than_1000_rounds_are_all_listed() {
+    run_with_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() }, async |cluster| {
+        let (node, mut receipts) = (cluster.get_node(0), Vec::new());
+        for base_version in 0..1020 {
+            let submission = RawSubmission::new(&cluster, base_version as usize % 10, base_version, &[1]);
+            receipts.push(submission.submit(&node).await.unwrap());
+            cluster.admin.close_round().await.unwrap();
+        }
+        receipts.retain(|receipt| receipt.site == "site-8");
+        assert_eq!(cluster.admin.list_receipts("site-8", None, None).await.unwrap(), receipts);
+        let range = cluster.admin.list_receipts("site-8", Some(Version(10)), Some(Version(1008))).await.unwrap();
+        assert_eq!(range, receipts[1..101]);
+        let page: ReceiptPage =
+            node.call_json("site-8", "GET /v1/receipts?paged=true&to_version=99", ()).await.unwrap();
+        assert_eq!(page, ReceiptPage { receipts: receipts[..10].to_vec(), next_to_version: None });
+        assert_eq!(cluster.admin.list_actions().await.unwrap().len(), 1020);
+    });
+}
+
+#[test]
+fn round_with_archived_manifests_is_repaired_on_each_wiped_node_and_passes_its_audit() {
+    let mut options = build_options(3);
+    (options.tuning.consensus.snapshot_entry_count, options.tuning.consensus.retained_entry_count) = (2, 1);
+    run_with_cluster(options, async |cluster| {
+        let receipts = cluster.run_round().await;
+        sleep(Duration::from_secs(2)).await;
+        for _ in 0..100 {
+            cluster.execute_action(AdminAction::ResumeRounds).await;
+        }
+        let count_manifests = || {
+            let (disk, directory) = (cluster.get_node(0).disk, Path::new(ARCHIVE_PATH));
+            let names = disk.list_directory(directory).unwrap();
+            let contents = Vec::from_iter(names.iter().flat_map(|name| disk.read_file(&directory.join(name)).unwrap()));
+            String::from_utf8_lossy(&contents).matches("nonce").count()
+        };
+        for index in 0..3 {
+            assert_eq!(count_manifests(), 2);
+            wipe_nodes(&cluster, &[index]).await;
+            cluster.wait_until_ready().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.verify_version(Version(1), &receipts).await;
+    });
+}
+
+#[test]
+fn node_that_cannot_write_its_ledger_is_a_problem_until_it_can() {
+    run_with_cluster(build_options(3), async |cluster| {
+        let disk = cluster.get_node(2).disk;
+        disk.set_capacity_bytes(Some(disk.count_used_bytes()));
+        cluster.execute_action(AdminAction::ResumeRounds).await;
+        cluster.wait_for_problem("node-2 cannot write its ledger or its archive").await;
+        assert!(!cluster.admin.get_status().await.unwrap().nodes[2].ready);
+        disk.set_capacity_bytes(None);
+        cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn repeated_backup_adds_only_what_is_new_and_does_not_inherit_damage() {
+    run_with_cluster(build_options(1), async |cluster| {
+        let disk = cluster.simulation.create_disk();
+        let get_length = |path: &str| disk.read_file(Path::new(path)).unwrap().len() as u64;
+        cluster.execute_action(AdminAction::PinVersion { version: Version(0) }).await;
+        for _ in 0..10 {
+            cluster.run_round().await;
+        }
+        let first = create_backup(&cluster, &disk, "/first", None).await.backup;
+        let archive_bytes = get_length("/first/archive");
+        assert_eq!(create_backup(&cluster, &disk, "/unchanged", Some(&first)).await.added_bytes, 0);
+        cluster.run_round().await;
+        // An interrupted backup is replaced without truncating the files that it shares.
+        disk.remove_file(Path::new("/unchanged/index")).unwrap();
+        let second = create_backup(&cluster, &disk, "/unchanged", Some(&first)).await;
+        assert!(second.added_bytes - get_length("/unchanged/version-11") < archive_bytes / 5);
+        first.verify_contents().await.unwrap();
+        disk.remove_directory(Path::new("/first")).unwrap();
+        second.backup.verify_contents().await.unwrap();
+        for path in ["/unchanged/archive", "/unchanged/version-0"] {
+            disk.open(Path::new(path), OpenMode::Existing).unwrap().write_all_at(b"damage", 1000).unwrap();
+        }
+        assert!(create_backup(&cluster, &disk, "/third", Some(&second.backup)).await.added_bytes > archive_bytes);
+    });
+}
+
+#[test]
+fn lost_record_is_named_blocks_no_backup_and_is_repaired_from_an_earlier_one() {
+    run_with_cluster(build_options(3), async |cluster| {
+        cluster.run_round().await;
+        let (admin, disk) = (&cluster.admin, cluster.simulation.create_disk());
+        let record = admin.get_round_record(Version(1)).await.unwrap();
+        let earlier = create_backup(&cluster, &disk, "/earlier", None).await.backup;
+        sleep(Duration::from_secs(2)).await;
+        let value = cluster.get_node(0).call("operator", "GET /v1/archive/round-1", ()).await.unwrap();
+        let path = Path::new(ARCHIVE_PATH).join(moefed_protocol::Hash::compute(&value).to_string());
+        (0..3).for_each(|index| cluster.get_node(index).disk.remove_file(&path).unwrap());
+        let status = cluster.wait_for_status("three problems", |status| {
+            status.problems.iter().filter(|problem| problem.contains("among them round-1")).count() == 3
+        });
+        assert!(status.await.nodes.iter().all(|node| node.ready));
+        assert!(create_backup(&cluster, &disk, "/shared", Some(&earlier)).await.backup.list_lost_records().is_empty());
+        let partial = create_backup(&cluster, &disk, "/partial", None).await.backup;
+        assert_eq!(partial.list_lost_records(), ["round-1"]);
+
+        admin.repair_records(&earlier, &admin.list_lost_records().await.unwrap()).await.unwrap();
+        cluster.wait_until_ready().await;
+        assert_eq!(admin.get_round_record(Version(1)).await.unwrap(), record);
+
+        wipe_nodes(&cluster, &[0, 1, 2]).await;
+        admin.restore_backup(&partial, cluster.options.list_node_specs(), None).await.unwrap();
+        assert_eq!(admin.get_round_record(Version(1)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
+        cluster.run_round().await;
+    });
+}
