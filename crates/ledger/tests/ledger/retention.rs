@@ -1,13 +1,15 @@
 //! The thinning series of versions, and the archival of manifests.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use moefed_ledger::Operation;
 use moefed_ledger::archive::{decode_value, format_manifest_key};
-use moefed_protocol::admin::AdminAction;
-use moefed_protocol::{Manifest, Version};
+use moefed_ledger::{Command, Operation};
+use moefed_protocol::admin::{AdminAction, Role};
+use moefed_protocol::{ChunkInfo, ExpertIndex, Hash, Manifest, TokenCounts, Version};
+use moefed_record::encode_message;
 
-use crate::harness::Harness;
+use crate::harness::{Harness, create_account, create_genesis};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -81,4 +83,45 @@ fn published_manifest_moves_to_the_archive_until_its_round_is_released() {
     archive_manifests(&mut harness);
     assert!(!harness.ledger.is_submission_retained(&id) && !harness.archive.contains_key(&key));
     assert_eq!(harness.commit(&manifest), Some(receipt));
+}
+
+/// Prints the figures of docs/history.md. Each site has 25 experts of 20 stripes.
+#[test]
+#[ignore = "a measurement"]
+fn measure_the_state_of_4000_sites() {
+    let mut genesis = create_genesis(12, 0, 1280);
+    genesis.accounts.extend((4..4000).map(|index| create_account(&format!("site-{index}"), Role::Site)));
+    let mut harness = Harness::from_genesis(genesis);
+    let tokens = TokenCounts((0..125).map(|expert| (ExpertIndex(expert), 10)).collect());
+    let stripes = harness.ledger.get_layout().unwrap().list_submission_stripes(tokens.iterate_experts());
+    let chunks =
+        Vec::from_iter(stripes.into_iter().map(|stripe| ChunkInfo { stripe, hash: Hash::default(), length: 4 }));
+    let apply =
+        |harness: &mut Harness, operation| harness.ledger.apply(Command { time_ms: 0, operation }, &mut Vec::new());
+    for base_version in 0..2 {
+        for site in 0..4000 {
+            let template = Arc::unwrap_or_clone(harness.create_manifest(site, base_version));
+            let manifest = Arc::new(Manifest { tokens: tokens.clone(), chunks: chunks.clone(), ..template });
+            for operation in [Operation::BeginSubmission(manifest.clone()), harness.create_commit(&manifest)] {
+                apply(&mut harness, operation).unwrap();
+            }
+        }
+        harness.close_round().unwrap();
+        harness.publish_round();
+    }
+    let print_state = |harness: &Harness| {
+        let started_at = Instant::now();
+        let (ledger, clone_duration) = (harness.ledger.clone(), started_at.elapsed());
+        let size_bytes = encode_message(&ledger).len();
+        println!("{size_bytes} bytes; clone {clone_duration:?}; encoding {:?}", started_at.elapsed() - clone_duration);
+    };
+    print_state(&harness);
+    let (started_at, mut entry_count) = (Instant::now(), 0);
+    while let Some(operation) = harness.ledger.plan_manifest_archival() {
+        apply(&mut harness, operation).unwrap();
+        entry_count += 1;
+    }
+    println!("{entry_count} entries of {:?}", started_at.elapsed() / entry_count);
+    print_state(&harness);
+    assert_eq!(harness.ledger.iterate_archived_submissions().count(), 8000);
 }
