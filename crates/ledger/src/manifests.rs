@@ -21,7 +21,11 @@ pub(crate) struct ArchivedSubmission {
 impl Ledger {
     /// Returns whether the submission's chunks are not released, wherever its manifest is.
     pub fn is_submission_retained(&self, id: &SubmissionId) -> bool {
-        self.submissions.contains_key(id) || self.archived_submissions.contains_key(id)
+        self.submissions.contains_key(id) || self.is_manifest_archived(id)
+    }
+
+    pub fn is_manifest_archived(&self, id: &SubmissionId) -> bool {
+        self.archived_submissions.contains_key(id)
     }
 
     /// Yields the retained submissions whose manifests are in the archive, each with its round.

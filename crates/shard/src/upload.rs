@@ -188,6 +188,10 @@ impl Shard {
             self.ledger.wait_for_entry("the weights", find_weights).await?;
             return self.blobs.put_blob(blob, data).await;
         };
+        // A copy that reaches a slow replica after its round's publication has been validated by the majority.
+        if self.ledger.read(|ledger| ledger.is_manifest_archived(&submission)) {
+            return self.blobs.put_blob(blob, data).await;
+        }
         let Arrival { chunk, round, limits } = self
             .ledger
             .wait_for_entry("the submission", |ledger| find_arrival(ledger, submission, blob.stripe))

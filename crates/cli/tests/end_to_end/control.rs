@@ -7,6 +7,7 @@ use crate::support::{TestCluster, wait_until};
 #[test]
 fn pinned_version_outlives_retention_and_a_revert_republishes_it() {
     let mut cluster = TestCluster::start();
+    cluster.run_admin_command("settings set --version-history 0s");
     cluster.run_admin_command("model pin --version 0");
     for _ in 0..6 {
         cluster.submit_accepted("site-000", &[(1, 1)]);

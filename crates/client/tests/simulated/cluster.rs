@@ -8,10 +8,11 @@ use std::time::Duration;
 use moefed_client::{Admin, ClientOptions, Site, StripeSource, SubmissionInput, list_model_stripes};
 use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation, run_simulation};
 use moefed_platform::{FileSystem, OpenMode};
+use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::{
-    Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, StripeIndex, TensorInfo, TensorRole,
-    TokenCounts, Verdict, Version,
+    Dtype, Encoding, ExpertIndex, Hash, ModelLayout, NodeId, NodeSpec, Receipt, Settings, StripeIndex, TensorInfo,
+    TensorRole, TokenCounts, Verdict, Version,
 };
 use moefed_server::NodeTuning;
 use moefed_test_cluster::{
@@ -133,6 +134,11 @@ impl TestCluster {
         let spec = build_cluster_spec(layout, nodes, ["north", "south"], build_settings());
         self.admin.create_cluster(spec, create_source(0, 0.05)).await.unwrap();
         self.wait_until_ready().await;
+    }
+
+    pub async fn disable_version_history(&self) {
+        let settings = Settings { version_history: Some(Duration::ZERO), ..build_settings() };
+        self.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
     }
 
     pub async fn wait_until_ready(&self) {

@@ -93,6 +93,7 @@ fn interrupted_sync_keeps_the_previous_version_whole_and_resumes() {
 #[test]
 fn first_download_that_outlasts_its_version_catches_up_and_keeps_matching_stripes() {
     run_with_cluster(async |cluster| {
+        cluster.disable_version_history().await;
         let mut north = cluster.create_site("north");
         north.options.timeout = Duration::from_secs(600);
         north.link.disconnect_after("/weights", 20);
@@ -113,6 +114,7 @@ fn first_download_that_outlasts_its_version_catches_up_and_keeps_matching_stripe
 #[test]
 fn further_experts_come_from_the_synced_version_until_it_is_released() {
     run_with_cluster(async |cluster| {
+        cluster.disable_version_history().await;
         let site = cluster.create_site("north").open().await;
         site.sync(Some(&select_experts([]))).await.unwrap();
         cluster.publish_round([4, 5]).await;

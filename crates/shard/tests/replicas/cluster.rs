@@ -166,7 +166,7 @@ fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
         stripe_hashes: weights.iter().map(|stripe| hash_weights(stripe)).collect(),
         nodes: (0..3).map(create_node).collect(),
         accounts: accounts.map(create_account).into(),
-        settings: Settings::default(),
+        settings: Settings { version_history: Some(Duration::ZERO), ..Settings::default() },
     }
 }
 
