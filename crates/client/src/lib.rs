@@ -13,7 +13,9 @@ mod site;
 mod stripe_io;
 mod weights;
 
-pub use admin::{Admin, AuditReport, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, OperatorHistory, SiteShare};
+pub use admin::{
+    Admin, AuditReport, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, OperatorHistory, SiteShare,
+};
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use site::{

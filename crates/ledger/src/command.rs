@@ -58,10 +58,8 @@ pub enum Operation {
     ReleaseRound {
         round: Version,
     },
-    /// Releases the weights of `version` ahead of retention, unless a pin, a round or a possible submission needs them.
-    ReleaseVersion {
-        version: Version,
-    },
+    /// Releases these versions ahead of retention, unless a pin, a hold, a round or a possible submission needs them.
+    ReleaseVersions(BTreeSet<Version>),
     /// Moves these submissions' manifests to the archive if their round is published, and deletes the released ones.
     ArchiveManifests(Vec<SubmissionId>),
     /// The proposer found the weights with `hashes` durable under the placement of `placement_epoch`.
@@ -129,7 +127,7 @@ impl Operation {
             | Self::SetNodeFailed { .. }
             | Self::ApplyMovePlan(_)
             | Self::CompleteMoves(_) => FeatureLevel::V1,
-            Self::ReleaseVersion { .. } | Self::ArchiveManifests(_) | Self::ImportArchiveRecords(_) => FeatureLevel::V2,
+            Self::ReleaseVersions(_) | Self::ArchiveManifests(_) | Self::ImportArchiveRecords(_) => FeatureLevel::V2,
             // This entry stops a node that lacks the new level, which is its purpose.
             Self::RaiseFeatureLevel { .. } => FeatureLevel::V1,
             Self::Initialize { .. } | Self::RegisterSubmission { .. } => FeatureLevel::V2,

@@ -79,14 +79,15 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
-    /// Returns the version that full disks give up next: the oldest that nothing requires, with version 0 last.
-    pub fn find_releasable_version(&self) -> Option<Version> {
-        let oldest_version = self.iterate_optional_versions().min_by_key(|version| (*version == Version(0), *version));
-        oldest_version.filter(|_| self.get_feature_level() >= FeatureLevel::V2)
+    /// Returns the old versions that full disks give up next: every second one, so that the rest reach as far back.
+    pub fn list_releasable_versions(&self) -> BTreeSet<Version> {
+        let versions: Vec<_> =
+            self.iterate_optional_versions().filter(|_| self.feature_level >= FeatureLevel::V2).collect();
+        versions.iter().copied().skip(usize::from(versions.len() > 1)).step_by(2).collect()
     }
 
-    pub(crate) fn release_version_early(&mut self, version: Version) -> Response {
-        if self.iterate_optional_versions().any(|optional_version| optional_version == version) {
+    pub(crate) fn release_versions_early(&mut self, versions: &BTreeSet<Version>) -> Response {
+        for version in Vec::from_iter(self.iterate_optional_versions().filter(|version| versions.contains(version))) {
             self.versions.remove(&version);
             self.version_series.remove_version(version);
         }

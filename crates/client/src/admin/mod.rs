@@ -26,9 +26,9 @@ pub use self::audit::{AuditReport, ExpertShares, SiteShare};
 pub use self::backup::{BackupDirectory, BackupOutcome};
 pub use self::model::ClusterSpec;
 pub use self::restore::OperatorHistory;
-use crate::{ClientError, ClientOptions, Event, Result};
 use crate::connection::{Connection, Request, create_transport, parse_json};
 use crate::receipts::fetch_receipt_pages;
+use crate::{ClientError, ClientOptions, Event, Result};
 
 #[derive(Clone)]
 pub struct Admin {

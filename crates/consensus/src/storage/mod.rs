@@ -5,11 +5,11 @@
 //! inspection. A record with a valid checksum that this release cannot read is an error, and nothing is changed.
 
 mod archive;
-#[cfg(test)]
-mod conformance;
 mod archive_files;
 mod archive_inventory;
 mod archive_writer;
+#[cfg(test)]
+mod conformance;
 mod disk;
 mod log_segments;
 mod log_state;

@@ -45,19 +45,16 @@ fn jump_of_the_clock_does_not_shorten_the_series() {
 }
 
 #[test]
-fn full_disks_release_unpinned_old_versions_oldest_first_and_version_0_last() {
+fn full_disks_thin_the_unpinned_old_versions_and_release_version_0_last() {
     let mut harness = Harness::new();
     harness.run_rounds(32);
     harness.execute(AdminAction::PinVersion { version: Version(16) }).unwrap();
-    let mut released_versions = Vec::new();
-    while let Some(version) = harness.ledger.find_releasable_version() {
-        harness.apply(Operation::ReleaseVersion { version }).unwrap();
-        released_versions.push(version.0);
+    for expected_versions in [&[8, 24, 28][..], &[20, 29], &[26], &[0], &[]] {
+        let versions = harness.ledger.list_releasable_versions();
+        assert_eq!(Vec::from_iter(versions.iter().map(|version| version.0)), expected_versions);
+        harness.apply(Operation::ReleaseVersions(versions)).unwrap();
     }
-    assert_eq!(released_versions, [8, 20, 24, 26, 28, 29, 0]);
-    for version in harness.list_versions() {
-        harness.apply(Operation::ReleaseVersion { version: Version(version) }).unwrap();
-    }
+    harness.apply(Operation::ReleaseVersions((0..=32).map(Version).collect())).unwrap();
     assert_eq!(harness.list_versions(), [16, 30, 31, 32]);
 }
 
@@ -78,7 +75,7 @@ fn published_manifest_moves_to_the_archive_until_its_round_is_released() {
     assert_eq!(decode_value::<Manifest>(&harness.archive[&key]).unwrap(), *manifest);
     harness.run_rounds(1);
     assert!(harness.ledger.is_submission_retained(&id));
-    assert_eq!(harness.ledger.find_releasable_version(), None, "version 0 is the deferred submission's base");
+    assert!(harness.ledger.list_releasable_versions().is_empty(), "version 0 is the deferred submission's base");
     harness.run_rounds(1);
     archive_manifests(&mut harness);
     assert!(!harness.ledger.is_submission_retained(&id) && !harness.archive.contains_key(&key));

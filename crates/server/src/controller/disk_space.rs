@@ -1,6 +1,7 @@
 //! Frees disk space when its lack blocks submissions or a publication. Only a publication would otherwise free any.
 //!
-//! Each step releases one thing, and the next follows only if writes or begins still fail after its deletion.
+//! Each step releases half of the old versions and one other thing. The next follows only if
+//! writes or begins still fail after its deletion.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,12 @@ struct DiskSample {
     stored_bytes: u64,
     disk_full_count: u64,
     has_refused_begin: bool,
+}
+
+fn choose_versions(ledger: &Ledger) -> Option<Operation> {
+    let versions = Some(ledger.list_releasable_versions()).filter(|versions| !versions.is_empty())?;
+    tracing::warn!(?versions, "the disks are full: releasing unpinned old versions");
+    Some(Operation::ReleaseVersions(versions))
 }
 
 /// Returns what yields next. `may_evict` says that the pending submissions make no progress.
@@ -90,9 +97,15 @@ impl Controller {
                 continue;
             };
             let may_evict = changed_at.elapsed() >= upload_timeout;
-            let Some(operation) = ledger.read(|ledger| choose_release(ledger, may_evict)) else { continue };
-            if let Err(error) = ledger.propose(operation).await {
-                tracing::debug!(%error, "cannot free disk space yet");
+            let thinning = ledger.read(choose_versions);
+            let release = ledger.read(|ledger| choose_release(ledger, may_evict && thinning.is_none()));
+            if thinning.is_none() && release.is_none() {
+                continue;
+            }
+            for operation in thinning.into_iter().chain(release) {
+                if let Err(error) = ledger.propose(operation).await {
+                    tracing::debug!(%error, "cannot free disk space yet");
+                }
             }
             return;
         }

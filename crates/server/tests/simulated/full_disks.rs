@@ -101,3 +101,18 @@ fn abandoned_uploads_yield_while_rounds_are_paused_and_can_begin_again() {
         cluster.close_and_verify_round(&[receipt, abandoned[0].submit(&node).await.unwrap()]).await;
     });
 }
+
+#[test]
+fn unpinned_old_versions_yield_so_that_rounds_go_on() {
+    run_with_cluster(create_options(), async |cluster| {
+        cluster.run_round().await;
+        cluster.execute_action(AdminAction::PinVersion { version: Version(1) }).await;
+        limit_chunk_bytes(&cluster, 7 * MODEL_BYTES).await;
+        for _ in 1..24 {
+            cluster.close_and_verify_round(&[cluster.submit_accepted(0).await]).await;
+        }
+        // With enough space, 0, 1, 8, 12, 16, 18 and 20 to 24 would remain.
+        let versions = cluster.admin.get_status().await.unwrap().retained_versions;
+        assert!(versions.contains(&Version(1)) && versions.len() < 11, "{versions:?}");
+    });
+}
