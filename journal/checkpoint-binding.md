@@ -39,6 +39,9 @@ return type changed.
   as expert indexes. It numbers DiffusionGemma's encoder and decoder experts separately, although they are the same parameters.
   With loading during the round, that sharing made DiffusionGemma silently wrong: its logits differed by 2.6.
 
+Both pass with corrected references: JetMoE's router logits, and DiffusionGemma's tokens with a gradient. The second exposed a real
+fault, 304 tokens counted of 328: the decoder inherited the encoder's `attention_mask` when their lengths were equal.
+
 ## Tied tensors
 
 A file does not say that two names are one tensor. Equal bytes prove nothing: upcycled experts and the layers of a new

@@ -144,3 +144,34 @@ def test_wrapped_model_with_an_infinite_mask(start_cluster, wrap_model):
     torch.testing.assert_close(
         export_tensors(cluster, cluster.close_round()), reference.state_dict(), rtol=0, atol=1e-7
     )
+
+
+class SharedExpertsModel(nn.Module):
+    """Like DiffusionGemma: an encoder and a decoder of their own, with the same parameters."""
+
+    class Decoder(nn.Module):
+        def __init__(self, block):
+            super().__init__()
+            self.block = block
+
+        def forward(self, decoder_input_ids):
+            return self.block(nn.functional.one_hot(decoder_input_ids % 32, 32).float())
+
+    def __init__(self):
+        super().__init__()
+        self.encoder = transformers.Qwen3MoeModel(transformers.Qwen3MoeConfig(**SIZES)).layers[0].mlp
+        parameters = {id(parameter): parameter for parameter in self.encoder.parameters()}
+        self.decoder = self.Decoder(copy.deepcopy(self.encoder, parameters))
+
+    def forward(self, input_ids, attention_mask):
+        encoded = self.encoder(nn.functional.one_hot(input_ids % 32, 32).float())
+        return encoded * attention_mask[..., None] + self.decoder(input_ids)
+
+
+def test_experts_that_two_modules_share_count_the_tokens_of_both(start_cluster):
+    model, mask = SharedExpertsModel(), (torch.arange(16) < 10).expand(4, -1)
+    with moefed.torch.Site(start_cluster(model, "--preset=fused").get_site_config(0), model) as site:
+        for training_round in site.iterate_rounds(1):
+            model(TOKEN_IDS, mask).sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.5).step()
+            assert sum(training_round.submit().selection.tokens.values()) == 2 * 4 * (10 + 16)

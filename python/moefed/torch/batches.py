@@ -129,7 +129,9 @@ class BatchTracker:
         for ancestor in set(paths) - self._observed_paths:
             module = self._model.get_submodule(ancestor)
             names = tuple(inspect.signature(module.forward).parameters)
-            enter_module = partial(self._enter_module, ancestor, {"input_ids", "attention_mask"} <= set(names))
+            # A decoder with its own tokens must not inherit the mask of an encoder's input of the same length.
+            takes_mask = {"input_ids", "attention_mask"} <= set(names) or "decoder_input_ids" in names
+            enter_module = partial(self._enter_module, ancestor, takes_mask)
             self._hooks.observe_inputs(module, partial(_select_inputs, names), enter_module)
             self._hooks.observe_output(module, _select_nothing, partial(self._leave_module, ancestor))
         self._observed_paths.update(paths)

@@ -157,6 +157,8 @@ class ModelTensors:
 
 
 def _unwrap_model(model: Module, saved_names: Container[str]) -> Module:
+    if any(name.endswith("_fsdp_wrapped_module") for name, _ in model.named_modules()):
+        raise ModelMismatchError("FullyShardedDataParallel is not supported; use torch.distributed.fsdp.fully_shard")
     names = model.state_dict().keys()
     for prefix in WRAPPER_PREFIXES:
         if names and all(name.startswith(prefix) and name not in saved_names for name in names):
