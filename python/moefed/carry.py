@@ -96,10 +96,16 @@ class CarryStore:
         if entries != self._entries:
             self._write_index(entries, {} if base_version is None else self._entries, base_version)
 
-    def settle_submission(self, is_acknowledged: bool) -> None:
-        """Keep or undo the pending updates. Call it only once no spooled submission for their base is undecided."""
+    def settle_submission(self, is_acknowledged: bool, *, is_outlier: bool = False) -> None:
+        """Keep or undo the pending updates. Call it only once no spooled submission for their base is undecided.
+
+        Progress that an outlier sent is discarded: if it caused the refusal, every later submission would be refused.
+        """
         if self.pending_base_version is not None:
-            self._write_index(self._entries if is_acknowledged else self._previous_entries, {}, None)
+            entries = self._entries if is_acknowledged else self._previous_entries
+            if is_outlier:
+                entries = {key: entry for key, entry in entries.items() if key in self._entries}
+            self._write_index(entries, {}, None)
 
     def _write_file(self, progress: Progress) -> str:
         members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}

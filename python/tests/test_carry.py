@@ -43,6 +43,12 @@ def test_updates_of_a_submission_take_effect_only_if_it_is_acknowledged(store, t
     assert len(list(tmp_path.glob("carry/*.npz"))) == 2
 
 
+def test_outlier_discards_the_progress_that_it_sent_and_restores_the_rest(store):
+    store.write_progress([(2, None), ("gate", create_progress(3, [1, 2, 3])), (5, create_progress(4, [1]))], 8)
+    store.settle_submission(False, is_outlier=True)
+    assert store.get_token_counts() == {"gate": 1}
+
+
 def test_failed_write_changes_nothing(store, tmp_path):
     with pytest.raises(moefed.InvalidInputError, match=r"tensor bank\[2\] is not finite"):
         store.write_progress([(2, create_progress(3, [1])), (3, create_progress(np.nan, [1]))], 8)
