@@ -78,3 +78,18 @@ Sockets now wait for the queue in FIFO order, at two timers per packet, and pack
 The 3% lost at 100 Mbps is probably the 8 MiB connection window, which is renewed when half of it is used; the link alone
 is exact in the unit tests. The 400 links were short of CPU. They took 4.6 CPU s/GB against about 2.9 unshaped, so shaping
 400 saturated links costs about 1.7 cores.
+
+## Refused bodies behind nginx
+
+A node refuses an upload before it reads the body, and over HTTP/1.1 hyper then closed the socket. nginx answered 502 instead
+of 429, and disabled the node for 10 s. Eight sites sent 32 MB of raw synthetic deltas each through nginx 1.22 to three
+nodes, with `upload_memory_bytes` at 8 MiB. The rows ran alternately on one overloaded machine, the last two as debug builds.
+
+| Nodes | nginx | Seconds | Responses 502 / 429 |
+|---|---|---|---|
+| 0.1.0 | Default `max_fails` | 59.7, 58.8, 70.2 | 972 / 14, 1,066 / 7, 1,260 / 5 |
+| Draining the body | Default `max_fails` | 6.8, 5.9, 6.9 | 0 / 26, 0 / 22, 0 / 27 |
+| Draining the body | `max_fails=0` | 6.4, 6.1, 6.6 | 0 / 24, 0 / 25, 0 / 26 |
+
+Draining suffices, and mends configurations that are already installed. It runs beside the response, so the refusal does not
+wait for the site's uplink. `max_fails=0` stays for nodes of 0.1.0 during an upgrade, and for restarts in quick succession.
