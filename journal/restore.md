@@ -35,6 +35,11 @@ cluster cannot reach it. The simulation found a site that had synced the restore
 address in its cache, and got a final refusal there. Clients therefore name the latest restore that they know, and an older
 node refuses them. For the other sites, closing the gap would need a lease from outside both clusters.
 
+In 17 of the first 200 seeds, a member with its old disk rejoined the former majority, and served the old version at one of the
+new cluster's addresses for some milliseconds. Its `node.toml` lists the new nodes, so a node whose file lacks most of its
+voters now waits two seconds for a notice before it serves. Waiting for a confirmation instead would block a node whose file
+is merely out of date.
+
 ## The version
 
 | Rule | Goes backward if |
