@@ -133,7 +133,9 @@ def run_trials(arguments: argparse.Namespace, directory: Path) -> dict[str, list
     write_inputs(directory, arguments.experts, row_count)
     model_path = directory / "model.safetensors"
     with (
-        LocalCluster(directory / "cluster", model_path, site_count=len(order), round_duration="1day") as cluster,
+        LocalCluster(
+            directory / "cluster", model_path, site_count=len(order), round_duration="1day", options=["--public-data"]
+        ) as cluster,
         ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
     ):
         for site, name in enumerate(order):

@@ -34,6 +34,8 @@ class CaseError(Exception):
 
 @dataclass(frozen=True)
 class Cases:
+    names: list[str]
+    """The identifiers for the privacy floors. They do not leave the site."""
     images: Tensor
     """Shape (cases, 1, IMAGE_SIZE, IMAGE_SIZE), standardised per image."""
     notes: Tensor
@@ -45,7 +47,8 @@ class Cases:
         return len(self.labels)
 
     def select_cases(self, indexes: Tensor) -> "Cases":
-        return Cases(self.images[indexes], self.notes[indexes], self.labels[indexes])
+        names = np.array(self.names)[indexes.numpy()].tolist()
+        return Cases(names, self.images[indexes], self.notes[indexes], self.labels[indexes])
 
 
 def read_cases(directory: Path) -> Cases:
@@ -55,6 +58,7 @@ def read_cases(directory: Path) -> Cases:
     image_paths = find_case_files(directory / "images", names, IMAGE_SUFFIXES)
     note_paths = find_case_files(directory / "notes", names, NOTE_SUFFIXES)
     return Cases(
+        names,
         torch.stack([read_image(path) for path in image_paths]),
         torch.stack([read_note(path) for path in note_paths]),
         torch.tensor([labels[name] for name in names]),

@@ -67,7 +67,11 @@ def run_rounds(
             for index, directory in enumerate(directories)
         ]
         for version in range(round_count + 1):
-            yield list(map(read_report, processes, directories))
+            yield (reports := list(map(read_report, processes, directories)))
             if version < round_count:
+                if not any(report.tokens for report in reports):
+                    raise SiteProcessError(
+                        "the privacy floors withheld every expert at every site; use more cases or more --steps"
+                    )
                 # Every site has submitted, so the round need not wait for its deadline.
                 cluster.close_round()

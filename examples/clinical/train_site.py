@@ -29,17 +29,18 @@ def train_site(config_path: Path, cases: Cases, round_count: int, step_count: in
             for _ in range(step_count):
                 if not training_round.has_time_left():
                     break
-                run_training_step(model, optimizer, training_cases)
+                batch = training_cases.select_cases(torch.randint(len(training_cases), (BATCH_SIZE,)))
+                training_round.add_records(batch.names)
+                run_training_step(model, optimizer, batch)
             receipt = training_round.submit()
-            if not receipt.is_acknowledged:
+            if receipt.status is moefed.Status.REFUSED:
                 sys.exit(f"error: the submission was refused ({receipt.reason}). {receipt.next_step}")
             print_report(version=receipt.base_version, tokens=receipt.selection.tokens, **evaluation)
-        version = site.load_latest(min_version=receipt.round or 0)
+        version = site.load_latest(min_version=receipt.round or receipt.base_version + 1)
         print_report(version=version, tokens={}, **evaluate_model(model, held_out_cases))
 
 
-def run_training_step(model: ClinicalModel, optimizer: torch.optim.Optimizer, cases: Cases) -> None:
-    batch = cases.select_cases(torch.randint(len(cases), (BATCH_SIZE,)))
+def run_training_step(model: ClinicalModel, optimizer: torch.optim.Optimizer, batch: Cases) -> None:
     optimizer.zero_grad()
     torch.autograd.backward(torch.nn.functional.cross_entropy(model(batch.images, batch.notes), batch.labels))
     optimizer.step()

@@ -13,9 +13,12 @@ FINAL_ROUND_COUNT = 5
 SUCCESS_PERCENT = 85
 STYLES = {
     "dense": ("Dense FedAvg", "tab:gray"),
-    "default": ("moefed default", "tab:blue"),
+    "default": ("Usage-weighted merge", "tab:blue"),
     "cap": ("site_token_cap", "tab:orange"),
     "reserved": ("Reserved experts", "tab:green"),
+    "floors": ("Privacy floors", "tab:red"),
+    "floors-resumed": ("Privacy floors, resumed", "tab:purple"),
+    "floors-reserved": ("Privacy floors, reserved experts", "tab:olive"),
 }
 # The runs of each method, for each scenario and site count.
 Results = dict[tuple[str, int], dict[str, list[dict[str, Any]]]]

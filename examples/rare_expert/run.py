@@ -21,6 +21,7 @@ from safetensors.numpy import save_file
 import moefed
 from moefed.testing import LocalCluster
 
+from .carry import CarriedProgress
 from .dataset import CLINIC_COUNT, CLINIC_SAMPLE_COUNT, Floats, Samples, Scenario, create_federation
 from .model import EXPERT_COUNT, EXPERT_NAMES, ROUTER_NAMES, Model, Router, create_model, measure_accuracy
 from .training import SiteRules, train_site
@@ -32,6 +33,10 @@ CONCURRENT_SITE_COUNT = 8
 class Method:
     rules: SiteRules
     cluster_options: tuple[str, ...] = ()
+    applies_floors: bool = False
+    """Sites pass record counts, and carry what the privacy floors withhold."""
+    resumes_progress: bool = False
+    """Sites begin each round's training at the published weights plus their carried deltas."""
 
 
 METHODS = {
@@ -40,7 +45,10 @@ METHODS = {
     # A clinic routes each sample to two experts, so this cap gives every site the weight of a clinic.
     "cap": Method(SiteRules(), (f"--site-token-cap={2 * CLINIC_SAMPLE_COUNT}",)),
     "reserved": Method(SiteRules(reserved_experts=(EXPERT_COUNT - 2, EXPERT_COUNT - 1))),
+    "floors": Method(SiteRules(), applies_floors=True),
+    "floors-resumed": Method(SiteRules(), applies_floors=True, resumes_progress=True),
 }
+METHODS["floors-reserved"] = replace(METHODS["reserved"], applies_floors=True)
 
 
 @dataclass(frozen=True)
@@ -65,14 +73,24 @@ def download_model(site: moefed.Site, version: int) -> Model:
     return stacked | {name: tensors[name] for name in ROUTER_NAMES}
 
 
-def contribute_update(run: Run, version: int, site_index: int, site: moefed.Site, samples: Samples) -> None:
-    rules = replace(METHODS[run.method].rules, is_in_cohort=site_index < CLINIC_COUNT)
+def contribute_update(
+    run: Run, version: int, site_index: int, site: moefed.Site, samples: Samples, carry: CarriedProgress
+) -> None:
+    method, model = METHODS[run.method], download_model(site, version)
+    rules = replace(method.rules, is_in_cohort=site_index < CLINIC_COUNT)
     generator = np.random.default_rng([run.seed, 2, version + 1, site_index])
-    update = train_site(download_model(site, version), samples, run.router, rules, generator)
+    if method.resumes_progress:
+        model = {name: weights + carry.deltas[name] for name, weights in model.items()}
+    update = train_site(model, samples, run.router, rules, generator)
     if not update.tokens:
         return  # Every token of this site went to the reserved experts, which it may not train.
-    receipt = site.submit(version, split_model(update.deltas, list(update.tokens)), update.tokens)
-    if receipt.status is not moefed.Status.ACCEPTED:
+    if method.applies_floors:
+        records = carry.add_update(update)
+        receipt = site.submit(version, split_model(carry.deltas, list(carry.tokens)), carry.tokens, records=records)
+        carry.remove_sent_experts(receipt)
+    else:
+        receipt = site.submit(version, split_model(update.deltas, list(update.tokens)), update.tokens)
+    if receipt.status not in (moefed.Status.ACCEPTED, moefed.Status.WITHHELD):
         raise RuntimeError(f"site {site_index} was not accepted into round {version + 1}: {receipt}")
 
 
@@ -88,8 +106,10 @@ def train_federation(run: Run) -> dict[str, list[float]]:
         stack.enter_context(cluster)
         sites = [stack.enter_context(moefed.Site(cluster.get_site_config(index))) for index in range(run.site_count)]
         executor = stack.enter_context(ThreadPoolExecutor(CONCURRENT_SITE_COUNT))
+        carries = [CarriedProgress(create_model(run.seed), len(samples.labels)) for samples in federation.sites]
         for version in range(run.round_count):
-            list(executor.map(partial(contribute_update, run, version), range(len(sites)), sites, federation.sites))
+            contribute = partial(contribute_update, run, version)
+            list(executor.map(contribute, range(len(sites)), sites, federation.sites, carries))
             model = download_model(sites[0], cluster.close_round())
             accuracies["rare"].append(measure_accuracy(model, federation.rare_test, run.router))
             accuracies["common"].append(measure_accuracy(model, federation.common_test, run.router))

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from .dataset import Integers, Samples
 from .model import EXPERT_COUNT, ROUTER_NAMES, Model, Router, compute_gradients, route_inputs
@@ -26,6 +27,8 @@ class SiteRules:
 class Update:
     tokens: dict[int, int]
     deltas: Model
+    records: NDArray[np.bool_]
+    """Whether each sample reached each expert in a step, as [experts, samples]."""
 
 
 def train_site(
@@ -40,9 +43,11 @@ def train_site(
 
     model = {name: weights.copy() for name, weights in base.items()}
     moments: dict[str, tuple[np.ndarray, np.ndarray]] = {}
+    records = np.zeros((EXPERT_COUNT, len(samples.labels)), bool)
     for step in range(1, rules.step_count + 1):
         rows = generator.integers(len(samples.labels), size=BATCH_SIZE)
         batch = Samples(samples.inputs[rows], samples.labels[rows])
+        records[:, rows] |= route_inputs(model, batch.inputs, cohort_experts)[1].T > 0
         step_size = LEARNING_RATE * (1 - 0.999**step) ** 0.5 / (1 - 0.9**step)
         for name, gradient in compute_gradients(model, batch, router, trained_experts, cohort_experts).items():
             mean, variance = moments.get(name) or (np.zeros_like(gradient), np.zeros_like(gradient))
@@ -53,4 +58,4 @@ def train_site(
     tokens = {int(expert): int(token_counts[expert]) for expert in trained_experts}
     if rules.is_dense:
         tokens = dict.fromkeys(range(EXPERT_COUNT), len(samples.labels))
-    return Update(tokens, {name: model[name] - base[name] for name in base})
+    return Update(tokens, {name: model[name] - base[name] for name in base}, records)

@@ -15,7 +15,7 @@ from moefed.errors import (
     VersionReleasedError,
 )
 from moefed.layout import Group, Layout, TensorPart
-from moefed.privacy import Privacy
+from moefed.privacy import Privacy, RecordCount
 from moefed.receipts import Outlier, Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
 from moefed.site import Site
@@ -33,6 +33,7 @@ __all__ = [
     "Outlier",
     "Privacy",
     "Receipt",
+    "RecordCount",
     "RefusalReason",
     "RoundInfo",
     "Site",

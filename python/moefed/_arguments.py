@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from moefed.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from moefed.privacy import Privacy
+    from moefed.privacy import Privacy, RecordCount
 
 Encoding: TypeAlias = Literal["lossless", "raw", "bf16", "int8"]
 WeightsFormat: TypeAlias = Literal["f32", "bf16"]
@@ -37,6 +37,11 @@ class InputArgument(NamedTuple):
     privacy: "Privacy | None"
     subtracts_base: bool = False
     """Whether `tensors` are trained weights, from which the cached base version is subtracted."""
+    expert_records: "dict[int, RecordCount] | None" = None
+    """The privacy floors apply only if there are record counts."""
+    shared_records: "RecordCount | None" = None
+    withheld_tensors: dict[str, str] | None = None
+    """For the privacy log: the tensors that the caller has withheld itself, with the reasons."""
 
 
 def check_integer(description: str, value: object, minimum: int, maximum: int = MAX_UINT32) -> int:

@@ -1,10 +1,31 @@
-"""Clipping and Gaussian noise, applied before deltas reach the spool. No privacy guarantee is computed."""
+"""Record counts for the privacy floors, and optional clipping and noise. See docs/privacy.md."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Literal, TypeAlias
 
-from moefed._arguments import check_positive
+from moefed._arguments import check_integer, check_positive
 from moefed.errors import InvalidInputError
+
+
+@dataclass(frozen=True)
+class RecordCount:
+    """The distinct patients or records that shaped a delta."""
+
+    records: int
+    positions: int | None = None
+    """The distinct (record, position) pairs, if a record is several tokens."""
+    round_records: int | None = None
+    """This round's own records, if the other counts include progress that was carried from earlier rounds."""
+
+    def __post_init__(self) -> None:
+        for name, count in vars(self).items():
+            if count is not None or name == "records":
+                check_integer(name, count, 0)
+
+
+RecordCounts: TypeAlias = Mapping[int, int | RecordCount] | Mapping[int | Literal["shared"], int | RecordCount]
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ class Status(StrEnum):
     """The site missed its round. The submission counts in a later one, at full weight."""
     REFUSED = "refused"
     WITHHELD = "withheld"
-    """The PyTorch loop had no expert that it could send in this round, and sent nothing."""
+    """No expert could be sent in this round, as when all are below the privacy floors. Nothing was sent."""
 
 
 class RefusalReason(StrEnum):
@@ -57,6 +57,8 @@ class Receipt:
     original: "Receipt | None"
     """For a duplicate, the receipt of the submission that counts."""
     outlier: Outlier | None = field(default=None, kw_only=True)
+    withheld_experts: dict[int, str] = field(default_factory=dict, kw_only=True, compare=False)
+    """The experts below the privacy floors, each with the floor that it misses. Stored receipts do not have it."""
 
     @property
     def is_acknowledged(self) -> bool:
@@ -65,6 +67,8 @@ class Receipt:
 
     @property
     def next_step(self) -> str:
+        if self.status == Status.WITHHELD:
+            return "Nothing was sent (see `withheld_experts`). Train on more records in the next round."
         return NEXT_STEPS[self.reason]
 
 

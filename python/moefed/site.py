@@ -26,8 +26,8 @@ from moefed._arguments import (
     convert_tokens,
 )
 from moefed.layout import Layout
-from moefed.privacy import Privacy
-from moefed.receipts import Receipt, parse_receipt
+from moefed.privacy import Privacy, RecordCount, RecordCounts
+from moefed.receipts import Receipt, Status, parse_receipt
 from moefed.rounds import RoundInfo
 from moefed.snapshot import Snapshot
 from moefed.upload import Upload
@@ -142,14 +142,19 @@ class Site:
         *,
         encoding: Encoding = "lossless",
         privacy: Privacy | None = None,
+        records: RecordCounts | None = None,
     ) -> Receipt:
         """Upload the deltas of the gate and of the experts in `tokens`, and return the cluster's decision.
 
         The same arguments resume an interrupted upload or return the same receipt, unless `privacy` adds noise.
         The arrays are read in place, so no thread may modify them during the call.
+
+        `records` has the distinct records of every expert that any reached, and optionally of "shared". The kit's
+        privacy floors then apply, and the receipt names the experts that they withheld.
         """
-        submission_input = _build_input(base_version, deltas, tokens, encoding, privacy)
-        return parse_receipt(json.loads(self._native_site.submit(submission_input)))
+        submission_input = _build_input(base_version, deltas, tokens, encoding, privacy, records)
+        receipt = json.loads(self._native_site.submit(submission_input))
+        return self._create_upload(submission_input, receipt and parse_receipt(receipt), 0).wait()
 
     def submit_in_background(
         self,
@@ -159,16 +164,38 @@ class Site:
         *,
         encoding: Encoding = "lossless",
         privacy: Privacy | None = None,
+        records: RecordCounts | None = None,
     ) -> Upload:
         """Like `submit`, but return as soon as the deltas are in the spool. The arrays are then free to change."""
-        return self._start_upload(_build_input(base_version, deltas, tokens, encoding, privacy))
+        return self._start_upload(_build_input(base_version, deltas, tokens, encoding, privacy, records))
 
     def _start_upload(self, submission_input: InputArgument) -> Upload:
         submission = self._native_site.prepare(submission_input)
-        upload = Upload(self._native_site.start_upload(submission), submission.encoded_bytes)
+        if submission is None:
+            return self._create_upload(submission_input, None, 0)
+        task = self._native_site.start_upload(submission)
+        upload = self._create_upload(submission_input, task, submission.encoded_bytes)
         # A task is cancelled with its last reference, and the caller need not keep one.
         self._uploads = [*(other for other in self._uploads if not other.is_done()), upload]
         return upload
+
+    def _create_upload(
+        self, submission_input: InputArgument, outcome: _native.Task | Receipt | None, encoded_bytes: int
+    ) -> Upload:
+        counts = submission_input.expert_records or {}
+        shortfalls = {
+            expert: text for expert in sorted(counts) if (text := self._find_shortfall(expert, counts[expert]))
+        }
+        outcome = outcome or Receipt(Status.WITHHELD, "", self.name, submission_input.base_version, None, None, None)
+        return Upload(outcome, encoded_bytes, shortfalls)
+
+    @cached_property
+    def _floors(self) -> _native.Floors:
+        return self._native_site.get_floors()
+
+    def _find_shortfall(self, key: int | str, count: RecordCount) -> str | None:
+        """Return the floor that `count` misses for the expert `key`, or for shared tensors if `key` is a name."""
+        return self._floors.find_shortfall(key if isinstance(key, int) else None, count)
 
     def resume_submissions(self) -> list[Receipt]:
         """Finish every spooled submission that has no receipt, as after a crash or an `UnavailableError`."""
@@ -185,7 +212,14 @@ def _build_input(
     tokens: Mapping[int, int],
     encoding: Encoding,
     privacy: Privacy | None,
+    records: RecordCounts | None,
 ) -> InputArgument:
     base_version = check_integer("base_version", base_version, 0, MAX_VERSION)
     tensors = [convert_delta(name, delta) for name, delta in deltas.items()]
-    return InputArgument(base_version, tensors, convert_tokens(tokens), encoding, privacy)
+    submission_input = InputArgument(base_version, tensors, convert_tokens(tokens), encoding, privacy)
+    if records is None:
+        return submission_input
+    counts = {key: count if isinstance(count, RecordCount) else RecordCount(count) for key, count in records.items()}
+    shared_records = counts.pop("shared", None)
+    expert_records = {check_integer("an expert index in records", key, 0): count for key, count in counts.items()}
+    return submission_input._replace(expert_records=expert_records, shared_records=shared_records)

@@ -1,6 +1,7 @@
 """An upload that runs on the client's threads while Python continues."""
 
 import json
+from dataclasses import replace
 from datetime import timedelta
 
 from moefed import _native
@@ -11,9 +12,10 @@ from moefed.receipts import Receipt, parse_receipt
 class Upload:
     """A spooled submission in transit. If the process ends or the site closes first, it can be resumed."""
 
-    def __init__(self, task: _native.Task | Receipt, encoded_bytes: int) -> None:
+    def __init__(self, task: _native.Task | Receipt, encoded_bytes: int, withheld_experts: dict[int, str]) -> None:
         """A round that sends nothing passes its receipt as `task`."""
         self._outcome: _native.Task | Receipt | MoefedError = task
+        self._withheld_experts = withheld_experts
         self.encoded_bytes = encoded_bytes
 
     def is_done(self, wait_seconds: float = 0) -> bool:
@@ -27,7 +29,7 @@ class Upload:
             self._poll_task(None)
         if isinstance(self._outcome, MoefedError):
             raise self._outcome
-        return self._outcome
+        return replace(self._outcome, withheld_experts=self._withheld_experts)
 
     def _poll_task(self, timeout: timedelta | None) -> None:
         try:

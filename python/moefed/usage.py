@@ -94,7 +94,8 @@ class KeySets:
     def get_keys(self, index: int) -> Keys:
         self._merge_additions()
         start, end = np.searchsorted(self._entries, [index << KEY_BITS, (index + 1) << KEY_BITS])
-        return self._entries[start:end] & KEY_MASK
+        keys: Keys = self._entries[start:end] & KEY_MASK
+        return keys
 
 
 class Usage:

@@ -17,7 +17,8 @@ def start_cluster(tmp_path):
     """Return a function that starts this test's cluster from a checkpoint's path or from a module."""
     with ExitStack() as stack:
 
-        def start(model, *options, **keywords):
+        def start(model, *options, has_floors=False, **keywords):
+            options += () if has_floors or "--public-data" in options else ("--public-data",)
             if isinstance(model, torch.nn.Module):
                 save_model(model, tmp_path / "initial.safetensors")
                 model = tmp_path / "initial.safetensors"

@@ -184,3 +184,17 @@ def make_mistakes(job):
 
 def test_errors_reach_every_rank_and_nothing_is_sent(cluster):
     run_ranks(2, make_mistakes, cluster)
+
+
+def train_overlapping_patients(job):
+    model = DistributedDataParallel(create_plain_model(1))
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.add_records([*range(job.rank, 80, 2), *range(40)])
+        run_training_step(model, [0] * 40 + [1] * 40)
+        receipt = training_round.submit()
+    assert (receipt.selection.tokens, receipt.withheld_experts) == ({0: 80}, {1: "40 of 64 records"})
+
+
+def test_ranks_unite_their_records_for_the_privacy_floors(start_cluster):
+    run_ranks(2, train_overlapping_patients, start_cluster(create_plain_model(0), has_floors=True))

@@ -90,3 +90,19 @@ def test_model_that_differs_from_the_layout_is_refused(cluster):
     ):
         with pytest.raises(moefed.ModelMismatchError, match=expected_text):
             moefed.torch.Site(cluster.get_site_config(0), model)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_experts_that_do_not_train_are_not_submitted(model, training_round, is_frozen):
+    def train_modules(*modules):
+        model.requires_grad_(not is_frozen)
+        optimizer = torch.optim.SGD(torch.nn.ModuleList(modules).requires_grad_().parameters(), lr=0.01)
+        model(*create_batch(CHOICES)).sum().backward()
+        optimizer.step()
+
+    train_modules(model.gate)
+    with pytest.raises(moefed.InvalidInputError, match="not frozen"):
+        training_round.submit()
+    model.zero_grad()
+    train_modules(model.gate, model.experts[2])
+    assert training_round.submit().selection.tokens == {2: 1}

@@ -185,8 +185,9 @@ def test_conversion_to_the_models_dtype_is_not_submitted_as_a_delta(start_family
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
         model(**create_batch("olmoe", 1)).loss.backward()
-        with pytest.raises(moefed.InvalidInputError, match="training changed none of the experts"):
-            training_round.submit()
+        assert training_round.submit().status == "withheld"
+        training_round = next(site.iterate_rounds())
+        model(**create_batch("olmoe", 1)).loss.backward()
         model.model.layers[0].mlp.experts.down_proj.data += 1
         training_round.submit()
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use moefed_checkpoint::{Checkpoint, StoredTensor};
-use moefed_client::{ClientError, Site, StripeSource, SubmissionInput};
+use moefed_client::{ClientError, RecordCounts, Site, StripeSource, SubmissionInput, Withheld};
 use moefed_protocol::{Dtype, Encoding, ExpertIndex, ModelLayout, StripeIndex, TokenCounts, Version};
 use pyo3::prelude::*;
 
 use crate::buffer::{ArrayBuffer, ReadScope};
 use crate::error::{InvalidInputError, parse_variant};
+use crate::floors::RecordCountArgument;
 use crate::privacy::Privacy;
 
 /// `moefed._arguments.TensorArgument`: the name, the safetensors dtype, the shape and the bytes.
@@ -23,6 +24,9 @@ pub struct InputArgument<'py> {
     tensors: Vec<TensorArgument<'py>>,
     subtracts_base: bool,
     tokens: BTreeMap<u32, u32>,
+    expert_records: Option<BTreeMap<u32, RecordCountArgument>>,
+    shared_records: Option<RecordCountArgument>,
+    withheld_tensors: Option<BTreeMap<String, String>>,
     encoding: String,
     privacy: Option<Privacy>,
 }
@@ -37,6 +41,8 @@ pub struct Input {
     subtracts_base: bool,
     is_base_damaged: AtomicBool,
     tokens: TokenCounts,
+    records: Option<RecordCounts>,
+    withheld: Withheld,
     encoding: Encoding,
     privacy: Option<Privacy>,
 }
@@ -89,41 +95,54 @@ impl Input {
             subtracts_base: argument.subtracts_base,
             is_base_damaged: AtomicBool::new(false),
             tokens,
+            records: argument.expert_records.map(|counts| RecordCounts {
+                experts: counts.into_iter().map(|(expert, count)| (ExpertIndex(expert), count.into())).collect(),
+                shared: argument.shared_records.map(Into::into),
+            }),
+            withheld: Withheld { tensors: argument.withheld_tensors.unwrap_or_default(), ..Withheld::default() },
             encoding: parse_variant("encoding", &argument.encoding)?,
             privacy: argument.privacy,
         }))
     }
 
     /// Passes the submission to `consume`. If that finds the cached base damaged, downloads it and calls it again.
+    /// Returns `None` if no expert remains above the privacy floors.
     pub async fn run_submission<T, F: Future<Output = Result<T, ClientError>>>(
         self: Arc<Self>,
         consume: impl Fn(Site, SubmissionInput) -> F,
-    ) -> Result<T, ClientError> {
-        let run_attempt = || async { consume(self.site.clone(), self.clone().build_submission().await?).await };
+    ) -> Result<Option<T>, ClientError> {
+        let run_attempt = || async {
+            let Some(input) = self.clone().build_submission().await? else { return Ok(None) };
+            consume(self.site.clone(), input).await.map(Some)
+        };
         match run_attempt().await {
             Err(_) if self.is_base_damaged.load(Ordering::Relaxed) => {}
             result => return result,
         }
-        for stripe in self.list_stripes() {
+        for stripe in self.list_stripes(&self.tokens) {
             self.site.read_stripe(self.base_version, stripe).await?;
         }
         run_attempt().await
     }
 
-    fn list_stripes(&self) -> Vec<StripeIndex> {
-        self.layout.list_submission_stripes(self.tokens.iterate_experts())
+    fn list_stripes(&self, tokens: &TokenCounts) -> Vec<StripeIndex> {
+        self.layout.list_submission_stripes(tokens.iterate_experts())
     }
 
-    async fn build_submission(self: Arc<Self>) -> Result<SubmissionInput, ClientError> {
-        let deltas = match self.privacy {
-            Some(privacy) => privacy.wrap_source(self.clone(), &self.layout, self.list_stripes()).await?,
-            None => self.clone(),
-        };
-        Ok(SubmissionInput {
+    async fn build_submission(self: Arc<Self>) -> Result<Option<SubmissionInput>, ClientError> {
+        let mut input = SubmissionInput {
             base_version: self.base_version,
             tokens: self.tokens.clone(),
             encoding: self.encoding,
-            deltas,
-        })
+            deltas: self.clone(),
+        };
+        self.site.screen_submission(&mut input, self.records.clone(), self.withheld.clone()).await?;
+        if input.tokens.0.is_empty() {
+            return Ok(None);
+        }
+        if let Some(privacy) = self.privacy {
+            input.deltas = privacy.wrap_source(input.deltas, &self.layout, self.list_stripes(&input.tokens)).await?;
+        }
+        Ok(Some(input))
     }
 }

@@ -5,6 +5,7 @@
 
 mod buffer;
 mod error;
+mod floors;
 mod input;
 mod layout;
 mod privacy;
@@ -18,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    use crate::floors::Floors;
     #[pymodule_export]
     use crate::site::{Site, Submission};
     #[pymodule_export]

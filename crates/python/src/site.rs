@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 
 use crate::buffer::{ArrayBuffer, ReadScope};
 use crate::error::{InvalidInputError, create_closed_error, parse_variant};
+use crate::floors::Floors;
 use crate::input::{Input, InputArgument};
 use crate::layout::describe_layout;
 use crate::task::{Call, OwnerProcess, RetryLog, Task};
@@ -118,6 +119,10 @@ impl Site {
         Ok(encode_json(describe_layout(&*self.fetch_layout(py)?)))
     }
 
+    fn get_floors(&self, py: Python<'_>) -> PyResult<Floors> {
+        self.start_call(|site| async move { site.get_floors().await })?.wait(py).map(Floors)
+    }
+
     fn get_uplink_rate(&self) -> PyResult<Option<f64>> {
         Ok(self.get_client()?.get_link_rates().uplink_bytes_per_second)
     }
@@ -211,12 +216,15 @@ impl Site {
         self.start_call(|_| submit)?.wait(py).map(encode_json)
     }
 
-    fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Submission> {
+    fn prepare(&self, py: Python<'_>, input: InputArgument<'_>) -> PyResult<Option<Submission>> {
         let scope = ReadScope::new(py);
         let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input, &scope)?;
         let prepare = input.run_submission(|site, input| async move { site.prepare_and_start_upload(input).await });
         let prepared = self.start_call(|_| prepare)?.wait(py)?;
-        Ok(Submission { encoded_bytes: prepared.get_encoded_bytes(), prepared: Mutex::new(Some(prepared)) })
+        Ok(prepared.map(|prepared| Submission {
+            encoded_bytes: prepared.get_encoded_bytes(),
+            prepared: Mutex::new(Some(prepared)),
+        }))
     }
 
     fn start_upload(&self, submission: &Submission) -> PyResult<Task> {

@@ -62,7 +62,9 @@ def save_image_with_exif_rotation(directory):
 def test_saved_variant_gives_the_same_cases(directory, edit_directory):
     expected = read_cases(directory)
     edit_directory(directory)
-    torch.testing.assert_close(vars(read_cases(directory)), vars(expected))
+    actual = read_cases(directory)
+    assert actual.names == expected.names
+    torch.testing.assert_close(vars(actual) | {"names": None}, vars(expected) | {"names": None})
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """A marker in a site's notes, images, labels file and file names is in nothing that the site sends.
 
 The search covers the plaintext of every request, and the deltas as the cluster decodes them. It finds copies of data.
-It cannot show that nothing can be inferred from the deltas.
+A last test looks for a planted note's rare words in the published weights.
 """
 
 import base64
@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 from PIL import Image
 from PIL.PngImagePlugin import PngInfo
+from safetensors.numpy import load_file
 
 import moefed
 from examples.clinical.cases import read_cases
@@ -23,6 +24,7 @@ from recording_proxy import RecordingProxy
 # Every fourth byte is a digit, so that the marker is also a valid delta when it is read as f32.
 MARKER = "mrn4zqx8kvj1wpd5"
 ROUND_COUNT = 2
+CASE_COUNT = 400
 
 
 def list_marker_forms():
@@ -37,7 +39,7 @@ def contains_marker(buffers):
 
 
 def write_marked_site(directory):
-    write_synthetic_site(directory, site_index=0, case_count=20)
+    write_synthetic_site(directory, site_index=0, case_count=CASE_COUNT)
     for path in sorted((directory / "notes").iterdir()):
         path.with_stem(f"{MARKER}-{path.stem}").write_text(f"Patient {MARKER}. {path.read_text()}")
         path.unlink()
@@ -87,9 +89,9 @@ def test_marker_is_in_nothing_that_the_site_sends(cluster, proxy, tmp_path, enco
     directory = tmp_path / f"data-{MARKER}"
     write_marked_site(directory)
     paths = [path for path in directory.rglob("*") if path.is_file()]
-    assert len(paths) == 41 and all(contains_marker([path.read_bytes()]) for path in paths)
+    assert len(paths) == 2 * CASE_COUNT + 1 and all(contains_marker([path.read_bytes()]) for path in paths)
 
-    list(run_rounds(cluster, [directory], ROUND_COUNT, ["--steps=3", f"--encoding={encoding}"]))
+    list(run_rounds(cluster, [directory], ROUND_COUNT, ["--steps=25", f"--encoding={encoding}"]))
 
     stripes = [stripe for version in range(ROUND_COUNT) for stripe in export_decoded_stripes(cluster, version + 1)]
     uploads = {request.target: request.body for request in proxy.parse_requests() if request.method == "PUT"}
@@ -124,3 +126,24 @@ def test_marker_that_a_site_sends_in_a_header_is_detected(cluster, proxy):
     with pytest.raises(moefed.AuthenticationError), moefed.Site(config_path) as site:
         site.sync()
     assert contains_marker(proxy.recordings)
+
+
+@pytest.mark.parametrize("has_floors", [False, True])
+def test_rare_words_of_a_planted_note_are_published_only_without_the_floors(cluster, tmp_path, has_floors):
+    if not has_floors:
+        with cluster.get_site_config(0).open("a") as kit:
+            kit.write("[privacy]\nmin_records = 0\nmin_positions_per_width = 0\n")
+    write_synthetic_site(tmp_path / "data", site_index=0, case_count=CASE_COUNT)
+    is_unused = read_cases(tmp_path / "data").notes.sum(0).numpy() == 0
+    with (tmp_path / "data/notes/synthetic-00007.txt").open("a") as note:
+        note.write("Zebulon Quillfeather, glassblower, has porphyria and sarcoidosis.")
+    word_counts = read_cases(tmp_path / "data").notes.sum(0).numpy()
+    is_planted = is_unused & (word_counts > 0)
+
+    list(run_rounds(cluster, [tmp_path / "data"], 1, ["--steps=80"]))
+
+    cluster.export_model(1, tmp_path / "published.safetensors")
+    base, published = (load_file(tmp_path / f"{name}.safetensors") for name in ("initial", "published"))
+    has_changed = (published["note_encoder.weight"] != base["note_encoder.weight"]).any(axis=0)
+    assert is_planted.sum() >= 3 and has_changed[word_counts > 120].all()
+    assert np.array_equal(has_changed & is_unused, is_planted & (not has_floors))

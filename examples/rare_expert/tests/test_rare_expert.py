@@ -41,7 +41,8 @@ def test_reserved_experts_learn_the_rare_modality_where_dense_averaging_does_not
     run_module("run", "--output", results_path, "--sites=12", "--rounds=5", "--routers=softmax")
     runs = map(json.loads, results_path.read_text().splitlines())
     accuracies = {run["method"]: run["rare"][-1] for run in runs}
-    assert accuracies["dense"] < 0.4 < 0.8 < accuracies["reserved"]
+    assert accuracies["dense"] < 0.4 < 0.8 < min(accuracies["reserved"], accuracies["floors-reserved"])
+    assert accuracies["floors"] != accuracies["default"]
     assert accuracies["dense"] < accuracies["cap"] != accuracies["default"]
     assert "| modality | 12 | Reserved experts |" in run_module("report", results_path, plot_path)
     assert plot_path.read_bytes().startswith(b"\x89PNG")

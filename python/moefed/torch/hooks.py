@@ -85,7 +85,7 @@ def call_observer(handle: Tensor, tensors: Sequence[Tensor | None], output: Tens
     if receiver is not None and output is not None:
         # The hook of a view is lost if the model then modifies the view in place.
         output = output if output._base is None else output.clone()
-        output.register_hook(lambda gradient: None if gradient is None else receiver(gradient))
+        output.register_hook(lambda gradient: None if gradient is None else receiver(gradient))  # type: ignore[no-untyped-call]
     return output
 
 

@@ -129,12 +129,16 @@ class ClusterSession:
         self.working_set = self.working_set.union(new_experts)
 
     def start_upload(self, submission_input: InputArgument) -> Upload:
-        self._upload = self.client._start_upload(submission_input)
-        return self._upload
-
-    def skip_submission(self, base_version: int) -> None:
-        """If no other site submits either, no version is published, so the next round may have the same base."""
-        self._min_version = self._withheld_version = base_version
+        upload = self.client._start_upload(submission_input)
+        if submission_input.tokens:
+            self._upload = upload
+        else:
+            # If no other site submits either, no version is published, so the next round may have the same base.
+            self._min_version = self._withheld_version = submission_input.base_version
+            LOGGER.warning(
+                "nothing is sent in this round; below the privacy floors: %s", upload.wait().withheld_experts
+            )
+        return upload
 
     def finish_upload(self) -> None:
         """Wait for the receipt of the undecided submission, if there is one, and settle the carry store with it."""

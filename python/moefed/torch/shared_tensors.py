@@ -47,7 +47,7 @@ def find_vocabularies(binding: ModelBinding) -> Iterator[tuple[Vocabulary, int]]
     hidden_widths, last_linears = {linear.in_features for linear in linears.values()}, list(linears.values())[-1:]
     # In a transformers model, only embeddings receive words, and the model names its output layer.
     transformers = {path: module for path, module in modules.items() if hasattr(module, "get_output_embeddings")}
-    output_layers = [*last_linears, *(module.get_output_embeddings() for module in transformers.values())]  # type: ignore[operator]
+    output_layers = [*last_linears, *(module.get_output_embeddings() for module in transformers.values())]
     for path, module in modules.items():
         if isinstance(module, nn.Embedding | nn.EmbeddingBag) and not POSITION_TABLE_PATH.search(path):
             size, axes = module.num_embeddings, list_axes(module.weight, 0)

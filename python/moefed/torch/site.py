@@ -61,9 +61,9 @@ class Site:
         self._ranks = ranks = RankGroup(process_group, timeout_seconds)
 
         @ranks.register_operation
-        def bind_model(layout: Layout) -> None:
+        def bind_model(layout: Layout, min_records: int, min_positions: int) -> None:
             self._binding = ModelBinding(model, layout, ranks)
-            self._counter = TokenCounter(self._binding)
+            self._counter = TokenCounter(self._binding, min_records, min_positions)
             cleanup.callback(self._counter.remove_hooks)
             self._site_counter: Any = (
                 DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
@@ -81,7 +81,7 @@ class Site:
             )
             cleanup.callback(client.close)
             planner = UploadPlanner(client, policy or UploadPolicy(), max_uplink_mbps)
-            bind_model(client.layout)
+            bind_model(client.layout, client._floors.min_records, client._floors.min_positions)
             working_copy = WorkingCopy(self._binding, self._site_counter, keep_local)
             self._session = ClusterSession(client, working_copy, planner, working_set)
 

@@ -1,12 +1,11 @@
 """Divides a round's training, and the progress carried into it, between the submission and the carry store."""
 
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from moefed._arguments import Encoding, TensorArgument, convert_delta
 from moefed.carry import CarryStore, Key, Progress
@@ -14,8 +13,7 @@ from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.binding import ModelBinding
 from moefed.torch.upload_planner import Selection
-
-Arrays = dict[str, NDArray[np.float32]]
+from moefed.torch.withholding import Arrays, Withholding
 
 SAMPLED_EXPERT_COUNT = 4
 SAMPLED_WORD_COUNT = 8192
@@ -26,21 +24,29 @@ class SubmissionBuilder:
     """Reads the model as it is at submission. `token_counts` are this round's, of the experts in the working set."""
 
     def __init__(
-        self, site: Site, snapshot: Snapshot, binding: ModelBinding, carry: CarryStore, token_counts: Mapping[int, int]
+        self,
+        site: Site,
+        snapshot: Snapshot,
+        binding: ModelBinding,
+        carry: CarryStore,
+        token_counts: Mapping[int, int],
+        withholding: Withholding,
     ) -> None:
         self._site = site
         self._snapshot = snapshot
         self._binding = binding
         self._carry = carry
         self._token_counts = token_counts
+        self._withholding = withholding
 
     def _compute_deltas(self, base: Arrays) -> Arrays:
-        """Return the model's values minus those that it held when `base` was loaded into it."""
+        """Return the model's values minus those that it held when `base` was loaded into it, less rare words."""
         deltas = {name: np.zeros_like(array) for name, array in base.items()}
         for name, trained in self._binding.read_parts(base).items():
             loaded = torch.from_numpy(base[name]).to(trained.dtype)
             # An unchanged infinity has a zero delta.
             deltas[name] = torch.where(trained == loaded, 0, trained.float() - loaded.float()).numpy()
+        self._withholding.remove_rare_words(deltas)
         return deltas
 
     @cached_property
@@ -49,8 +55,14 @@ class SubmissionBuilder:
 
     @cached_property
     def _router_deltas(self) -> Arrays:
-        routers = (part for part in self._site.layout.gate.parts if part.role == "router")
-        return self._compute_deltas({part.name: self._gate_base[part.name] for part in routers})
+        return self._compute_gate_deltas(part.name for part in self._site.layout.gate.parts if part.role == "router")
+
+    @cached_property
+    def _shared_split(self) -> tuple[Arrays, dict[Key, Progress | None]]:
+        return self._withholding.split_shared_deltas(self._compute_gate_deltas)
+
+    def _compute_gate_deltas(self, names: Iterable[str]) -> Arrays:
+        return self._compute_deltas({name: self._gate_base[name] for name in sorted(names)})
 
     def _iterate_router_rows(self, expert: int) -> Iterator[tuple[str, slice]]:
         for part in self._site.layout.gate.parts:
@@ -63,6 +75,9 @@ class SubmissionBuilder:
         base, parts = self._snapshot.read_expert(expert), self._site.layout.experts[expert].parts
         return self._compute_deltas({part.name: base[part.name] for part in parts if not part.is_statistic})
 
+    def has_router_changed(self) -> bool:
+        return any(delta.any() for delta in self._router_deltas.values())
+
     def has_progress(self, expert: int) -> bool:
         is_carried = expert in self._carry.get_token_counts()
         return is_carried or any(delta.any() for delta in self._compute_expert_deltas(expert).values())
@@ -72,7 +87,11 @@ class SubmissionBuilder:
         if expert not in self._token_counts:
             return self._carry.read_progress(expert)
         rows = {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
-        progress = Progress(self._compute_expert_deltas(expert) | rows, self._token_counts[expert])
+        progress = Progress(
+            self._compute_expert_deltas(expert) | rows,
+            self._token_counts[expert],
+            self._withholding.record_sets[expert],
+        )
         return self._carry.read_progress(expert) + progress
 
     def measure_encoded_fraction(self, experts: Sequence[int], encoding: Encoding) -> float:
@@ -96,14 +115,20 @@ class SubmissionBuilder:
         return min(1.0, encoded_bytes / sum(array.nbytes for array in base.values()))
 
     def export_tensors(self, selection: Selection) -> list[TensorArgument]:
-        """Return the weights to submit. Only tensors that carried progress changes are copied.
+        """Return the weights to submit. Only tensors that carried progress or the floors change are copied.
 
         They are weights rather than deltas because the lossless encoding is shortest for a difference of two weights.
         """
-        weights: Arrays = {}
+        weights = {name: self._gate_base[name] + delta for name, delta in self._shared_split[0].items()}
         router_deltas = {name: delta.copy() for name, delta in self._router_deltas.items()}
-        for expert in selection.tokens.keys() & self._carry.get_token_counts().keys():
+        carried_keys = self._carry.get_token_counts()
+        for expert in selection.tokens:
+            names = (part.name for part in self._site.layout.experts[expert].parts)
+            if expert not in carried_keys and self._withholding.rare_words.keys().isdisjoint(names):
+                continue
             deltas, base = self._read_progress(expert).deltas, self._snapshot.read_expert(expert)
+            if self._withholding.withholds_statistics(expert):
+                weights |= base
             weights |= {name: base[name] + deltas[name] for name in base.keys() & deltas.keys()}
             for name, row in self._iterate_router_rows(expert):
                 router_deltas[name][row] = deltas[name]
@@ -117,6 +142,7 @@ class SubmissionBuilder:
         return [convert_delta(it.name, weights[it.name]) if it.name in weights else it for it in tensors]
 
     def iterate_carry_updates(self, selection: Selection) -> Iterator[tuple[Key, Progress | None]]:
+        yield from self._shared_split[1].items()
         yield from ((expert, None) for expert in selection.tokens)
         for expert in selection.carried_tokens.keys() & self._token_counts.keys():
             yield expert, self._read_progress(expert) if self.has_progress(expert) else None

@@ -5,16 +5,19 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from typing import Any
 
-from moefed._arguments import InputArgument
+from moefed._arguments import MAX_UINT32, InputArgument
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
-from moefed.receipts import Receipt, Status
+from moefed.privacy import RecordCount
+from moefed.receipts import Receipt
 from moefed.snapshot import Snapshot
 from moefed.torch.deadline import Deadline
 from moefed.torch.session import ClusterSession
 from moefed.torch.submission import SubmissionBuilder
 from moefed.torch.upload_planner import Selection
+from moefed.torch.withholding import Withholding, count_missing_tokens
 from moefed.upload import Upload
 
 STEP_TIME_DECAY = 0.9
@@ -39,6 +42,7 @@ class TrainingRound:
         self._session = session
         self._planner = session.planner
         self._deadline = Deadline(session.client, snapshot.version + 1)
+        self._missing_tokens = count_missing_tokens(session.client, session.carry)
         self._window_seconds = self._get_available_seconds()
         self._is_background: bool | None = None
         self._submitted_counts: dict[int, int] | None = None
@@ -53,6 +57,15 @@ class TrainingRound:
         self._session.extend_working_set(self.snapshot, experts)
         if self.working_set != self._session.working_set:
             self.working_set, self._window_seconds = self._session.working_set, self._get_available_seconds()
+
+    def add_records(self, ids: Iterable[Any]) -> None:
+        """Name the patient or record of each row of the next step's batch. The identifiers never leave the site.
+
+        An identifier is a string, bytes, an integer or a UUID, and must be the same in every epoch, round and rank.
+        If rows pack several records, `ids` has the shape [rows, positions].
+        """
+        self._check_is_current()
+        self._session.working_copy.counter.add_records(ids)
 
     def _check_is_current(self) -> None:
         if self._session.snapshot is not self.snapshot:
@@ -70,7 +83,11 @@ class TrainingRound:
 
     def get_selection(self) -> Selection:
         """Return what was submitted, or an estimate of what would be submitted now."""
-        return self._selection or self._select_experts(self.get_token_counts(), bool(self._is_background))
+        return self._selection or self._select_experts(self._apply_floors(), bool(self._is_background))
+
+    def _apply_floors(self) -> Withholding:
+        self._check_is_current()
+        return Withholding(self._session.client, self._session.working_copy.counter.read_usage(), self._session.carry)
 
     def _rank_experts(self, token_counts: Mapping[int, int], is_background: bool) -> tuple[list[int], float]:
         """Return the experts that can be uploaded, by their tokens since their last upload, and the planned bytes."""
@@ -84,14 +101,16 @@ class TrainingRound:
         return experts, planner.plan_bytes(used_bytes, round_seconds, self._window_seconds, is_background)
 
     def _select_experts(
-        self, token_counts: Mapping[int, int], is_background: bool, has_progress: Callable[[int], bool] | None = None
+        self, withholding: Withholding, is_background: bool, has_progress: Callable[[int], bool] = lambda _: True
     ) -> Selection:
         planner, carried_tokens = self._planner, self._session.get_carried_tokens()
+        token_counts = withholding.token_counts
         candidates, max_bytes = self._rank_experts(token_counts, is_background)
+        eligible_experts = [it for it in candidates if not (it in withholding.shortfalls and has_progress(it))]
         if not is_background:
             max_bytes = planner.adjust_bytes(max_bytes, self._get_available_seconds())
-        experts = planner.take_experts(filter(has_progress or (lambda _: True), candidates), max_bytes)
-        examined_experts = set(candidates[: candidates.index(experts[-1]) + 1] if experts else candidates)
+        experts = planner.take_experts(filter(has_progress, eligible_experts), max_bytes)
+        examined_experts = set(eligible_experts[: eligible_experts.index(experts[-1]) + 1 if experts else None])
         total_tokens = carried_tokens + Counter(token_counts)
         outside_experts = token_counts.keys() - self.working_set
 
@@ -121,7 +140,11 @@ class TrainingRound:
             return True
         self._step_seconds = max(now - checked_at, STEP_TIME_DECAY * self._step_seconds)
         planner, token_counts = self._planner, self._session.working_copy.counter.peek_counts()
-        experts = planner.take_experts(*self._rank_experts(token_counts, background))
+        candidates, max_bytes = self._rank_experts(token_counts, background)
+        # No time is reserved for an expert that, at its present rate, stays below the floors until the deadline.
+        elapsed_share = 1 - self._get_available_seconds() / (self._window_seconds or 1)
+        candidates = [it for it in candidates if token_counts.get(it, 0) >= elapsed_share * self._missing_tokens[it]]
+        experts = planner.take_experts(candidates, max_bytes)
         reserved_seconds = planner.estimate_reserved_seconds(planner.count_bytes(experts), background)
         return self._deadline.get_remaining_seconds() > self._step_seconds + reserved_seconds
 
@@ -150,17 +173,11 @@ class TrainingRound:
         started_at = time.monotonic()
         with session.working_copy.binding.cache_reads():
             self._input = self._input or self._build_input(is_background)
-        if self._input.tokens:
-            try:
-                self.upload = session.start_upload(self._input)
-            except InvalidInputError:
-                self._input = self._selection = self._submitted_counts = None
-                raise
-        else:
-            session.skip_submission(self.base_version)
-            self.upload = Upload(
-                Receipt(Status.WITHHELD, "", session.client.name, self.base_version, None, None, None), 0
-            )
+        try:
+            self.upload = session.start_upload(self._input)
+        except InvalidInputError:
+            self._input = self._selection = self._submitted_counts = None
+            raise
         self._input, selection = None, self.get_selection()
         self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - started_at)
         served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._planner.excluded_experts}
@@ -175,18 +192,27 @@ class TrainingRound:
 
     def _build_input(self, is_background: bool) -> InputArgument:
         """Select the experts, and commit what is not sent to the carry store. The input may have no expert."""
-        session, policy, token_counts = self._session, self._planner.policy, self.get_token_counts()
+        session, policy, withholding = self._session, self._planner.policy, self._apply_floors()
+        token_counts = withholding.token_counts
         if not token_counts:
-            raise InvalidInputError("no expert has tokens: no backward pass reached an expert in this round")
+            raise InvalidInputError(
+                "no expert has tokens: no gradient of an expert was applied in this round; check that the experts are "
+                "not frozen"
+            )
         if token_counts.keys() <= self._planner.excluded_experts:
             raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
         session.detector.check_weights()
         current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
         binding = session.working_copy.binding
-        builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts)
+        builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts, withholding)
         has_progress = functools.cache(builder.has_progress)
-        selection = self._select_experts(token_counts, is_background, has_progress)
-        if selection.unchanged_tokens and not selection.tokens:
+        selection = self._select_experts(withholding, is_background, has_progress)
+        # A round in which nothing changed, as when a gradient scaler skips its only step, just sends nothing.
+        if (
+            selection.unchanged_tokens
+            and not (selection.tokens or selection.carried_tokens)
+            and builder.has_router_changed()
+        ):
             raise InvalidInputError(
                 f"training changed none of the experts that have tokens: {selection.unchanged_tokens}; check that they "
                 "are in the optimizer and not frozen, that it took a step, and that adapters are merged"
@@ -196,11 +222,20 @@ class TrainingRound:
             is_incompressible = policy.privacy is not None and policy.encoding == "lossless"
             encoding = "raw" if is_incompressible else policy.encoding
             self._planner.encoded_fraction = builder.measure_encoded_fraction(list(selection.tokens), encoding)
-            selection = self._select_experts(token_counts, is_background, has_progress)
+            selection = self._select_experts(withholding, is_background, has_progress)
         tensors = builder.export_tensors(selection)
         base_version = self.base_version if selection.tokens else None
         session.carry.write_progress(builder.iterate_carry_updates(selection), base_version)
         self._selection, self._submitted_counts = selection, token_counts
         return InputArgument(
-            self.base_version, tensors, selection.tokens, policy.encoding, policy.privacy, subtracts_base=True
+            self.base_version,
+            tensors,
+            selection.tokens,
+            policy.encoding,
+            policy.privacy,
+            subtracts_base=True,
+            expert_records=withholding.expert_counts,
+            # `withholding` has applied the floors to each branch of the shared tensors.
+            shared_records=RecordCount(MAX_UINT32),
+            withheld_tensors=withholding.describe_withheld_tensors(),
         )

@@ -8,6 +8,8 @@
 The bookkeeping runs on the host, in order, as copies from the device complete. Nothing here waits for the device.
 """
 
+# mypy: allow-untyped-calls
+
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -158,7 +160,7 @@ class UsageMeter:
 
     def __init__(self, tracker: UpdateTracker, create_usage: Callable[[], Usage]) -> None:
         self._tracker, self._create_usage = tracker, create_usage
-        self._handles: Any = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
+        self._handles: Any = WeakIdKeyDictionary()
         self.reset_usage()
 
     def reset_usage(self) -> None:

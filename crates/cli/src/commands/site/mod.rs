@@ -1,7 +1,9 @@
 //! `moefed site`: the commands of a training site.
 
 mod check;
+mod log;
 mod progress;
+mod record_file;
 mod submit;
 mod sync;
 mod token_file;
@@ -33,6 +35,9 @@ pub enum SiteCommand {
         #[arg(long)]
         all: bool,
     },
+    /// Show what left this site in each round, and what the privacy floors withheld; needs no network
+    #[command(after_help = "Example:\n  moefed site log --config site.toml")]
+    Log(SiteConfigOption),
     Check(check::CheckCommand),
 }
 
@@ -42,6 +47,7 @@ impl SiteCommand {
             Self::Sync(command) => command.run(context).await,
             Self::Submit(command) => command.run(context).await,
             Self::Receipts { site, all } => print_receipts(context, &site, all).await,
+            Self::Log(option) => log::print_log(context, &option),
             Self::Check(command) => command.run(context).await,
         }
     }

@@ -4,9 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use moefed_checkpoint::Checkpoint;
-use moefed_client::SubmissionInput;
+use moefed_client::{SubmissionInput, Withheld};
 use moefed_protocol::{Encoding, Receipt, RefusalReason, Verdict, Version};
+use serde_json::json;
 
+use super::log::describe_withheld;
+use super::record_file::read_record_file;
 use super::token_file::read_token_file;
 use super::{SiteOptions, create_client_options};
 use crate::context::Context;
@@ -32,6 +35,10 @@ pub struct SubmitCommand {
     /// A JSON file with the tokens routed to each expert, such as {"3": 1200, "17": 40}
     #[arg(long, value_name = "FILE")]
     tokens: PathBuf,
+    /// A JSON file with the distinct records that reached each expert, such as {"3": 150, "17": 4}; applies the kit's
+    /// privacy floors
+    #[arg(long, value_name = "FILE")]
+    records: Option<PathBuf>,
     /// lossless, raw, or the lossy bf16 or int8
     #[arg(long, default_value = "lossless")]
     encoding: Encoding,
@@ -42,15 +49,30 @@ impl SubmitCommand {
         let create_token_error =
             |cause: String| create_error(ExitStatus::BadInput, format!("{}: {cause}", self.tokens.display()));
         let tokens = read_token_file(&self.tokens).map_err(create_token_error)?;
+        let read_records = |path: &PathBuf| {
+            read_record_file(path)
+                .map_err(|cause| create_error(ExitStatus::BadInput, format!("{}: {cause}", path.display())))
+        };
+        let records = self.records.as_ref().map(read_records).transpose()?;
         let checkpoint = Checkpoint::open(&self.deltas)?;
         let site = self.options.connect(create_client_options(context)).await?;
         let layout = site.get_layout().await?;
         tokens.validate(&layout, u32::MAX).map_err(|error| create_token_error(error.message))?;
         checkpoint.check_deltas(&layout, &tokens)?;
         let deltas = create_source(checkpoint, layout);
-        let input = SubmissionInput { base_version: self.base_version, tokens, encoding: self.encoding, deltas };
+        let mut input = SubmissionInput { base_version: self.base_version, tokens, encoding: self.encoding, deltas };
+        let withheld = site.screen_submission(&mut input, records, Withheld::default()).await?;
+        if input.tokens.0.is_empty() {
+            let result = json!({"status": "withheld", "submission_id": null, "round": null, "reason": null, "withheld": withheld});
+            context.print_result(&result, || format!("Nothing was sent.{}", describe_withheld(&withheld)))?;
+            return Ok(ExitStatus::Success);
+        }
         let receipt = site.submit(input).await?;
-        context.print_result(&receipt, || describe_receipt(&receipt))?;
+        let mut result = json!(receipt);
+        if self.records.is_some() {
+            result["withheld"] = json!(withheld);
+        }
+        context.print_result(&result, || describe_receipt(&receipt) + &describe_withheld(&withheld))?;
         Ok(if receipt.status == Verdict::Refused { ExitStatus::Refused } else { ExitStatus::Success })
     }
 }

@@ -17,7 +17,7 @@ impl<'de> Visitor<'de> for EntriesVisitor {
     type Value = Vec<(String, Value)>;
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(r#"an object of token counts by expert, such as {"3": 1200, "17": 40}"#)
+        formatter.write_str(r#"an object of counts by expert, such as {"3": 1200, "17": 40}"#)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
@@ -26,22 +26,33 @@ impl<'de> Visitor<'de> for EntriesVisitor {
 }
 
 pub fn read_token_file(path: &Path) -> Result<TokenCounts, String> {
+    parse_token_counts(&read_count_file(path)?)
+}
+
+pub fn read_count_file(path: &Path) -> Result<Vec<u8>, String> {
     let mut contents = Vec::new();
     let read = File::open(path).and_then(|file| file.take(MAX_REQUEST_BYTES as u64 + 1).read_to_end(&mut contents));
     if read.map_err(|error| error.to_string())? > MAX_REQUEST_BYTES {
         return Err(format!("the file exceeds {MAX_REQUEST_BYTES} bytes"));
     }
-    parse_token_counts(&contents)
+    Ok(contents)
 }
 
-fn parse_token_counts(contents: &[u8]) -> Result<TokenCounts, String> {
+pub fn parse_entries(contents: &[u8]) -> Result<Vec<(String, Value)>, String> {
     let text = str::from_utf8(contents).map_err(|_| "the file is not UTF-8 text; save it with the UTF-8 encoding")?;
     let mut deserializer = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
     let entries = deserializer.deserialize_map(EntriesVisitor).and_then(|entries| deserializer.end().map(|()| entries));
+    entries.map_err(|error| format!("invalid JSON: {error}"))
+}
+
+pub fn parse_expert(key: &str) -> Result<ExpertIndex, String> {
+    key.trim().parse().map_err(|_| format!("key {} is not an expert index", quote_excerpt(key)))
+}
+
+fn parse_token_counts(contents: &[u8]) -> Result<TokenCounts, String> {
     let mut tokens = TokenCounts::default();
-    for (key, value) in entries.map_err(|error| format!("invalid JSON: {error}"))? {
-        let expert: ExpertIndex =
-            key.trim().parse().map_err(|_| format!("key {} is not an expert index", quote_excerpt(&key)))?;
+    for (key, value) in parse_entries(contents)? {
+        let expert = parse_expert(&key)?;
         // A script that sums in floating point writes 1200.0.
         let is_valid = |count: &f64| count.fract() == 0.0 && (1.0..=f64::from(u32::MAX)).contains(count);
         let Some(count) = value.as_f64().filter(is_valid) else {
@@ -98,7 +109,7 @@ mod tests {
             (br#"{"29": "7"}"#, "expert 29 is \"7\","),
             (br#"{"29": 1, "029": 2}"#, "expert 29 appears twice"),
             (br#"{"-1": 1}"#, "key \"-1\""),
-            (b"[1, 2]", "an object of token counts"),
+            (b"[1, 2]", "an object of counts"),
             (br#"{"1": 1} {"2": 2}"#, "trailing characters"),
             (b"\xff\xfe{\0}\0", "not UTF-8"),
         ];

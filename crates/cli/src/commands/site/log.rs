@@ -1,0 +1,59 @@
+//! `moefed site log`.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use moefed_client::{PrivacyLogEntry, Withheld, load_site_config, read_privacy_log, read_receipts};
+use moefed_platform::OsFileSystem;
+use moefed_protocol::Receipt;
+use serde_json::json;
+
+use super::SiteConfigOption;
+use crate::context::Context;
+use crate::describe::{format_list, format_time, format_variant};
+use crate::exit::ExitStatus;
+
+pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
+    let config = load_site_config(&option.config)?;
+    let entries = read_privacy_log(&config, Arc::new(OsFileSystem))?;
+    let receipts = read_receipts(&config, Arc::new(OsFileSystem))?;
+    context.print_result(&json!({"entries": entries, "receipts": receipts}), || {
+        let texts: Vec<_> = entries.iter().map(|entry| describe_entry(entry, &receipts)).collect();
+        if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") }
+    })?;
+    Ok(ExitStatus::Success)
+}
+
+/// `receipts` are sorted by base version.
+fn describe_entry(entry: &PrivacyLogEntry, receipts: &[Receipt]) -> String {
+    let later_receipts = &receipts[receipts.partition_point(|receipt| receipt.base_version < entry.base_version)..];
+    let own_receipts = later_receipts.iter().take_while(|receipt| receipt.base_version == entry.base_version);
+    let statuses: Vec<_> = own_receipts.map(|receipt| format_variant(receipt.status)).collect();
+    let outcome = match (entry.tokens.0.is_empty(), statuses.is_empty()) {
+        (true, _) => "nothing was sent".into(),
+        (false, true) => "no receipt".into(),
+        (false, false) => format_list(statuses),
+    };
+    let floors = entry.floors.map_or("no floors applied".into(), |floors| {
+        format!("floors of {} records and {} positions per width", floors.min_records, floors.min_positions_per_width)
+    });
+    let mut text = format!("{}, base version {}: {outcome} ({floors})", format_time(entry.unix_ms), entry.base_version);
+    for (expert, token_count) in &entry.tokens.0 {
+        text += &format!("\n  sent      expert {expert}: {token_count} tokens");
+        text.extend(entry.records.get(expert).map(|count| format!(" of at least {} records", count.records)));
+    }
+    if !entry.tokens.0.is_empty() {
+        text += match entry.floors {
+            Some(_) => "\n  sent      their router rows, and any shared tensors not named below",
+            None => "\n  sent      the whole gate",
+        };
+    }
+    text + &describe_withheld(&entry.withheld)
+}
+
+/// Begins each line with a newline.
+pub fn describe_withheld(withheld: &Withheld) -> String {
+    let experts = withheld.experts.iter().map(|(expert, reason)| (format!("expert {expert}"), reason));
+    let tensors = withheld.tensors.iter().map(|(name, reason)| (name.clone(), reason));
+    experts.chain(tensors).map(|(name, reason)| format!("\n  withheld  {name}: {reason}")).collect()
+}

@@ -1,0 +1,217 @@
+//! Applies the kit's privacy floors to a submission whose caller has counted its records. See docs/privacy.md.
+//!
+//! An expert below the floors is removed. The router rows of every expert that is not sent are zeroed, and so are the
+//! shared tensors if they are below the floors. Carrying what was withheld is the caller's job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use moefed_platform::process::run_compute;
+use moefed_protocol::config::PrivacyFloors;
+use moefed_protocol::{ExpertIndex, Group, ModelLayout, StripeIndex, TensorInfo, TensorRole};
+use serde::{Deserialize, Serialize};
+
+use super::router_rows::{center_rows, project_rows};
+use super::{Site, SubmissionInput};
+use crate::stripe_io::read_source;
+use crate::{ClientError, Result, StripeSource};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordCount {
+    pub records: u32,
+    /// The distinct (record, position) pairs, if a record is several tokens.
+    pub positions: Option<u32>,
+    /// This round's own records, if the other counts include progress that was carried from earlier rounds.
+    pub round_records: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct RecordCounts {
+    /// Every expert that a record reached, whether or not it is in the submission.
+    pub experts: BTreeMap<ExpertIndex, RecordCount>,
+    /// Without it, the shared tensors meet the floors if an expert that was not carried does.
+    pub shared: Option<RecordCount>,
+}
+
+/// The kit's floors for one model.
+#[derive(Clone, Debug)]
+pub struct Floors {
+    settings: PrivacyFloors,
+    widths: Vec<u64>,
+}
+
+impl Floors {
+    /// An expert's width is the largest rank that one of its matrices can have, or its router's width if that is more.
+    pub fn new(settings: PrivacyFloors, layout: &ModelLayout) -> Self {
+        let mut widths: Vec<u64> = layout.iterate_experts().map(|_| 1).collect();
+        let get_rank =
+            |shape: &[u64]| shape.split_first().map_or(1, |(rows, rest)| rest.iter().product::<u64>().min(*rows));
+        for TensorInfo { role, shape, .. } in layout.get_tensors() {
+            let (first_expert, expert_count, width) = match *role {
+                TensorRole::Expert { expert } => (expert, 1, get_rank(shape)),
+                TensorRole::FusedExperts { first_expert } => (first_expert, shape[0], get_rank(&shape[1..])),
+                TensorRole::Router { first_expert } => (first_expert, shape[0], shape[1..].iter().product()),
+                _ => continue,
+            };
+            for largest_width in &mut widths[first_expert.0 as usize..][..expert_count as usize] {
+                *largest_width = width.max(*largest_width);
+            }
+        }
+        Self { settings, widths }
+    }
+
+    pub fn get_min_records(&self) -> u32 {
+        self.settings.min_records
+    }
+
+    /// `None` stands for shared tensors, which take the floor of the widest expert.
+    pub fn get_min_positions(&self, expert: Option<ExpertIndex>) -> u64 {
+        let width = expert.map_or_else(|| self.widths.iter().max(), |expert| self.widths.get(expert.0 as usize));
+        width.map_or(0, |width| width.saturating_mul(self.settings.min_positions_per_width.into()))
+    }
+
+    /// Returns `None` if `count` meets the floors, and otherwise the floor that it misses.
+    pub fn find_shortfall(&self, expert: Option<ExpertIndex>, count: RecordCount) -> Option<String> {
+        let (min_records, min_positions) = (self.settings.min_records, self.get_min_positions(expert));
+        if count.records < min_records {
+            return Some(format!("{} of {min_records} records", count.records));
+        }
+        let positions = count.positions.filter(|positions| u64::from(*positions) < min_positions)?;
+        Some(format!("{positions} of {min_positions} positions"))
+    }
+}
+
+/// What the floors removed from a submission, each with the floor that it misses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withheld {
+    pub experts: BTreeMap<ExpertIndex, String>,
+    /// By a description of the tensors.
+    pub tensors: BTreeMap<String, String>,
+}
+
+impl Site {
+    pub async fn get_floors(&self) -> Result<Floors> {
+        Ok(Floors::new(self.config.privacy, &*self.get_layout().await?))
+    }
+
+    /// Removes from `input` what is below the floors, which may be every expert, and adds it to `withheld`.
+    pub(super) async fn apply_floors(
+        &self,
+        input: &mut SubmissionInput,
+        counts: &RecordCounts,
+        withheld: &mut Withheld,
+    ) -> Result<()> {
+        let (layout, floors) = (self.get_layout().await?, self.get_floors().await?);
+        let checked = counts.experts.keys().try_for_each(|expert| layout.check_expert(*expert));
+        checked.map_err(|error| ClientError::InvalidInput(format!("the record counts name {error}")))?;
+        if let Some(expert) = input.tokens.iterate_experts().find(|expert| !counts.experts.contains_key(expert)) {
+            return Err(ClientError::InvalidInput(format!("expert {expert} has a token count but no record count")));
+        }
+        if self.config.privacy == PrivacyFloors::OFF {
+            return Ok(());
+        }
+        // The experts for which this round's records alone may be too few.
+        let mut sparse_experts = BTreeSet::new();
+        for (expert, count) in &counts.experts {
+            let shortfall = floors.find_shortfall(Some(*expert), *count);
+            sparse_experts.extend((shortfall.is_some() || count.round_records.is_some()).then_some(*expert));
+            if let Some(shortfall) = shortfall {
+                input.tokens.0.remove(expert);
+                withheld.experts.insert(*expert, shortfall);
+            }
+        }
+        let shared_shortfall = match counts.shared {
+            Some(count) => floors.find_shortfall(None, count),
+            None => (sparse_experts.len() == counts.experts.len()).then(|| "too few records in this round".into()),
+        };
+        let has_shared = layout.get_tensors().iter().any(|tensor| tensor.role == TensorRole::Shared);
+        let withholds_shared = shared_shortfall.is_some();
+        withheld
+            .tensors
+            .extend(shared_shortfall.filter(|_| has_shared).map(|reason| ("shared tensors".into(), reason)));
+        if !input.tokens.0.is_empty() {
+            let (source, tokens, counts) = (input.deltas.clone(), input.tokens.clone(), counts.experts.clone());
+            let protect_router = move |rows: &mut RouterRows| {
+                let has_sparse_row = rows.keys().any(|expert| sparse_experts.contains(expert));
+                let unsent_experts = rows.keys().filter(|expert| !tokens.0.contains_key(expert));
+                let unsent_counts = unsent_experts.filter_map(|expert| counts.get(expert));
+                let unsent_records: u64 =
+                    unsent_counts.map(|it| u64::from(it.round_records.unwrap_or(it.records))).sum();
+                rows.retain(|expert, _| tokens.0.contains_key(expert));
+                let mut rows: Vec<_> = rows.values_mut().map(Vec::as_mut_slice).collect();
+                if has_sparse_row && unsent_records < floors.get_min_records().into() {
+                    center_rows(&mut rows);
+                }
+                if has_sparse_row {
+                    project_rows(rows);
+                }
+            };
+            let build_gate = move || ReplacedGate::new(&layout, source, protect_router, withholds_shared);
+            input.deltas = Arc::new(run_compute(build_gate).await?);
+        }
+        Ok(())
+    }
+}
+
+type RouterRows = BTreeMap<ExpertIndex, Vec<f32>>;
+
+/// The deltas of `source`, with other values in some stripes of the gate.
+struct ReplacedGate {
+    source: Arc<dyn StripeSource>,
+    stripes: BTreeMap<StripeIndex, Vec<f32>>,
+}
+
+impl ReplacedGate {
+    fn new(
+        layout: &ModelLayout,
+        source: Arc<dyn StripeSource>,
+        protect_router: impl Fn(&mut RouterRows),
+        withholds_shared: bool,
+    ) -> Result<Self> {
+        let mut stripes = BTreeMap::new();
+        let mut routers: BTreeMap<usize, RouterRows> = BTreeMap::new();
+        for stripe in layout.iterate_group_stripes(Group::Gate) {
+            let slices = &layout.get_stripe(stripe).slices;
+            if !withholds_shared && slices.iter().all(|slice| slice.router_row.is_none()) {
+                continue;
+            }
+            let values = read_source(&*source, layout, stripe)?;
+            for (slice, expert) in slices.iter().filter_map(|slice| Some((slice, slice.router_row?))) {
+                let row = routers.entry(slice.tensor_index).or_default().entry(expert).or_default();
+                row.extend(&values[slice.stripe_range.clone()]);
+            }
+            stripes.insert(stripe, values);
+        }
+        routers.values_mut().for_each(protect_router);
+        for (stripe, values) in &mut stripes {
+            for slice in &layout.get_stripe(*stripe).slices {
+                let output = &mut values[slice.stripe_range.clone()];
+                match slice.router_row.map(|expert| routers[&slice.tensor_index].get(&expert)) {
+                    Some(Some(row)) => {
+                        output.copy_from_slice(&row[slice.tensor_offset as usize % row.len()..][..output.len()])
+                    }
+                    None if !withholds_shared => {}
+                    _ => output.fill(0.0),
+                }
+            }
+        }
+        Ok(Self { source, stripes })
+    }
+}
+
+impl StripeSource for ReplacedGate {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        self.read_deltas(stripe, None, output)
+    }
+
+    fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>, output: &mut [f32]) -> Result<(), String> {
+        let Some(values) = self.stripes.get(&stripe) else { return self.source.read_deltas(stripe, base, output) };
+        output.copy_from_slice(values);
+        Ok(())
+    }
+
+    fn is_reproducible(&self) -> bool {
+        self.source.is_reproducible()
+    }
+}

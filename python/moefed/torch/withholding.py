@@ -1,0 +1,102 @@
+"""Decides which parts of a round's training, with the progress carried into it, are below the privacy floors."""
+
+from collections.abc import Callable, Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from moefed.carry import CarryStore, Key, Progress
+from moefed.privacy import RecordCount
+from moefed.site import Site
+from moefed.usage import Branch, Flags, RecordSets, RoundUsage
+
+Arrays = dict[str, NDArray[np.float32]]
+
+SHARED_KEY = "shared tensors"
+"""The shared tensors that are in no branch. Every record that reaches an expert counts for them."""
+
+
+class Withholding:
+    def __init__(self, site: Site, usage: RoundUsage, carry: CarryStore) -> None:
+        self._site, self._carry = site, carry
+        self._carried_keys = carry.get_token_counts().keys()
+        self.token_counts = usage.token_counts
+        self.record_sets: dict[Key, RecordSets] = {it: usage.get_record_sets(it) for it in self.token_counts}
+        """This round's records, of each expert and of each group of shared tensors."""
+        self.record_sets[SHARED_KEY] = usage.get_record_sets(*self.token_counts)
+        self._shared_keys = {part.name: SHARED_KEY for part in site.layout.gate.parts if part.role == "shared"}
+        for branch in {subject for subject, _ in usage.usages if isinstance(subject, Branch)}:
+            if len((record_sets := usage.get_record_sets(branch))["records"]):
+                self.record_sets[branch.path] = record_sets
+                self._shared_keys |= dict.fromkeys(branch.names, branch.path)
+        counts = {key: self._count_records(key) for key in self.record_sets.keys() | self._carried_keys}
+        self.expert_counts = {key: count for key, count in counts.items() if isinstance(key, int)}
+        self.shortfalls = {key: text for key, count in counts.items() if (text := site._find_shortfall(key, count))}
+        self.rare_words: dict[str, dict[int, Flags]] = {}
+        """By tensor name and axis. A word is not rare if it is common in any of the modules that share a tensor."""
+        for vocabulary, is_rare in usage.find_rare_words(site._floors.min_records).items():
+            for name, axis in vocabulary.axes:
+                axes = self.rare_words.setdefault(name, {})
+                axes[axis] = is_rare & axes.get(axis, True)
+        self.rare_words = {name: axes for name, axes in self.rare_words.items() if any(map(np.any, axes.values()))}
+
+    def _count_records(self, key: Key) -> RecordCount:
+        record_sets = self.record_sets.get(key, {})
+        if key not in self._carried_keys:
+            return _count_keys(record_sets)
+        total = self._carry.read_progress(key, includes_deltas=False) + Progress(record_sets=record_sets)
+        return _count_keys(total.record_sets, _count_keys(record_sets).records)
+
+    def withholds_statistics(self, key: Key) -> bool:
+        """Statistics are never carried, so this round's records alone must meet the floors."""
+        return self._site._find_shortfall(key, _count_keys(self.record_sets.get(key, {}))) is not None
+
+    def remove_rare_words(self, deltas: Arrays) -> None:
+        for name in deltas.keys() & self.rare_words.keys():
+            for axis, is_rare in self.rare_words[name].items():
+                np.moveaxis(deltas[name], axis, 0)[is_rare] = 0
+
+    def split_shared_deltas(
+        self, compute_deltas: Callable[[Iterable[str]], Arrays]
+    ) -> tuple[Arrays, dict[Key, Progress | None]]:
+        """Return the deltas to send in place of this round's own, and the updates of the carry store."""
+        statistics = {part.name for part in self._site.layout.gate.parts if part.is_statistic}
+        updates: dict[Key, Progress | None] = {}
+        sent_deltas = compute_deltas(self.rare_words.keys() & self._shared_keys.keys())
+        for key in set(self._shared_keys.values()):
+            names = {name for name, other_key in self._shared_keys.items() if other_key == key}
+            withheld_deltas = compute_deltas(names & statistics if self.withholds_statistics(key) else ())
+            if key in self.shortfalls:
+                progress = Progress(compute_deltas(names - statistics), record_sets=self.record_sets[key])
+                updates[key] = self._carry.read_progress(key) + progress
+                withheld_deltas |= progress.deltas
+            sent_deltas |= {name: np.zeros_like(delta) for name, delta in withheld_deltas.items()}
+        for carried_key in self._carried_keys - self.shortfalls.keys() - self.expert_counts.keys():
+            carried_deltas, updates[carried_key] = self._carry.read_progress(carried_key).deltas, None
+            sent_deltas |= compute_deltas(carried_deltas.keys() - sent_deltas.keys())
+            sent_deltas |= {name: sent_deltas[name] + delta for name, delta in carried_deltas.items()}
+        return sent_deltas, updates
+
+    def describe_withheld_tensors(self) -> dict[str, str]:
+        descriptions = {key: self.shortfalls[key] for key in self._shared_keys.values() if key in self.shortfalls}
+        for name, axes in self.rare_words.items():
+            for is_rare in axes.values():
+                words = f"{is_rare.sum()} of {len(is_rare)} words"
+                descriptions[name] = f"{words}, each in fewer than {self._site._floors.min_records} records"
+        return descriptions
+
+
+def count_missing_tokens(site: Site, carry: CarryStore) -> list[int]:
+    """Return, for each expert, the fewest further tokens with which it could meet the floors."""
+    floors, experts = site._floors, range(len(site.layout.experts))
+    if floors.min_records == floors.min_positions == 0:
+        return [0] * len(experts)
+    counts = [_count_keys(carry.read_progress(expert, includes_deltas=False).record_sets) for expert in experts]
+    min_positions = floors.min_positions if any(count.positions for count in counts) else 0
+    return [max(floors.min_records - count.records, min_positions - (count.positions or 0)) for count in counts]
+
+
+def _count_keys(record_sets: RecordSets, round_records: int | None = None) -> RecordCount:
+    return RecordCount(
+        len(record_sets.get("records", ())), len(record_sets.get("positions", ())) or None, round_records
+    )

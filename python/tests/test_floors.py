@@ -1,0 +1,147 @@
+"""What the privacy floors withhold, carry and log, through the PyTorch loop, the NumPy API and the CLI."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+import torch
+from safetensors.numpy import save_file
+from torch import nn
+
+import moefed
+import moefed.torch
+from plain_model import WIDTH, PlainModel, export_tensors
+
+
+class SharedModel(PlainModel):
+    def __init__(self):
+        super().__init__(hidden_width=16)
+        self.stem, self.scale = nn.BatchNorm1d(WIDTH), nn.Parameter(torch.ones(WIDTH))
+
+    def forward(self, tokens, choices):
+        return super().forward(self.stem(tokens), choices) * self.scale
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(SharedModel(), "--backbone=shared", has_floors=True)
+
+
+def run_site_command(cluster, *arguments, expected_status=0):
+    command = [cluster.binary, "site", *map(str, arguments), f"--config={cluster.get_site_config(0)}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == expected_status, result.stderr
+    return result.stderr if expected_status else result.stdout
+
+
+def train_round(cluster, patients_by_expert):
+    """Take one step with a new model and a new `Site`, as after a restart. Return the receipt and the local deltas."""
+    pairs = [(expert, patient) for expert, patients in patients_by_expert.items() for patient in patients]
+    with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel()) as site:
+        training_round = next(site.iterate_rounds())
+        base = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+        training_round.add_records([f"patient-{patient}" for _, patient in pairs])
+        output = model(torch.randn(len(pairs), WIDTH), torch.tensor([expert for expert, _ in pairs]))
+        (output - 1).square().mean().backward()
+        torch.optim.SGD(model.parameters(), lr=1).step()
+        return training_round.submit(), {name: tensor - base[name] for name, tensor in model.state_dict().items()}
+
+
+def publish_deltas(cluster):
+    version = cluster.close_round()
+    base, published = export_tensors(cluster, version - 1), export_tensors(cluster, version)
+    return {name: published[name] - base[name] for name in base}
+
+
+def test_withheld_progress_survives_restarts_and_is_sent_once_with_its_tokens(cluster):
+    first_receipt, first = train_round(cluster, {1: range(63)})
+    second_receipt, second = train_round(cluster, {1: range(20)})
+    assert (first_receipt.status, second_receipt.status) == ("withheld", "withheld")
+    assert (second_receipt.withheld_experts, second_receipt.selection.carried_tokens) == (
+        {1: "63 of 64 records"},
+        {1: 83},
+    )
+
+    receipt, third = train_round(cluster, {1: [62, 63]})
+    assert (receipt.status, receipt.selection.tokens) == ("accepted", {1: 85})
+    published = publish_deltas(cluster)
+    for name, row in (("experts.1.0.weight", ...), ("stem.weight", ...), ("scale", ...), ("gate.weight", 1)):
+        torch.testing.assert_close(published[name][row], (first[name] + second[name] + third[name])[row])
+    assert not published["stem.running_mean"].any(), "the running mean is of this round's two patients"
+
+    receipt, fourth = train_round(cluster, {0: range(64), 1: [5]})
+    assert (receipt.selection.tokens, receipt.withheld_experts) == ({0: 64}, {1: "1 of 64 records"})
+    published = publish_deltas(cluster)
+    for name in ("experts.0.0.weight", "stem.weight", "stem.running_mean", "scale"):
+        torch.testing.assert_close(published[name], fourth[name])
+    assert not published["experts.1.0.weight"].any()
+
+    log = run_site_command(cluster, "log")
+    for text in ("nothing was sent", "withheld  stem: 63 of 64", "expert 1: 85 tokens of at least 64", "accepted"):
+        assert text in log
+    paths = [path for path in cluster.directory.rglob("*") if path.is_file() and "nodes" not in path.parts]
+    assert not any(b"patient-" in path.read_bytes() for path in paths)
+
+
+def test_shared_tensors_wait_while_a_carried_expert_is_sent(cluster):
+    train_round(cluster, {0: range(64), 1: range(62)})
+    cluster.close_round()
+    receipt, second = train_round(cluster, {1: [100, 101]})
+    published = publish_deltas(cluster)
+    assert receipt.selection.tokens == {1: 64} and not published["scale"].any() and not published["stem.bias"].any()
+    _, third = train_round(cluster, {0: range(64)})
+    torch.testing.assert_close(publish_deltas(cluster)["scale"], second["scale"] + third["scale"])
+
+
+def test_deltas_above_the_floors_are_unchanged(cluster):
+    _, deltas = train_round(cluster, {expert: range(64) for expert in range(6)})
+    for name, delta in publish_deltas(cluster).items():
+        if delta.is_floating_point():
+            torch.testing.assert_close(delta, deltas[name])
+
+
+def test_floor_in_the_kit_applies_and_survives_a_rotation(cluster):
+    with cluster.get_site_config(0).open("a") as kit:
+        kit.write("[privacy]\nmin_records = 100\n")
+    command = [cluster.binary, "account", "rotate-token", "site-000", f"--config={cluster.admin_config}"]
+    subprocess.run(command, check=True)
+    assert train_round(cluster, {2: range(99)})[0].withheld_experts == {2: "99 of 100 records"}
+
+
+@pytest.mark.parametrize("interface", ["numpy", "cli"])
+def test_record_counts_apply_the_floors_to_the_callers_deltas(cluster, tmp_path, interface):
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        deltas = {name: np.full_like(array, 0.5) for name, array in site.sync().read_weights(range(3)).items()}
+    tokens = {0: 900, 1: 900, 2: 900}
+
+    def submit(records):
+        if interface == "numpy":
+            records = {key: moefed.RecordCount(**it) if isinstance(it, dict) else it for key, it in records.items()}
+            with moefed.Site(cluster.get_site_config(0)) as site:
+                receipt = site.submit(0, deltas, tokens, records=records)
+            return receipt.status, sorted(receipt.withheld_experts.values())
+        save_file(deltas, tmp_path / "deltas")
+        (tmp_path / "tokens").write_text(json.dumps(tokens))
+        (tmp_path / "records").write_text(json.dumps(records) + "\r\n", encoding="utf-8-sig")
+        options = [f"--{name}={tmp_path / name}" for name in ("deltas", "tokens", "records")]
+        if 2 not in records:
+            raise moefed.InvalidInputError(
+                run_site_command(cluster, "submit", "--base-version=0", *options, expected_status=2)
+            )
+        output = json.loads(run_site_command(cluster, "submit", "--base-version=0", "--json", *options))
+        return output["status"], sorted(output["withheld"]["experts"].values())
+
+    with pytest.raises(moefed.InvalidInputError, match="expert 2 has a token count but no record count"):
+        submit({0: 64, 1: 64})
+    assert submit(dict.fromkeys(tokens, 63)) == ("withheld", ["63 of 64 records"] * 3)
+    for _ in range(2):
+        records = {0: 64, 1: 3, 2: {"records": 64, "positions": 63}, "shared": 10}
+        assert submit(records) == ("accepted", ["3 of 64 records", "63 of 64 positions"])
+    changed_names = {name for name, delta in publish_deltas(cluster).items() if delta.any()}
+    assert changed_names == {name for name in deltas if name.startswith(("experts.0.", "gate."))}
+    cluster.run_command("audit", "--version=1", f"--export={tmp_path / 'audit'}")
+    uploaded_gate = np.fromfile(tmp_path / "audit/stripe-0.f32", "<f4")
+    assert np.count_nonzero(uploaded_gate == 0.5) == WIDTH + 1, "only expert 0's router row may leave the site"
+    entries = json.loads(run_site_command(cluster, "log", "--json"))["entries"]
+    assert [entry["tokens"] for entry in entries] == [{}, {"0": 900}]
