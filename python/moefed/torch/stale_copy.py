@@ -34,7 +34,7 @@ MIN_DISTINCT_VALUE_COUNT = 8
 MIN_REGRESSION_LENGTH = 64
 RELATIVE_TOLERANCE = 1e-5
 """Weights that differ by less are the same, as a sole contributor's are before and after the merge."""
-MIN_REVERSED_SHARE = 0.2
+MIN_REVERSED_SHARE = 0.1
 MIN_CORRELATION = 0.7
 MAX_UNRELATED_CORRELATION = 0.3
 MIN_SIGN_AGREEMENT = 0.1
