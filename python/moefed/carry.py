@@ -2,8 +2,8 @@
 
 Invariants:
 - The index names the files that count. A file is durable before the index names it, and is never modified.
-- A submission's changes to the store are durable before it is spooled, and take effect if and only if the cluster
-  acknowledges it. Until `settle_submission`, the index also keeps the entries from before those changes. Carried
+- What a submission sends has left the store before it is spooled. Its changes take effect if and only if the cluster
+  acknowledges it: until `settle_submission`, the index also keeps the entries from before those changes. Carried
   progress is therefore merged exactly once, whenever the process ends.
 """
 
@@ -85,16 +85,18 @@ class CarryStore:
     def write_progress(self, updates: Iterable[tuple[Key, Progress | None]], base_version: int | None = None) -> None:
         """Replace the progress of each key, or remove it for None, atomically. `updates` is consumed one at a time.
 
-        With `base_version`, the updates belong to the submission for that base, which the caller spools next.
+        With `base_version`, the updates belong to the submission for that base. Those that remove what it sends must
+        be written before it is spooled; others may follow until it is settled.
         """
-        assert self.pending_base_version is None, "the previous submission is not settled"
+        assert self.pending_base_version in (None, base_version), "the previous submission is not settled"
         entries = dict(self._entries)
         for key, progress in updates:
             entries.pop(key, None)
             if progress is not None:
                 entries[key] = self._write_file(progress), progress.token_count
         if entries != self._entries:
-            self._write_index(entries, {} if base_version is None else self._entries, base_version)
+            previous_entries = self._entries if self.pending_base_version is None else self._previous_entries
+            self._write_index(entries, {} if base_version is None else previous_entries, base_version)
 
     def settle_submission(self, is_acknowledged: bool, *, is_outlier: bool = False) -> None:
         """Keep or undo the pending updates. Call it only once no spooled submission for their base is undecided.

@@ -1,5 +1,7 @@
 """Carried progress: its store, and that it is merged exactly once across restarts, crashes and refusals."""
 
+import copy
+import itertools
 import json
 
 import numpy as np
@@ -70,48 +72,71 @@ def test_store_of_a_later_format_is_refused(store, tmp_path):
         CarryStore(tmp_path)
 
 
-def run_process(cluster, choices, site_index=0, before_submission=lambda: None):
-    """Train one round in a new `Site` that uploads one expert. Return the receipt and the trained state."""
-    model, policy = create_plain_model(seed=1), moefed.torch.UploadPolicy(max_experts=1)
-    with moefed.torch.Site(cluster.get_site_config(site_index), model, policy) as site:
-        training_round = next(site.iterate_rounds())
-        run_training_step(model, choices)
-        before_submission()
-        return training_round.submit(), model.state_dict()
-
-
 @pytest.mark.parametrize("fault", [None, "before_spool", "after_spool", "after_receipt", "refusal"])
-def test_carried_expert_and_router_row_are_merged_exactly_once_with_their_tokens(cluster, monkeypatch, fault):
-    def interrupt(*arguments):
+def test_carried_expert_and_router_row_are_merged_exactly_once_with_their_tokens(start_cluster, monkeypatch, fault):
+    cluster, record_ids, deltas = start_cluster(create_plain_model(seed=0), has_floors=True), itertools.count(), []
+
+    def run_process(choices, site_index=0, before_submission=lambda: None):
+        """Train one round on new records, in a new `Site`."""
+        model = create_plain_model(seed=1)
+        with moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
+            training_round = next(site.iterate_rounds())
+            base = copy.deepcopy(model.state_dict())
+            training_round.add_records([next(record_ids) for _ in choices])
+            run_training_step(model, choices)
+            deltas.append({name: tensor - base[name] for name, tensor in model.state_dict().items()})
+            before_submission()
+            return training_round.submit()
+
+    def interrupt(*arguments, **keywords):
         raise KeyboardInterrupt
 
     def publish_two_versions():
         for _ in range(2):
-            run_process(cluster, [5], site_index=1)
+            run_process([5] * 64, site_index=1)
             cluster.close_round()
 
-    receipt, trained = run_process(cluster, [1] * 5 + [2] * 4)
-    assert (receipt.selection.tokens, receipt.selection.carried_tokens) == ({1: 5}, {2: 4})
+    selection = run_process([1] * 64 + [2] * 40).selection
+    assert (selection.tokens, selection.carried_tokens) == ({1: 64}, {2: 40})
     cluster.close_round()
     targets = {
         "before_spool": "moefed.Site._start_upload",
         "after_spool": "moefed.Upload.wait",
         "after_receipt": "moefed.carry.CarryStore.settle_submission",
     }
+    choices = [0] * 3 + [2] * 30
     if fault == "refusal":
-        receipt, _ = run_process(cluster, [0], before_submission=publish_two_versions)
-        assert (receipt.reason, receipt.selection.tokens) == ("stale_base", {2: 4})
+        receipt = run_process(choices, before_submission=publish_two_versions)
+        assert (receipt.reason, receipt.selection.tokens) == ("stale_base", {2: 70})
     elif fault is not None:
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            run_process(cluster, [0], before_submission=lambda: patch.setattr(targets[fault], interrupt))
+            run_process(choices, before_submission=lambda: patch.setattr(targets[fault], interrupt))
     if fault in ("after_spool", "after_receipt"):
         with moefed.Site(cluster.get_site_config(0)) as site:
             site.resume_submissions()
     else:
-        assert run_process(cluster, [0])[0].selection.tokens == {2: 4}
+        assert run_process(choices).selection.tokens == {2: 70}
+    expected = {name: base + deltas[0][name] + deltas[-1][name] for name, base in export_tensors(cluster, 0).items()}
     cluster.close_round()
-    selection = run_process(cluster, [0])[0].selection
-    assert (selection.tokens, selection.carried_tokens) == ({0: 2}, {})
+    selection = run_process([1] * 64).selection
+    assert (selection.tokens, selection.carried_tokens) == ({1: 64}, {0: 3})
     merged = export_tensors(cluster, cluster.close_round())
-    torch.testing.assert_close(merged["experts.2.0.weight"], trained["experts.2.0.weight"], rtol=0, atol=1e-7)
-    torch.testing.assert_close(merged["gate.weight"][2], trained["gate.weight"][2], rtol=0, atol=1e-7)
+    torch.testing.assert_close(merged["experts.2.0.weight"], expected["experts.2.0.weight"], rtol=0, atol=1e-7)
+    torch.testing.assert_close(merged["gate.weight"][2], expected["gate.weight"][2], rtol=0, atol=1e-7)
+
+
+def test_expert_that_waits_for_its_turn_carries_only_the_rounds_that_met_the_floor(start_cluster, model):
+    cluster, outcomes = start_cluster(create_plain_model(seed=0), has_floors=True), []
+    with moefed.torch.Site(cluster.get_site_config(0), model, moefed.torch.UploadPolicy(max_experts=1)) as site:
+        for round_index, training_round in enumerate(site.iterate_rounds(4)):
+            training_round.add_records([f"{round_index}-{row}" for row in range(190)])
+            run_training_step(model, [1] * 150 + [2] * 40)
+            selection = training_round.submit().selection
+            outcomes.append((selection.tokens, selection.carried_tokens, selection.omitted_tokens))
+            cluster.close_round()
+    assert outcomes == [
+        ({1: 150}, {2: 40}, {}),
+        ({1: 150}, {2: 80}, {}),
+        ({1: 150}, {2: 80}, {2: 40}),
+        ({2: 120}, {}, {1: 150}),
+    ]

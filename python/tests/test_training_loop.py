@@ -61,11 +61,22 @@ def test_upload_limits_keep_the_most_used_experts(cluster, model, caplog, policy
         run_training_step(model, [0, 1, 1, 2, 2, 4, 4, 4])
         selection = training_round.submit().selection
     assert selection.tokens == expected_tokens
-    assert selection.tokens | selection.omitted_tokens | selection.carried_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
-    assert ("leaves out" in caplog.text) == bool(policy.excluded_experts)
+    assert selection.tokens | selection.omitted_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
+    assert str(selection.omitted_tokens) in caplog.text
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
     changed_names = [name for name in base if name.startswith("experts") and not torch.equal(base[name], merged[name])]
     assert {int(name.split(".")[1]) for name in changed_names} == expected_tokens.keys()
+
+
+def test_experts_take_turns_by_their_tokens_since_their_last_upload(cluster, model):
+    turns = []
+    for _ in range(6):
+        with moefed.torch.Site(cluster.get_site_config(0), model, UploadPolicy(max_experts=1)) as site:
+            training_round = next(site.iterate_rounds())
+            run_training_step(model, [0] * 2 + [1] * 5 + [2] * 7)
+            turns += training_round.submit().selection.tokens.items()
+        cluster.close_round()
+    assert turns == [(2, 7), (1, 5), (2, 7), (1, 5), (2, 7), (0, 2)]
 
 
 def test_damaged_cache_does_not_lose_the_training(cluster, model):

@@ -54,7 +54,9 @@ class ClusterSession:
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
         acknowledged_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged]
-        self.carry.settle_submission(self.carry.pending_base_version in acknowledged_bases)
+        is_acknowledged = self.carry.pending_base_version in acknowledged_bases
+        is_outlier = any(it.outlier and it.base_version == self.carry.pending_base_version for it in receipts)
+        self.carry.settle_submission(is_acknowledged, is_outlier=is_outlier and not is_acknowledged)
         duplicate_bases = [receipt.base_version for receipt in receipts if receipt.original]
         self._min_version = max(acknowledged_bases + duplicate_bases, default=-1) + 1
         return resumed_receipts
@@ -144,7 +146,7 @@ class ClusterSession:
         """Wait for the receipt of the undecided submission, if there is one, and settle the carry store with it."""
         if self._upload is not None:
             receipt = self._upload.wait()
-            self.carry.settle_submission(receipt.is_acknowledged)
+            self.carry.settle_submission(receipt.is_acknowledged, is_outlier=receipt.outlier is not None)
             self._upload = None
             if not receipt.is_acknowledged:
                 message = "submission %s was refused (%s). %s"

@@ -144,5 +144,7 @@ class SubmissionBuilder:
     def iterate_carry_updates(self, selection: Selection) -> Iterator[tuple[Key, Progress | None]]:
         yield from self._shared_split[1].items()
         yield from ((expert, None) for expert in selection.tokens)
-        for expert in selection.carried_tokens.keys() & self._token_counts.keys():
-            yield expert, self._read_progress(expert) if self.has_progress(expert) else None
+
+    def iterate_withheld_progress(self, selection: Selection) -> Iterator[tuple[Key, Progress]]:
+        for expert in selection.carried_tokens.keys() & self._token_counts.keys() - selection.omitted_tokens.keys():
+            yield expert, self._read_progress(expert)

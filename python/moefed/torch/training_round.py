@@ -9,6 +9,7 @@ from typing import Any
 
 from moefed._arguments import MAX_UINT32, InputArgument
 from moefed._state_files import LOGGER
+from moefed.carry import Key, Progress
 from moefed.errors import InvalidInputError
 from moefed.privacy import RecordCount
 from moefed.receipts import Receipt
@@ -48,6 +49,8 @@ class TrainingRound:
         self._submitted_counts: dict[int, int] | None = None
         self._selection: Selection | None = None
         self._input: InputArgument | None = None
+        self._withheld_progress: Iterable[tuple[Key, Progress]] = ()
+        self._selected_at = 0.0
         self._checked_at: float | None = None
         self._step_seconds = 0.0
 
@@ -113,16 +116,23 @@ class TrainingRound:
         examined_experts = set(eligible_experts[: eligible_experts.index(experts[-1]) + 1 if experts else None])
         total_tokens = carried_tokens + Counter(token_counts)
         outside_experts = token_counts.keys() - self.working_set
+        # Each round starts from the published weights, so a sum of many rounds overshoots. Progress is therefore added
+        # only until it meets the floors; an expert that then waits for its turn loses its further training.
+        withheld_experts = set(candidates) - set(eligible_experts)
+        withheld_experts |= {it for it in candidates if carried_tokens[it] and self._missing_tokens[it] > 0}
+        omitted_experts = token_counts.keys() - outside_experts - examined_experts - withheld_experts
+        kept_tokens = dict(carried_tokens) | {expert: total_tokens[expert] for expert in withheld_experts}
 
         def select_counts(selected_experts: Iterable[int]) -> dict[int, int]:
             return {expert: token_counts[expert] for expert in sorted(selected_experts)}
 
         return Selection(
             tokens={expert: min(total_tokens[expert], self._deadline.round_info.max_token_count) for expert in experts},
-            carried_tokens={expert: total_tokens[expert] for expert in candidates if expert not in examined_experts},
-            omitted_tokens=select_counts(token_counts.keys() - outside_experts - set(candidates)),
+            carried_tokens={expert: kept_tokens[expert] for expert in sorted(kept_tokens.keys() - examined_experts)},
+            omitted_tokens=select_counts(omitted_experts),
             outside_tokens=select_counts(outside_experts),
             unchanged_tokens=select_counts(examined_experts - set(experts)),
+            outside_token_share=sum(token_counts[it] for it in outside_experts) / max(1, sum(token_counts.values())),
             delta_bytes=planner.count_bytes(experts),
             link_seconds=planner.estimate_link_seconds(planner.count_bytes(experts)),
         )
@@ -170,20 +180,27 @@ class TrainingRound:
         # An interrupted call may have spooled its input, so the next call repeats that input.
         if self._input is None:
             session.finish_upload()
-        started_at = time.monotonic()
         with session.working_copy.binding.cache_reads():
             self._input = self._input or self._build_input(is_background)
-        try:
-            self.upload = session.start_upload(self._input)
-        except InvalidInputError:
-            self._input = self._selection = self._submitted_counts = None
-            raise
-        self._input, selection = None, self.get_selection()
-        self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - started_at)
+            try:
+                self.upload = session.start_upload(self._input)
+            except InvalidInputError:
+                self._input = self._selection = self._submitted_counts = None
+                raise
+            self._input, selection = None, self.get_selection()
+            self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - self._selected_at)
+            # The withheld experts can far outnumber the sent ones, so they are written while the link is busy.
+            try:
+                session.carry.write_progress(self._withheld_progress, self.base_version if selection.tokens else None)
+            except InvalidInputError as error:
+                LOGGER.warning("discarding this round's training of the withheld experts: %s", error)
         served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._planner.excluded_experts}
         session.history.record_round(self.get_token_counts(), self.working_set, served_experts)
         if selection.omitted_tokens:
-            LOGGER.warning("the upload policy leaves out these experts and token counts: %s", selection.omitted_tokens)
+            policy = self._planner.policy
+            has_limit = policy.max_experts or policy.max_upload_seconds or policy.excluded_experts
+            log_message = LOGGER.warning if has_limit else LOGGER.info
+            log_message("the upload leaves out these experts and token counts: %s", selection.omitted_tokens)
         if selection.unchanged_tokens:
             LOGGER.warning(
                 "these experts and token counts have a zero delta and are not sent: %s", selection.unchanged_tokens
@@ -191,7 +208,8 @@ class TrainingRound:
         return self.upload
 
     def _build_input(self, is_background: bool) -> InputArgument:
-        """Select the experts, and commit what is not sent to the carry store. The input may have no expert."""
+        """Select the experts, and take their progress from the carry store. The input may have no expert."""
+        started_at = time.monotonic()
         session, policy, withholding = self._session, self._planner.policy, self._apply_floors()
         token_counts = withholding.token_counts
         if not token_counts:
@@ -223,6 +241,9 @@ class TrainingRound:
             encoding = "raw" if is_incompressible else policy.encoding
             self._planner.encoded_fraction = builder.measure_encoded_fraction(list(selection.tokens), encoding)
             selection = self._select_experts(withholding, is_background, has_progress)
+        self._selected_at = time.monotonic()
+        self._planner.selection_seconds = self._selected_at - started_at
+        self._withheld_progress = builder.iterate_withheld_progress(selection)
         tensors = builder.export_tensors(selection)
         base_version = self.base_version if selection.tokens else None
         session.carry.write_progress(builder.iterate_carry_updates(selection), base_version)

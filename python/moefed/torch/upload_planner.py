@@ -55,12 +55,12 @@ class UploadPolicy:
 
 @dataclass(frozen=True)
 class Selection:
-    """What became of each expert's tokens. An expert is in at most one of the five mappings."""
+    """What became of each expert's tokens."""
 
     tokens: dict[int, int]
     """The experts to upload, with their token counts, which include those of carried progress."""
     carried_tokens: dict[int, int]
-    """The experts whose progress stays on the site's disk for a later round."""
+    """The experts whose progress the privacy floors have withheld, in this round or earlier. It is sent later."""
     omitted_tokens: dict[int, int]
     """The experts that trained but that the policy or the link leaves out. This round's training is discarded."""
     outside_tokens: dict[int, int]
@@ -71,12 +71,8 @@ class Selection:
     """The float32 size of the deltas, including the gate's."""
     link_seconds: float
     """The estimated time on the link."""
-
-    @property
-    def outside_token_share(self) -> float:
-        """The share of the tokens that went to experts outside the working set."""
-        mappings = self.tokens, self.carried_tokens, self.omitted_tokens, self.outside_tokens, self.unchanged_tokens
-        return sum(self.outside_tokens.values()) / max(1, sum(sum(mapping.values()) for mapping in mappings))
+    outside_token_share: float
+    """The share of this round's tokens that went to experts outside the working set."""
 
 
 class UploadPlanner:
@@ -86,6 +82,8 @@ class UploadPlanner:
         self.policy = policy
         self.excluded_experts = {site.layout.check_expert(expert) for expert in policy.excluded_experts}
         self.encoded_fraction = 1.0 if policy.encoding == "raw" else TYPICAL_ENCODED_FRACTION
+        self.selection_seconds = 0.0
+        """How long the last submission took to choose its experts, which does not depend on how many it sent."""
         self._site = site
         self._max_uplink_mbps = max_uplink_mbps
         self._preparation_seconds_per_byte = 1 / INITIAL_PREPARATION_BYTES_PER_SECOND
@@ -110,14 +108,15 @@ class UploadPlanner:
         """Return how long before the deadline training must end for an upload of `byte_count`."""
         link_seconds = 0 if is_background else self.estimate_link_seconds(byte_count)
         upload_seconds = byte_count * self._preparation_seconds_per_byte + link_seconds
-        return UPLOAD_TIME_FACTOR * upload_seconds + self.policy.margin_seconds
+        return UPLOAD_TIME_FACTOR * upload_seconds + self.selection_seconds + self.policy.margin_seconds
 
     def _count_fitting_bytes(self, seconds: float, time_factor: float = UPLOAD_TIME_FACTOR) -> float:
         return seconds / (time_factor * (self._preparation_seconds_per_byte + self.estimate_link_seconds(1)))
 
     def plan_bytes(self, used_bytes: int, round_seconds: float, window_seconds: float, is_background: bool) -> float:
         """Return the budget for which training reserves time. `window_seconds` is from the load to the deadline."""
-        seconds_per_byte, margin_seconds = self.estimate_link_seconds(1), self.policy.margin_seconds
+        seconds_per_byte = self.estimate_link_seconds(1)
+        margin_seconds = self.selection_seconds + self.policy.margin_seconds
         if self.policy.max_upload_seconds is not None:
             return self.policy.max_upload_seconds / seconds_per_byte
         max_whole_bytes = min(
