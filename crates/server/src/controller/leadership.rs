@@ -1,15 +1,14 @@
-//! Transfers the leadership away from a node that is slow, or whose links do not suffice for rounds.
+//! Transfers the leadership to a voter that has better links, or that is not slow.
 //!
 //! Raft keeps any leader that can send to a majority of the voters. A round also needs a majority of each stripe's
 //! replicas to receive the ledger, and to forward their sites' requests to the leader. A successor has shown that its
-//! links suffice, so the leadership does not alternate between nodes whose links do not. See journal/stuck-states.md.
+//! links suffice and are no fewer, so the leadership does not alternate. See journal/stuck-states.md.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use moefed_protocol::NodeId;
 use tokio::time::sleep;
 
@@ -18,65 +17,79 @@ use crate::cluster_view::TICK_INTERVAL;
 use crate::links::{LINK_TIMEOUT, list_linked_nodes};
 use crate::peer::{NodeRequest, call_node};
 
-/// A leader whose own links are found to suffice within this time causes no check on the other voters.
+/// A leader that finds itself linked with every node within this time causes no check on the other voters.
 const SEARCH_DELAY: Duration = Duration::from_millis(100);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(350);
+
+type NodeSet = BTreeSet<NodeId>;
 
 impl Controller {
     pub(super) async fn run_leadership(self: Arc<Self>) {
+        // A node that stays down causes one check in each term, unless rounds need it.
+        let mut checked_state = (0, NodeSet::new());
         loop {
+            sleep(TICK_INTERVAL).await;
             self.wait_until_leader().await;
-            let own_id = self.context.config.node_id;
-            let slow_nodes: BTreeSet<_> = self.context.view.get_current().slow_nodes.iterate_reported().collect();
-            let mut successor = None;
-            let (is_link_suspected, is_slow) = (self.is_link_suspected(), slow_nodes.contains(&own_id));
-            if is_link_suspected {
-                successor = self.find_successor_unless_linked().await;
+            let view = self.context.view.get_current();
+            let state = (view.term, view.down_nodes.clone());
+            let is_new_failure =
+                std::mem::replace(&mut checked_state, state) != checked_state && !view.down_nodes.is_empty();
+            let slow_nodes: NodeSet = view.slow_nodes.iterate_reported().collect();
+            let is_slow = slow_nodes.contains(&self.context.config.node_id);
+            let is_blocked = !self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
+            if is_new_failure || is_slow || is_blocked || !self.list_stalled_nodes().is_empty() {
+                if let Some(successor) = self.find_successor(&slow_nodes).await {
+                    tracing::warn!(%successor, is_slow, "transferring the leadership to a faster or better linked voter");
+                    self.context.ledger.consensus.transfer_leadership(successor.0).await;
+                }
+                sleep(RETRY_DELAY).await;
             }
-            // No reported node is a successor, so the leadership does not alternate when all nodes are overloaded.
-            if is_slow && successor.is_none() {
-                successor = self.find_successor(&slow_nodes).await;
-            }
-            if let Some(successor) = successor {
-                tracing::warn!(%successor, is_link_suspected, is_slow, "transferring the ledger's leadership");
-                self.context.ledger.consensus.transfer_leadership(successor.0).await;
-            }
-            sleep(if is_link_suspected || is_slow { RETRY_DELAY } else { TICK_INTERVAL }).await;
         }
     }
 
-    /// Returns whether the heartbeats show a stripe without a majority, or a node whose requests do not arrive here.
-    fn is_link_suspected(&self) -> bool {
-        let view = self.context.view.get_current();
-        self.map_reports(|report| report.consensus.is_forwarding_stalled).into_values().any(|is_stalled| is_stalled)
-            || !self.has_stripe_majorities(|node| !view.down_nodes.contains(&node))
+    /// Returns the nodes that hear this leader, but whose requests to it get no response.
+    fn list_stalled_nodes(&self) -> NodeSet {
+        let flags = self.map_reports(|report| report.consensus.is_forwarding_stalled);
+        flags.into_iter().filter_map(|(node, is_stalled)| is_stalled.then_some(node)).collect()
     }
 
-    fn are_links_sufficient(&self, linked_nodes: &BTreeSet<NodeId>) -> bool {
+    fn are_links_sufficient(&self, links: &NodeSet) -> bool {
         let voters = self.context.ledger.consensus.get_status().voters;
-        2 * voters.iter().filter(|voter| linked_nodes.contains(&NodeId(**voter))).count() > voters.len()
-            && self.has_stripe_majorities(|node| linked_nodes.contains(&node))
+        2 * voters.iter().filter(|voter| links.contains(&NodeId(**voter))).count() > voters.len()
+            && self.has_stripe_majorities(|node| links.contains(&node))
     }
 
-    async fn find_successor_unless_linked(&self) -> Option<NodeId> {
-        let check_own_links =
-            async { if self.are_links_sufficient(&list_linked_nodes(&self.context).await) { Err(()) } else { Ok(()) } };
-        let search = async {
-            sleep(SEARCH_DELAY).await;
-            self.find_successor(&BTreeSet::new()).await.ok_or(())
+    async fn find_successor(&self, slow_nodes: &NodeSet) -> Option<NodeId> {
+        let is_slow = slow_nodes.contains(&self.context.config.node_id);
+        let measure_own_links = async {
+            let links = list_linked_nodes(&self.context).await;
+            if is_slow || links.len() < self.context.list_nodes().len() { Ok(links) } else { Err(()) }
         };
-        tokio::try_join!(biased; check_own_links, search).ok().map(|((), successor)| successor)
+        let measure_other_links = async {
+            sleep(SEARCH_DELAY).await;
+            Ok(self.measure_candidate_links().await)
+        };
+        let (own_links, candidates) = tokio::try_join!(biased; measure_own_links, measure_other_links).ok()?;
+        // A link counts as broken only if the heartbeats agree, because one check can time out under load.
+        let broken_links = &(&self.context.view.get_current().down_nodes | &self.list_stalled_nodes()) - &own_links;
+        let must_transfer = !broken_links.is_empty() && !self.are_links_sufficient(&own_links);
+        let is_better = |(node, links): &(NodeId, NodeSet)| {
+            let has_more_links = links.len() > own_links.len() && !links.is_disjoint(&broken_links);
+            let is_faster = is_slow && !slow_nodes.contains(node) && links.len() >= own_links.len();
+            self.are_links_sufficient(links) && (must_transfer || has_more_links || is_faster)
+        };
+        let get_rank = |(node, links): &(NodeId, NodeSet)| (links.len(), !slow_nodes.contains(node));
+        candidates.into_iter().filter(is_better).max_by_key(get_rank).map(|(node, _)| node)
     }
 
-    /// Returns the first voter outside `excluded_nodes` that has caught up and reports sufficient links.
-    async fn find_successor(&self, excluded_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
-        let candidate_ids = self.context.ledger.consensus.list_successors();
+    /// Returns the other voters that have caught up, each with its links.
+    async fn measure_candidate_links(&self) -> Vec<(NodeId, NodeSet)> {
+        let (voter_ids, view) = (self.context.ledger.consensus.list_successors(), self.context.view.get_current());
         let mut candidates = self.context.list_nodes();
-        candidates.retain(|node| candidate_ids.contains(&node.id.0) && !excluded_nodes.contains(&node.id));
+        candidates.retain(|node| voter_ids.contains(&node.id.0) && !view.down_nodes.contains(&node.id));
         let checks = candidates.into_iter().map(|node| async move {
-            let linked_nodes = call_node(&self.context, &node, NodeRequest::ListLinks, 2 * LINK_TIMEOUT).await.ok()?;
-            self.are_links_sufficient(&linked_nodes).then_some(node.id)
+            Some((node.id, call_node(&self.context, &node, NodeRequest::ListLinks, 2 * LINK_TIMEOUT).await.ok()?))
         });
-        checks.collect::<FuturesUnordered<_>>().filter_map(std::future::ready).next().await
+        join_all(checks).await.into_iter().flatten().collect()
     }
 }

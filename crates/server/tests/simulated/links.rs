@@ -67,11 +67,24 @@ fn voter_that_restarts_while_cut_off_from_the_leader_rejoins_when_rounds_need_it
 }
 
 #[test]
-fn leader_stays_if_its_links_suffice_or_no_voter_has_better_ones() {
+fn follower_that_is_cut_off_from_the_leader_alone_stays_in_service() {
+    run_with_cluster(ClusterOptions { node_count: 3, ..Default::default() }, async |cluster| {
+        let leader = cluster.find_leader().await;
+        cluster.network.partition_hosts(&format_host(leader), &format_host((leader + 1) % 3));
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(verify_progress(&cluster).await, (leader + 2) % 3);
+        for index in 0..3 {
+            cluster.get_node(index).call("site-0", "GET /v1/round", ()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn leader_stays_if_no_voter_has_better_links() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let leader = cluster.find_leader().await;
         let followers = [1, 2].map(|offset| (leader + offset) % 5);
-        cluster.network.block_connections(&format_host(followers[0]), &format_host(leader));
+        cluster.get_node(followers[0]).process.pause();
         assert_eq!(verify_progress(&cluster).await, leader);
         followers.into_iter().for_each(|index| cluster.get_node(index).process.crash());
         cluster.wait_for_problem("no majority of replicas").await;

@@ -28,6 +28,9 @@ fn lagging_node_stores_a_chunk_but_answers_no_client_that_has_seen_a_later_entry
 
         let (endpoint, chunk) = (submission.format_upload_endpoint(0), submission.chunks[0].clone());
         assert_eq!(send_with_index(&lagging, &endpoint, chunk, 0).await, (204, seen_index - 1));
+        // The third node would otherwise take over the leadership, and end the lag.
+        let third_index = (leader_index + 2) % 3;
+        cluster.network.partition_hosts(&format!("node-{third_index}"), &format!("node-{lagging_index}"));
         assert_eq!(send_with_index(&lagging, "GET /v1/cluster", (), 0).await, (200, seen_index - 1));
         assert_eq!(send_with_index(&lagging, "GET /v1/cluster", (), seen_index).await.0, 503);
         cluster.network.heal_partitions();
