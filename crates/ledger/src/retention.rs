@@ -110,8 +110,11 @@ impl Ledger {
         self.version_series.thin_versions(self.latest_version, self.settings.version_history.unwrap_or_default());
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
-        let is_expired =
-            |version: &Version| *version < oldest_version && !self.version_series.contains_version(*version);
+        let is_expired = |version: &Version| {
+            *version < oldest_version
+                && !self.version_series.contains_version(*version)
+                && !self.held_versions.contains(version)
+        };
         for version in Vec::from_iter(self.iterate_optional_versions().filter(is_expired)) {
             self.versions.remove(&version);
         }
@@ -123,7 +126,6 @@ impl Ledger {
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
-        required_versions.extend(&self.held_versions);
         required_versions.extend(self.archived_submissions.values().map(|submission| submission.base_version));
         let stale_versions = self.versions.range(..self.min_base.min(self.latest_version)).map(|(version, _)| *version);
         stale_versions.filter(move |version| !required_versions.contains(version))

@@ -156,11 +156,15 @@ async fn only_weights_may_use_the_reserve_and_downloads_do_not_survive_a_restart
         assert!(matches!(put_blob(&store, key, 0).await, Err(StoreError::DiskFull)));
     }
     put_blob(&store, weights, 1).await.unwrap();
+    store.set_reserved_bytes(store.get_usage().available_bytes / 4 * 3);
+    put_blob(&store, build_key(0), 0).await.unwrap();
+    assert!(matches!(put_blob(&store, download, 0).await, Err(StoreError::DiskFull)));
+    assert_eq!(store.get_usage().disk_full_count, 1);
     store.set_reserved_bytes(0);
     put_blob(&store, download, 2).await.unwrap();
     assert_eq!(store.get(&download).await, Some(build_data(2)));
     drop(store);
-    assert_eq!(open_store(directory.path()).await.list_keys(), [weights]);
+    assert_eq!(open_store(directory.path()).await.list_keys(), [build_key(0), weights]);
 }
 
 #[tokio::test]

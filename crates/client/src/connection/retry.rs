@@ -304,6 +304,8 @@ impl RequestDriver<'_> {
         if self.progressed_at.max(transferred_at.unwrap_or(self.progressed_at)).elapsed() < timeout {
             return Ok(());
         }
+        // The caller's next request must not wait at the same nodes.
+        self.attempts.iter().for_each(|attempt| self.connection.endpoints.lock().mark_stalled(attempt.endpoint));
         let (request, cause) = (self.request.description.clone(), self.last_cause.clone());
         Err(ClientError::Unavailable { request, timeout, cause })
     }

@@ -45,7 +45,7 @@ pub struct TestSite {
 }
 
 pub fn run_with_cluster(test: impl AsyncFnOnce(TestCluster)) {
-    run_simulation(1, async |simulation| {
+    run_simulation(std::env::var("MOEFED_TEST_SEED").map_or(1, |seed| seed.parse().unwrap()), async |simulation| {
         let disks = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
         let cluster =
             TestCluster::start_nodes(simulation, create_layout(EXPERT_COUNT, 64 << 10), disks, NodeTuning::default())

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use moefed_consensus::{Consensus, ConsensusError, MAX_COMMAND_BYTES};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Command, get_host, wait_until};
 use crate::run_seeds;
@@ -40,6 +40,18 @@ fn an_isolated_leader_serves_no_read_and_reports_no_leader() {
         cluster.add_values((leader_id + 1) % 3, 3).await;
         cluster.network.heal_partitions();
         cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn an_isolated_follower_fails_requests_without_waiting_for_their_timeout() {
+    run_seeds(3, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let follower_id = (cluster.get_leader() + 1) % 3;
+        cluster.isolate_node(follower_id);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(timeout(Duration::from_millis(200), cluster.try_add_value(follower_id)).await, Ok(false));
+        assert_eq!(timeout(Duration::from_millis(200), cluster.try_check_node(follower_id)).await, Ok(false));
     });
 }
 

@@ -176,3 +176,17 @@ fn revert_publishes_every_acknowledged_submission_first_and_none_afterwards() {
     assert_eq!((record.reverted_to, record.contributions.len()), (Some(Version(0)), 0));
     assert!(harness.ledger.get_round(Version(3)).is_some(), "the round before the revert must stay auditable");
 }
+
+#[test]
+fn held_version_outlasts_retention_but_yields_to_full_disks() {
+    let mut harness = Harness::new();
+    harness.update_settings(|settings| settings.version_history = Some(Duration::ZERO));
+    harness.run_rounds(2);
+    harness.apply(Operation::HoldVersions([Version(1), Version(2)].into())).unwrap();
+    harness.run_rounds(7);
+    assert_eq!(harness.list_versions(), [1, 2, 6, 7, 8, 9]);
+    harness.apply(Operation::HoldVersions([Version(2)].into())).unwrap();
+    assert_eq!(harness.list_versions(), [2, 6, 7, 8, 9]);
+    harness.apply(Operation::ReleaseVersions([Version(2)].into())).unwrap();
+    assert_eq!(harness.list_versions(), [6, 7, 8, 9]);
+}

@@ -15,6 +15,7 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(40);
 fn create_options() -> ClusterOptions {
     let mut options = ClusterOptions { parameter_count: 8 << 10, ..Default::default() };
     options.settings.retained_rounds = 1;
+    options.settings.version_history = Some(Duration::ZERO);
     options
 }
 
