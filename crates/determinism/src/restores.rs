@@ -203,7 +203,10 @@ impl RestoreRun {
         let Input { tokens, encoding, deltas, .. } = reference;
         let input = SubmissionInput { base_version: self.expected.version, tokens, encoding, deltas: Arc::new(deltas) };
         let receipt = self.submit_input(input.clone(), true).await;
-        self.expected.version = self.open_admin().close_round().await.unwrap();
+        // A leader whose clock is ahead may have closed the round already.
+        let (admin, round) = (self.open_admin(), self.expected.version.get_next());
+        admin.execute(AdminAction::CloseRound { round }).await.unwrap();
+        self.expected.version = admin.wait_for_version(round).await.unwrap().version;
         assert_eq!(receipt.round, Some(self.expected.version), "P2: {receipt:?}");
         self.expected.receipts.push(receipt.clone());
         self.submissions.push((input, receipt));
