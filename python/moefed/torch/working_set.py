@@ -12,7 +12,7 @@ from moefed.torch.upload_planner import MIN_BUDGET_SECONDS, TYPICAL_ENCODED_FRAC
 HISTORY_FORMAT_VERSION = 1
 MIN_DOWNLOAD_SHARE = 0.15
 """The share of a round for downloading experts, unless the downlink would then carry fewer than the uplink."""
-TRANSFER_SHARE = 0.5
+TRANSFER_SHARE = 0.4
 """The share of a round that the two directions of a symmetric link divide."""
 BATCH_SHARES = (0.3, 1.0)
 """The share of the remaining budget for each batch of downloads. The first measures the rate for the second."""
