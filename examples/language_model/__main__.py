@@ -1,0 +1,134 @@
+"""Train an upcycled SmolLM2 at four sites through a local cluster, and compare it with local and central training."""
+
+import argparse
+import json
+import math
+import multiprocessing
+import os
+import shutil
+import tempfile
+from collections.abc import Mapping
+from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+
+import torch
+from transformers import AutoTokenizer, LlamaForCausalLM
+
+import moefed
+from moefed.testing import LocalCluster
+
+from .baselines import evaluate_domains, train_baseline
+from .corpora import TEXT_READERS, Corpus, build_corpus
+from .model import PRETRAINED_NAME, load_model, upcycle_model
+from .train_site import RoundReport, train_site
+
+SiteReports = dict[str, list[RoundReport]]
+Losses = dict[str, dict[str, float]]
+
+
+def start_site_processes(site_count: int) -> Executor:
+    thread_count = max(1, torch.get_num_threads() // site_count - 1)
+    return ProcessPoolExecutor(site_count, multiprocessing.get_context("spawn"), torch.set_num_threads, (thread_count,))
+
+
+def run_federation(arguments: argparse.Namespace, directory: Path, corpora: Mapping[str, Corpus]) -> SiteReports:
+    """Train the model in `directory`/initial, and write the last version to `directory`/federated."""
+    with (
+        start_site_processes(len(corpora)) as processes,
+        LocalCluster(
+            directory / "cluster",
+            directory / "initial",
+            site_count=len(corpora),
+            round_duration=f"{arguments.round_seconds}s",
+            options=["--preset=fused", "--backbone=frozen", *["--public-data"] * arguments.public_data],
+        ) as cluster,
+    ):
+        limits = (arguments.rounds, arguments.max_steps, arguments.seed)
+        sites = [
+            processes.submit(train_site, cluster.get_site_config(index), directory / "initial", it.training, *limits)
+            for index, it in enumerate(corpora.values())
+        ]
+        reports = {domain: site.result() for domain, site in zip(corpora, sites, strict=True)}
+        version = max(report.round or 0 for site_reports in reports.values() for report in site_reports)
+        if math.isfinite(arguments.max_steps) and cluster.run_command("status")["open_round"] == version:
+            cluster.close_round()
+        with moefed.Site(cluster.get_site_config(0)) as site:
+            site.sync([], min_version=version)
+        shutil.copytree(directory / "initial", directory / "federated", ignore=shutil.ignore_patterns("model*"))
+        cluster.export_model(version, directory / "federated" / "model.safetensors")
+    return reports
+
+
+def compare_models(directory: Path, corpora: Mapping[str, Corpus], reports: SiteReports, seed: int) -> Losses:
+    initial = directory / "initial"
+    step_counts = {domain: [report.step_count for report in reports[domain]] for domain in corpora}
+    losses = {"pretrained": evaluate_domains(load_model(initial), corpora)}
+    with start_site_processes(len(corpora)) as processes:
+        baselines = {
+            domain: processes.submit(train_baseline, initial, corpus.training, step_counts[domain], corpora, seed)
+            for domain, corpus in corpora.items()
+        }
+        losses |= {f"{domain} only": baseline.result() for domain, baseline in baselines.items()}
+    losses["federated"] = evaluate_domains(load_model(directory / "federated"), corpora)
+    all_passages = torch.cat([corpus.training for corpus in corpora.values()])
+    total_step_counts = [sum(counts) for counts in zip(*step_counts.values(), strict=True)]
+    losses["centralized"] = train_baseline(initial, all_passages, total_step_counts, corpora, seed)
+    return losses
+
+
+def print_row(name: str, *cells: object) -> None:
+    print(f"{name:<16}" + "".join(f"{cell!s:>11}" for cell in cells), flush=True)
+
+
+def print_rounds(reports: SiteReports, round_seconds: float) -> None:
+    statuses = ("accepted", "withheld", "deferred", "refused")
+    print_row("site", *statuses, "steps", "min share", "mean share")
+    for domain, rounds in reports.items():
+        # The first download ends in the middle of a round.
+        shares = [report.training_seconds / round_seconds for report in rounds[1:] or rounds]
+        counts = [sum(report.status == status for report in rounds) for status in statuses]
+        step_count = sum(report.step_count for report in rounds)
+        print_row(domain, *counts, step_count, f"{min(shares):.0%}", f"{sum(shares) / len(shares):.0%}")
+
+
+def print_losses(losses: Losses) -> None:
+    print_row("held-out loss", *losses["federated"])
+    for name, row in losses.items():
+        print_row(name, *(f"{loss:.3f}" for loss in row.values()))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--rounds", type=int, default=10, help="rounds in which each site trains")
+    parser.add_argument("--round-seconds", type=float, default=30, help="a thirtieth of 15 minutes, like the experts")
+    parser.add_argument("--moe-layers", type=int, default=16, choices=range(1, 31), metavar="1..30", help="of 30")
+    parser.add_argument("--experts-per-layer", type=int, default=16, help="each token is routed to two of them")
+    parser.add_argument("--max-steps", type=int, default=math.inf, help="in each round")
+    parser.add_argument("--held-out", type=int, default=48, help="passages of each domain")
+    parser.add_argument("--public-data", action="store_true", help="turn the privacy floors off")
+    parser.add_argument("--seed", type=int, default=0, help="of the routers and the order of batches")
+    parser.add_argument("--report", type=argparse.FileType("w"), help="a JSON file for every round and loss")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    os.environ["HF_HUB_DISABLE_PROGRESS_BARS"] = "1"
+    torch.manual_seed(arguments.seed)
+    tokenizer = AutoTokenizer.from_pretrained(PRETRAINED_NAME)
+    corpora = {domain: build_corpus(domain, tokenizer, arguments.held_out) for domain in TEXT_READERS}
+    with tempfile.TemporaryDirectory(prefix="moefed-language-model-") as directory_name:
+        directory = Path(directory_name)
+        dense = LlamaForCausalLM.from_pretrained(PRETRAINED_NAME, dtype=torch.float32)
+        upcycle_model(dense, arguments.moe_layers, arguments.experts_per_layer).save_pretrained(directory / "initial")
+        reports = run_federation(arguments, directory, corpora)
+        print_rounds(reports, arguments.round_seconds)
+        losses = compare_models(directory, corpora, reports, arguments.seed)
+    print_losses(losses)
+    if arguments.report:
+        json.dump({"rounds": reports, "losses": losses}, arguments.report, default=asdict)
+
+
+if __name__ == "__main__":
+    main()

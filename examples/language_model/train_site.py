@@ -1,0 +1,46 @@
+"""One site: the README's loop with its defaults, on a link of 20 Mbps up and 100 Mbps down."""
+
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import torch
+
+import moefed.torch
+
+from .corpora import iterate_batches
+from .model import BATCH_SIZE, create_optimizer, load_model, train_step
+
+
+@dataclass(frozen=True)
+class RoundReport:
+    status: str
+    round: int | None
+    """The round that counts the submission."""
+    step_count: int
+    training_seconds: float
+    uploaded_expert_count: int
+
+
+def train_site(
+    config_path: Path, model_directory: Path, passages: torch.Tensor, round_count: int, max_step_count: float, seed: int
+) -> list[RoundReport]:
+    model = load_model(model_directory)
+    batches = iterate_batches(len(passages), BATCH_SIZE, seed)
+    reports = []
+    with moefed.torch.Site(config_path, model, max_uplink_mbps=20, max_downlink_mbps=100) as site:
+        for training_round in site.iterate_rounds(round_count):
+            started_at, step_count = time.monotonic(), 0
+            optimizer = create_optimizer(model)
+            while step_count < max_step_count and training_round.has_time_left():
+                rows = next(batches)
+                training_round.add_records(rows.tolist())
+                train_step(model, optimizer, passages[rows])
+                step_count += 1
+            training_seconds = round(time.monotonic() - started_at, 2)
+            receipt = training_round.submit()
+            expert_count = len(receipt.selection.tokens)
+            reports.append(RoundReport(str(receipt.status), receipt.round, step_count, training_seconds, expert_count))
+            print(f"{config_path.stem}, version {training_round.base_version}: {reports[-1]}", file=sys.stderr)
+    return reports
