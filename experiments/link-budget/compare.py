@@ -1,6 +1,6 @@
 """Compares rotation with carried progress by held-out loss, in one process. See journal/link-budget.md.
 
-    python experiments/link-budget/compare.py > experiments/link-budget/results.jsonl
+    python experiments/link-budget/compare.py
 
 A byte-level language model is pretrained on English, and upcycled to 4 layers of 64 experts with top-2 routing and a
 frozen backbone. The sites' domains are Python, C headers, Rust and Markdown. A site downloads 64 changed experts a

@@ -114,6 +114,7 @@ class TrainingRound:
             max_bytes = planner.adjust_bytes(max_bytes, self._get_available_seconds())
         experts = planner.take_experts(filter(has_progress, eligible_experts), max_bytes)
         examined_experts = set(eligible_experts[: eligible_experts.index(experts[-1]) + 1 if experts else None])
+        experts.sort()
         total_tokens = carried_tokens + Counter(token_counts)
         outside_experts = token_counts.keys() - self.working_set
         # Each round starts from the published weights, so a sum of many rounds overshoots. Progress is therefore added
