@@ -57,7 +57,7 @@ debug builds, on a 32-core machine at a load average of 65 to 140. Ranges leave 
 |---|---|---|---|---|---|---|
 | Top-2 of 256, 20/100 Mbps | 6 of 6 | 43 to 47% | 16 to 18 | 6 of 6 | 44 to 57% | 6 to 11 |
 | Top-2 of 256, 5/100 Mbps | 6 of 6 | 42 to 50% | 3 to 4 | 5 of 6 | 44 to 61% | 1 |
-| Top-2 of 256, 50/50 Mbps | 6 of 6 | 29 to 41% | 32 to 44 | 4 of 5 | 39 to 46% | 11 to 21 |
+| Top-2 of 256, 50/50 Mbps | 6 of 6 | 29 to 41% | 32 to 44 | 5 of 6 | 39 to 46% | 11 to 21 |
 | 40 experts, 20/100 Mbps | 6 of 6 | 19 to 22% | 40 | 6 of 6 | 13 to 55% | 14 to 40 |
 
 The sum was written before the upload began, and took most of the reserve. Withheld experts are now written during the upload. A crash
