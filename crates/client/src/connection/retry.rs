@@ -162,8 +162,10 @@ impl RequestDriver<'_> {
         let round_trip = self.connection.endpoints.lock().get_round_trip();
         let link_duration = 2 * self.link.lock().estimate_duration(self.max_queued_bytes);
         let factor = if self.is_at_required_replica(attempt) { REQUIRED_REPLICA_DELAY_FACTOR } else { 1 };
-        let first_delay = factor * (HEDGE_DELAY + 4 * round_trip + link_duration);
-        self.request.server_wait + first_delay * (1 << self.hedge_count.min(6))
+        let factor = factor << self.hedge_count.min(6);
+        // Even with a short timeout, a request reaches every replica before it fails.
+        let node_delay = (factor * HEDGE_DELAY).min(self.connection.options.timeout / (MAX_TRIED_ENDPOINTS as u32 + 1));
+        self.request.server_wait + node_delay + factor * (4 * round_trip + link_duration)
     }
 
     /// Returns the endpoint for an early hedge, if one is due. A request without a payload gets one only if its node is
