@@ -92,6 +92,7 @@ impl Ledger {
             AdminAction::UpdateSettings { settings } => {
                 settings.validate()?;
                 self.settings = settings.convert_to(self.feature_level, &self.settings);
+                self.expire_pending_submissions();
                 self.release_expired_data();
             }
             AdminAction::PinVersion { version } => self.pin_version(*version)?,

@@ -20,6 +20,7 @@ mod receipts;
 mod restore;
 mod retention;
 mod rounds;
+mod staleness;
 mod state;
 mod submissions;
 mod version_series;

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use moefed_protocol::{Receipt, RefusalReason, SubmissionId, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Ledger;
 use crate::archive::{ArchiveRecords, SiteHistories, encode_value, format_history_key};
-use crate::{Ledger, Outcome, Response};
 
 /// The limit on one site's recorded refusals for one base, apart from those of its last pending submissions.
 pub const MAX_REFUSALS_PER_BASE: usize = 32;
@@ -20,10 +20,13 @@ pub const MAX_UNKNOWN_BASE_COUNT: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseHistory {
     pub acknowledged: Option<Receipt>,
-    /// Also holds refusals of stale bases that arrived while this base was the latest version.
+    /// Also holds refusals of archived bases that arrived while this base was the latest version.
     pub refusals: Vec<Receipt>,
     /// Oldest first.
     pub pending: Vec<SubmissionId>,
+    /// The base then stays stale for this site, whatever `max_staleness` becomes.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub has_unrecorded_stale_refusal: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +83,7 @@ impl BaseHistory {
 }
 
 impl Ledger {
-    /// Returns the oldest base that is not stale. The histories of older bases are in the archive.
+    /// Returns the oldest base whose histories are not in the archive. Every older base is stale for ever.
     pub fn get_min_base(&self) -> Version {
         self.min_base
     }
@@ -111,14 +114,15 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn record_stale_refusal(&mut self, site: &str, id: SubmissionId, base_version: Version) -> Response {
-        self.accounts.get_account(site)?;
-        let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
-        if base_version < self.min_base && !is_recorded {
-            let refusal = create_refusal(site, id, base_version, RefusalReason::StaleBase);
-            self.get_history_mut(site, self.latest_version.max(self.min_base)).record_derivable_refusal(refusal);
+    pub(crate) fn refuse_pending_submissions(&mut self, min_base: Version, reason: RefusalReason) {
+        for (site, histories) in &mut self.histories {
+            for (base_version, history) in histories.range_mut(..min_base) {
+                for id in std::mem::take(&mut history.pending) {
+                    self.submissions.remove(&id);
+                    history.refusals.push(create_refusal(site, id, *base_version, reason));
+                }
+            }
         }
-        Ok(Outcome::Applied)
     }
 
     /// Makes every base below `min_base` stale: refuses its pending submissions for `reason` and archives its histories.
@@ -127,13 +131,10 @@ impl Ledger {
             return;
         }
         self.min_base = min_base;
+        self.refuse_pending_submissions(min_base, reason);
         let mut stale_histories = BTreeMap::<Version, SiteHistories>::new();
         for (site, histories) in &mut self.histories {
-            for (base_version, mut history) in histories.extract_if(..min_base, |_, _| true) {
-                for id in std::mem::take(&mut history.pending) {
-                    self.submissions.remove(&id);
-                    history.refusals.push(create_refusal(site, id, base_version, reason));
-                }
+            for (base_version, history) in histories.extract_if(..min_base, |_, _| true) {
                 stale_histories.entry(base_version).or_default().insert(site.clone(), history);
             }
         }

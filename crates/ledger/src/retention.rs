@@ -127,7 +127,8 @@ impl Ledger {
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
         required_versions.extend(self.archived_submissions.values().map(|submission| submission.base_version));
-        let stale_versions = self.versions.range(..self.min_base.min(self.latest_version)).map(|(version, _)| *version);
+        let stale_versions =
+            self.versions.range(..self.get_min_fresh_base().min(self.latest_version)).map(|(version, _)| *version);
         stale_versions.filter(move |version| !required_versions.contains(version))
     }
 }

@@ -173,8 +173,7 @@ impl Ledger {
         state.deadline_ms = due_at_ms;
         state.closed_at_ms = Some(time_ms);
         self.start_round(closed_round.get_next(), due_at_ms, time_ms);
-        let min_base = Version(closed_round.0.saturating_sub(self.settings.max_staleness));
-        self.raise_min_base(min_base, RefusalReason::Expired, archive);
+        self.advance_stale_bases(archive);
     }
 
     pub(crate) fn publish_round(

@@ -39,7 +39,7 @@ pub struct Ledger {
     pub(crate) submissions: BTreeMap<SubmissionId, SubmissionRecord>,
     /// By site, then by base version from `min_base` on.
     pub(crate) histories: BTreeMap<String, BTreeMap<Version, BaseHistory>>,
-    /// The oldest base that is not stale. It never decreases, so the histories of older bases are immutable.
+    /// The oldest base that is not archived. It never decreases, so the histories of older bases are immutable.
     pub(crate) min_base: Version,
     /// The open round, the closing round, and the published rounds whose chunks are retained.
     pub(crate) rounds: BTreeMap<Version, Round>,

@@ -80,7 +80,8 @@ impl Ledger {
 
     /// Returns whether a begin by `site` for `base_version` would register a submission rather than refuse it.
     pub fn is_base_acceptable(&self, site: &str, base_version: Version) -> bool {
-        (self.min_base..=self.latest_version).contains(&base_version)
+        base_version <= self.latest_version
+            && !self.is_base_stale(site, base_version)
             && self.get_history(site, base_version).is_none_or(|history| history.acknowledged.is_none())
     }
 
@@ -96,6 +97,8 @@ impl Ledger {
         let lookup = if let Some(refusal) = history.and_then(|history| history.create_duplicate_refusal(id)) {
             self.get_history_mut(site, base_version).record_derivable_refusal(refusal.clone());
             SubmissionLookup::Decided(refusal)
+        } else if self.is_base_stale(site, base_version) {
+            SubmissionLookup::Decided(self.refuse_stale_base(site, id, base_version))
         } else if base_version > self.latest_version {
             SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
         } else {

@@ -16,6 +16,8 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_GENESIS_BYTES: usize = 64 << 20;
 pub const MAX_NAME_LENGTH: usize = 64;
 pub const MAX_PENDING_PER_BASE: usize = 2;
+/// The highest value of the setting `max_staleness`.
+pub const MAX_STALENESS: u64 = 16;
 pub const REPLICA_COUNT: usize = 3;
 
 /// Returns the largest valid encoding of a stripe with `parameter_count` parameters: raw f32 and a header.

@@ -6,7 +6,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::limits::MAX_ABS_DELTA;
+use crate::limits::{MAX_ABS_DELTA, MAX_STALENESS};
 use crate::{ApiError, FeatureLevel};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -111,7 +111,7 @@ impl Settings {
         let durations = Duration::from_millis(100)..=Duration::from_secs(366 * 86_400);
         check_range("round_duration", self.round_duration, durations.clone())?;
         check_range("replace_node_after", self.replace_node_after, durations)?;
-        check_range("max_staleness", self.max_staleness, 0..=16)?;
+        check_range("max_staleness", self.max_staleness, 0..=MAX_STALENESS)?;
         check_range("retained_rounds", self.retained_rounds, 1..=1000)?;
         let history_durations = Duration::ZERO..=Duration::from_secs(3660 * 86_400);
         check_range("version_history", self.version_history.unwrap_or_default(), history_durations)?;

@@ -2,6 +2,7 @@
 
 mod administration;
 mod eviction;
+mod feature_levels;
 mod harness;
 mod outliers;
 mod placement;

@@ -105,15 +105,32 @@ fn commit_after_the_close_is_deferred_beside_the_fresh_submission_of_the_same_si
 }
 
 #[test]
-fn base_older_than_max_staleness_is_stale_even_if_the_limit_is_raised_later() {
+fn higher_max_staleness_applies_at_once_to_the_recent_bases_and_earlier_refusals_stay() {
     let mut harness = Harness::new();
-    harness.run_rounds(2);
-    assert_refused(&harness.submit(0, 0).1, RefusalReason::StaleBase);
-    assert_eq!(harness.submit(0, 1).1.status, Verdict::Deferred);
+    harness.run_rounds(4);
+    // Site 1 has more refusals than the ledger records.
+    let refusals = Vec::from_iter((0..=MAX_REFUSALS_PER_BASE).map(|index| harness.submit(index.min(1), 1)));
+    assert_eq!(harness.submit(0, 3).1.status, Verdict::Deferred);
     harness.update_settings(|settings| settings.max_staleness = 5);
-    harness.run_rounds(2);
-    assert_refused(&harness.submit(1, 0).1, RefusalReason::StaleBase);
-    assert_eq!(harness.submit(1, 1).1.status, Verdict::Deferred);
+    assert_eq!(harness.submit(0, 1).1.status, Verdict::Deferred);
+    assert_refused(&harness.submit(0, 0).1, RefusalReason::StaleBase);
+    for round_count in [0, 8] {
+        harness.run_rounds(round_count);
+        for (manifest, _) in &refusals {
+            assert_refused(&harness.begin(manifest).unwrap().unwrap(), RefusalReason::StaleBase);
+        }
+    }
+}
+
+#[test]
+fn lower_max_staleness_applies_at_once() {
+    let mut harness = Harness::new();
+    harness.run_rounds(1);
+    let (pending, (acknowledged, receipt)) = (harness.begin_pending(0, 0), harness.submit(1, 0));
+    harness.update_settings(|settings| settings.max_staleness = 0);
+    assert_refused(&harness.commit(&pending).unwrap(), RefusalReason::Expired);
+    assert_refused(&harness.submit(2, 0).1, RefusalReason::StaleBase);
+    assert_eq!((receipt.status, harness.commit(&acknowledged)), (Verdict::Deferred, Some(receipt)));
 }
 
 #[test]

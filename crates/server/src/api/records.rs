@@ -84,7 +84,7 @@ pub(super) struct ReceiptsQuery {
 
 /// List a site's receipts by base version
 ///
-/// A `stale_base` refusal is listed under the version that was the latest when it was given.
+/// A `stale_base` refusal for an archived base is listed under the version that was the latest when it was given.
 #[utoipa::path(
     get, path = "/v1/sites/{name}/receipts", tag = "operator or auditor", params(ReceiptsQuery),
     responses((status = 200, body = ReceiptList))

@@ -1,0 +1,49 @@
+//! The gate on operations, and the migration of the state.
+
+use std::sync::Arc;
+
+use moefed_ledger::{Command, Ledger, Operation};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{ErrorCode, FeatureLevel, Hash, SubmissionId, Verdict};
+use moefed_record::{decode_exact, encode_message};
+
+use crate::harness::{Harness, assert_error, create_genesis};
+
+#[test]
+fn operation_of_level_2_is_refused_until_the_level_rises_and_the_level_never_falls() {
+    let (mut harness, mut genesis) = (Harness::default(), create_genesis(3, 0, 2));
+    let settings = genesis.settings.clone();
+    genesis.settings = settings.restrict_to(FeatureLevel::V1);
+    harness.apply(Operation::CreateCluster(Arc::new(genesis))).unwrap();
+    harness.apply(Operation::OpenCluster).unwrap();
+    let pending = harness.begin_pending(0, 0);
+    let id = SubmissionId(Hash::compute(b"the proposer's id"));
+    let registration = Operation::RegisterSubmission { id, manifest: harness.create_manifest(1, 0) };
+    assert_error(harness.apply(registration.clone()), ErrorCode::Conflict, "needs feature level 2");
+    let update = harness.execute(AdminAction::UpdateSettings { settings: settings.clone() });
+    assert_error(update, ErrorCode::Conflict, "needs feature level 2");
+
+    for feature_level in [FeatureLevel::V2, FeatureLevel::V1] {
+        harness.apply(Operation::RaiseFeatureLevel { feature_level }).unwrap();
+        assert_eq!((harness.ledger.get_feature_level(), harness.ledger.get_settings()), (FeatureLevel::V2, &settings));
+    }
+    harness.apply(registration).unwrap();
+    assert!(harness.ledger.get_submission(&id).is_some());
+    assert_eq!(harness.commit(&pending).unwrap().status, Verdict::Accepted);
+}
+
+#[test]
+fn state_or_entry_of_a_later_level_is_refused_with_both_levels() {
+    let replace_level = |mut encoded: Vec<u8>| {
+        let offset = encoded.windows(13).position(|window| window == b"feature_level").unwrap();
+        encoded[offset + 13] = 99;
+        encoded
+    };
+    let command = Command { time_ms: 0, operation: Operation::RaiseFeatureLevel { feature_level: FeatureLevel::V2 } };
+    for error in [
+        decode_exact::<Ledger>(&replace_level(encode_message(&Harness::new().ledger))).unwrap_err(),
+        decode_exact::<Command>(&replace_level(encode_message(&command))).unwrap_err(),
+    ] {
+        assert!(error.to_string().contains("feature level 99, but this release supports 1 to"), "{error}");
+    }
+}
