@@ -46,6 +46,10 @@ pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &Cluster
             Ok(_) => {}
             Err(cause) => problems.push(format!("{} is down ({cause}).", node.name)),
         }
+        if result.as_ref().is_ok_and(|probe| probe.report.feature_level.max(1) < ledger.get_feature_level().into()) {
+            let (name, level) = (&node.name, ledger.get_feature_level());
+            problems.push(format!("{name} does not support the cluster's feature level {level}: upgrade it."));
+        }
         if result.is_ok() && view.slow_nodes.nodes.contains(&node.id) {
             problems.push(format!(
                 "{} stores chunks later than the other replicas, so sites avoid it: check its network and disk.",

@@ -16,7 +16,7 @@ use moefed_protocol::config::AdminConfig;
 use moefed_protocol::{ErrorCode, FeatureLevel, Version};
 use moefed_provision::{LocalCluster, LocalClusterOptions, NodeProcess};
 use moefed_server::NodeTuning;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{BINARY, EXPERT_COUNT, Moefed, TestCluster, send_request, wait_until};
 
@@ -181,6 +181,12 @@ impl Operator<'_> {
             wait_until("the old release to stop", || {
                 downgraded_node.reap().inspect(|status| assert!(!status.success())).is_some()
             });
+            self.wipe_node(last_index);
+            self.nodes[last_index] = self.start_node(last_index, old_binary);
+            let has_problem = || self.run_command("status")["problems"].to_string().contains("upgrade it");
+            wait_until("the status to name the old node", has_problem);
+            self.nodes[last_index].kill().unwrap();
+            self.wipe_node(last_index);
             self.resume_node(last_index, new_binary);
         }
     }
@@ -215,7 +221,12 @@ fn every_round_is_exact_and_old_clients_work_while_each_node_in_turn_restarts_wi
         cluster.sync_site(site);
     }
     cluster.build_site_command("site-000", "site check").expect_json(0);
+    wait_until("a status without problems", || cluster.run_admin_command("status")["problems"] == json!([]));
+    let outlier = cluster.prepare_submission("site-000", &[(0, 500_000_000)]);
+    cluster.submit(&outlier, "refused");
+    for arguments in ["actions", "receipts site-000"] {
+        cluster.run_admin_command(arguments);
+    }
     cluster.run_admin_command("settings set --round-duration 2h");
     assert_eq!(operator.run_command("settings show")["round_duration"], "2h");
-    wait_until("a status without problems", || operator.run_command("status")["problems"] == serde_json::json!([]));
 }
