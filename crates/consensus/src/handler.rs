@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use moefed_platform::process;
-use moefed_record::{decode_exact, decode_message, encode_message};
+use moefed_record::{RecordError, decode_exact, decode_message, encode_message};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use tokio::time::Instant;
 
@@ -142,6 +142,9 @@ impl<M: StateMachine> Node<M> {
         };
         let record_bytes = encoded.clone();
         let meta = process::run_blocking(move || decode_snapshot_meta::<M>(&record_bytes)).await;
+        if let Err(error @ RecordError::UnsupportedFormat { .. }) = &meta {
+            process::abort_process(&format!("cannot install the leader's snapshot: {error}"));
+        }
         let snapshot = Snapshot { meta: meta.map_err(ConsensusError::from_cause)?, snapshot: encoded };
         let response = raft.install_full_snapshot(page.vote, snapshot).await;
         Ok(Some(response.map_err(ConsensusError::from_cause)?.vote))

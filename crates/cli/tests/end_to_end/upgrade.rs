@@ -176,19 +176,28 @@ impl Operator<'_> {
         self.resume_node(last_index, new_binary);
         wait_until("the feature level to rise", || self.run_command("status")["feature_level"] == latest_level);
         if status["feature_level"] != latest_level {
-            self.stop_node(last_index);
-            let downgraded_node = self.start_node(last_index, old_binary);
-            wait_until("the old release to stop", || {
-                downgraded_node.reap().inspect(|status| assert!(!status.success())).is_some()
-            });
-            self.wipe_node(last_index);
-            self.nodes[last_index] = self.start_node(last_index, old_binary);
-            let has_problem = || self.run_command("status")["problems"].to_string().contains("upgrade it");
-            wait_until("the status to name the old node", has_problem);
-            self.nodes[last_index].kill().unwrap();
-            self.wipe_node(last_index);
-            self.resume_node(last_index, new_binary);
+            self.check_old_release_is_refused(last_index, old_binary, new_binary);
         }
+    }
+
+    fn check_old_release_is_refused(&mut self, index: usize, old_binary: &Path, new_binary: &Path) {
+        // It stops at the entry that raised the level.
+        self.stop_node(index);
+        let old_node = self.start_node(index, old_binary);
+        wait_until("the old release to stop", || {
+            old_node.reap().inspect(|status| assert!(!status.success())).is_some()
+        });
+        self.resume_node(index, new_binary);
+
+        // It cannot install a snapshot that covers this entry.
+        self.force_snapshots();
+        self.stop_node(index);
+        self.wipe_node(index);
+        let old_node = self.start_node(index, old_binary);
+        let has_problem = || self.run_command("status")["problems"].to_string().contains("upgrade it");
+        wait_until("the status to name the old node", has_problem);
+        old_node.kill().unwrap();
+        self.resume_node(index, new_binary);
     }
 }
 

@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep};
 
 /// Every value that is a multiple of this is also archived.
 pub const ARCHIVE_STRIDE: u64 = 8;
+/// A list with this value has snapshots of a format that no node reads.
+pub const LATER_FORMAT_VALUE: u64 = 987_654_321;
 pub const DIRECTORY: &str = "/ledger";
 /// Simulated time after which a wait is reported as a lack of progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -35,6 +37,10 @@ pub enum Command {
 impl StateMachine for NumberList {
     type Command = Command;
     type Response = u64;
+
+    fn get_format_version(&self) -> u32 {
+        Self::LATEST_FORMAT_VERSION + u32::from(self.indexes.contains_key(&LATER_FORMAT_VALUE))
+    }
 
     fn apply(&mut self, log_index: u64, command: Command, archive: &mut Vec<(String, Vec<u8>)>) -> u64 {
         match command {

@@ -7,7 +7,7 @@ use moefed_platform::simulation::ProcessExit;
 use moefed_record::encode_record;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, DIRECTORY, create_archive_value, wait_until};
+use crate::cluster::{Cluster, Command, DIRECTORY, LATER_FORMAT_VALUE, create_archive_value, wait_until};
 use crate::run_seeds;
 
 pub fn list_files(cluster: &Cluster, node_id: usize, subdirectory: &str) -> Vec<PathBuf> {
@@ -42,6 +42,23 @@ fn the_log_levels_off() {
         cluster.cut_power(0..3);
         cluster.start_stopped_nodes().await;
         cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn a_node_that_is_sent_a_snapshot_of_a_later_format_stops_and_says_why() {
+    run_seeds(1, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        cluster.crash_node(2);
+        let command = Command::Add { value: LATER_FORMAT_VALUE, padding: Default::default() };
+        cluster.add_values(0, 1).await;
+        cluster.call_node(0, |node| async move { node.propose(command).await }).await.unwrap().unwrap();
+        cluster.add_values(0, 200).await;
+        cluster.start_node(2).await;
+        let process = cluster.get_node(2).unwrap().process;
+        wait_until("the node to stop", || !process.is_alive()).await;
+        let exit = process.wait_for_exit().await;
+        assert!(matches!(&exit, ProcessExit::Aborted(reason) if reason.contains("upgrade moefed")), "{exit:?}");
     });
 }
 
