@@ -163,6 +163,8 @@ impl Operator<'_> {
             self.run_command(&format!("settings set --max-token-count {}", 1_000_000_000 + index));
         }
 
+        self.run_command(&format!("backup create {}", self.directory.join("backup").display()));
+
         // An old node gets them from new nodes. The level waits for it, also while it is down.
         self.force_snapshots();
         self.stop_node(last_index);
@@ -231,6 +233,8 @@ fn every_round_is_exact_and_old_clients_work_while_each_node_in_turn_restarts_wi
     }
     cluster.build_site_command("site-000", "site check").expect_json(0);
     wait_until("a status without problems", || cluster.run_admin_command("status")["problems"] == json!([]));
+    // The outlier rule needs a fifth acknowledged submission.
+    cluster.submit_accepted("site-001", &[(0, 5)]);
     let outlier = cluster.prepare_submission("site-000", &[(0, 500_000_000)]);
     cluster.submit(&outlier, "refused");
     for arguments in ["actions", "receipts site-000"] {
