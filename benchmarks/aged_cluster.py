@@ -8,7 +8,6 @@ pack is truncated once no later step reads it.
 """
 
 import argparse
-import json
 import os
 import random
 import shutil
@@ -32,8 +31,8 @@ from moefed.testing import LocalCluster
 
 PACK_BYTES = 16 << 20
 VERSION_PLACEHOLDER = 0xFEDCBA98
-# These oldest rounds are imported last and at full size, so that a snapshot follows the import of all the others.
-IMPORTED_ROUND_COUNT = 800
+# These oldest rounds are imported last and at full size, so that the log no longer holds the import of the others.
+IMPORTED_ROUND_COUNT = 4000
 # The part of the archive that a backup may still be reading, behind the end of its file.
 BACKUP_WINDOW_BYTES = 2 << 30
 TENSORS = {"gate.weight": np.full((1, 2), 1e-3, np.float32), "experts.0.weight": np.full(16, 1e-3, np.float32)}
@@ -185,7 +184,8 @@ class AgedCluster:
                 for path in self.nodes[2].glob("data/ledger/archive/pack-" + "?" * 64):
                     os.truncate(path, 0)
                 time.sleep(1)
-        print(*[line for line in Path(f"/proc/{self.processes[2].pid}/status").open() if "VmHWM" in line], end="")
+        process_status = Path(f"/proc/{self.processes[2].pid}/status").read_text()
+        print(*[line for line in process_status.splitlines() if "VmHWM" in line])
         self.stop_nodes(2)
 
     def measure_backups(self) -> None:
