@@ -36,6 +36,8 @@ fn disk_usage_and_running_sums_level_off_over_hundreds_of_rounds() {
     options.tuning.consensus.segment_bytes = 32 << 10;
     options.tuning.consensus.snapshot_entry_count = 64;
     options.tuning.consensus.retained_entry_count = 16;
+    // The series of old versions reaches its full length within the first 100 rounds.
+    options.settings.version_history = Some(Duration::from_secs(3));
     run_with_cluster(options, async |cluster| {
         // Returns the peak disk usage and the last report of node 0, which holds every stripe.
         let run_100_rounds = async || {

@@ -27,7 +27,7 @@ const PARTIAL_ARCHIVE_FILE: &str = "archive.tmp";
 const BATCH_RECORD_COUNT: usize = 1024;
 /// Each backup verifies this many pages of the shared archive, from a random one on, so that damage is not inherited
 /// for ever.
-const VERIFIED_PAGE_COUNT: usize = 256;
+const VERIFIED_PAGE_COUNT: usize = 1024;
 
 pub struct BackupOutcome {
     pub backup: BackupDirectory,

@@ -32,9 +32,10 @@ use crate::{ClientError, Result, StripeSource};
 const BACKUP_FORMAT: u32 = 1;
 const INDEX_FILE: &str = "index";
 const ARCHIVE_FILE: &str = "archive";
-/// A page of records ends with the one that reaches this size.
-const PAGE_BYTES: usize = 1 << 20;
-const CONCURRENT_PAGE_COUNT: usize = 4;
+/// A page of records ends with the one that reaches this size. In a restore each is a log entry, and nodes keep the
+/// last 512 entries in memory.
+const PAGE_BYTES: usize = 256 << 10;
+const CONCURRENT_PAGE_COUNT: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct BackupIndex {
