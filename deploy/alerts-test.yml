@@ -173,3 +173,27 @@ tests:
           - exp_labels: {job: moefed, site: north, severity: warning}
             exp_annotations:
               summary: A site's submission was refused, because its counts or deltas are far larger than all recent ones.
+
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_ledger_disk_full{job="moefed", instance="a"}', values: 0x40 1x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedLedgerDiskFull, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedLedgerDiskFull
+        exp_alerts:
+          - exp_labels: {job: moefed, instance: a, severity: warning}
+            exp_annotations:
+              summary: A node cannot write its ledger or its archive.
+
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_archive_lost_records{job="moefed", instance="a"}', values: 0x40 1x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedArchiveRecordsLost, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedArchiveRecordsLost
+        exp_alerts:
+          - exp_labels: {job: moefed, instance: a, severity: warning}
+            exp_annotations:
+              summary: No reachable node has an intact copy of an archive record.

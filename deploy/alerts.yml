@@ -62,6 +62,20 @@ groups:
         annotations:
           summary: A node has little disk space for new submissions.
 
+      - alert: MoefedLedgerDiskFull
+        expr: moefed_ledger_disk_full > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node cannot write its ledger or its archive.
+
+      - alert: MoefedArchiveRecordsLost
+        expr: moefed_archive_lost_records > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No reachable node has an intact copy of an archive record.
+
       - alert: MoefedCorruptData
         expr: increase(moefed_corrupt_blobs_total[1h]) > 0
         labels: {severity: warning}

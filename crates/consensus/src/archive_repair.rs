@@ -24,7 +24,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Fetched records are written together, as one pack, once they have this size or their batch ends.
 const FLUSH_BYTES: usize = 12 << 20;
 const BATCH_RECORD_COUNT: usize = 4096;
-const CONCURRENT_BATCH_COUNT: usize = 2;
+/// Each batch has one page in flight, so the rate is this many pages for each round trip.
+const CONCURRENT_BATCH_COUNT: usize = 6;
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits every scrub but the first to 50 records a second.
 const SCRUB_RECORD_INTERVAL: Duration = Duration::from_millis(20);
