@@ -36,9 +36,10 @@ address in its cache, and got a final refusal there. Clients therefore name the 
 node refuses them. For the other sites, closing the gap would need a lease from outside both clusters.
 
 In 17 of the first 200 seeds, a member with its old disk rejoined the former majority, and served the old version at one of the
-new cluster's addresses for some milliseconds. Its `node.toml` lists the new nodes, so a node whose file lacks most of its
-voters now waits two seconds for a notice before it serves. Waiting for a confirmation instead would block a node whose file
-is merely out of date.
+new cluster's addresses for some milliseconds. Waiting two seconds for a notice left 2 failures in 1,000 seeds, in which the
+new cluster needed longer for an election. The member's `node.toml` lists the new nodes, so no timer is needed: a node does
+not serve while its file lacks most of its voters and lists a node that its ledger has never had. A file that is merely out
+of date lists only members and removed nodes. With that rule, all 1,000 seeds pass.
 
 ## The version
 

@@ -65,6 +65,11 @@ impl Ledger {
         self.nodes.values()
     }
 
+    /// Returns whether `node` is a member or a removed node.
+    pub fn is_node_id_used(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node) || self.removed_nodes.contains(&node)
+    }
+
     /// Returns whether any node has been removed or is being removed.
     pub fn has_node_removals(&self) -> bool {
         !self.removed_nodes.is_empty() || self.nodes.values().any(|record| record.state == NodeState::Removing)

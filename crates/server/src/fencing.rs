@@ -6,7 +6,6 @@
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -30,23 +29,10 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Former nodes get notices for a month of 15-minute rounds. Their addresses may belong to other machines later.
 const NOTICE_ROUND_COUNT: u64 = 3000;
-/// How long after its start a node waits for a notice before it serves from a ledger that its configuration contradicts.
-const NOTICE_WAIT_DURATION: Duration = Duration::from_secs(2);
 /// A node without a ledger cannot compare versions, so it obeys only notices that persist for this long.
 const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
 /// If this file exists at the start, the node's data moves aside.
 const MARKER_PATH: &str = "ledger/superseded";
-
-pub(crate) struct FencingTimers {
-    started_at: Instant,
-    first_notice_at: OnceLock<Instant>,
-}
-
-impl Default for FencingTimers {
-    fn default() -> Self {
-        Self { started_at: Instant::now(), first_notice_at: OnceLock::new() }
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct RestoreNotice {
@@ -78,18 +64,26 @@ pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Vers
     if restored_version > Version(0) && is_older_than_restore(context, restored_version) {
         return Err(create_superseded_error(restored_version));
     }
-    if context.fencing_timers.started_at.elapsed() < NOTICE_WAIT_DURATION && has_unlisted_majority(context) {
-        return Err(ApiError::unavailable("this node has just started, and its node.toml lacks most of its voters"));
-    }
     context.peer_filter.check_not_superseded()
 }
 
-/// Returns whether most voters are absent from the configuration, as for a restored cluster's member with its old disk.
-fn has_unlisted_majority(context: &NodeContext) -> bool {
+/// Fails if the configuration describes another cluster than the ledger does. A member of a restored cluster that has
+/// its old disk could otherwise serve with the former majority, until a notice arrives.
+pub(crate) fn check_configured_nodes(context: &NodeContext) -> Result<(), ApiError> {
+    let configured_nodes = &context.config.nodes;
     context.ledger.read(|ledger| {
         let iterate_voters = || ledger.iterate_nodes().filter(|node| node.is_voter);
-        2 * iterate_voters().filter(|voter| !context.config.nodes.contains(&voter.spec)).count()
-            > iterate_voters().count()
+        let unlisted_count = iterate_voters().filter(|voter| !configured_nodes.contains(&voter.spec)).count();
+        if 2 * unlisted_count > iterate_voters().count()
+            && let Some(node) = configured_nodes.iter().find(|node| !ledger.is_node_id_used(node.id))
+        {
+            return Err(ApiError::unavailable(format!(
+                "this node's disk may be from before a restore: its node.toml lacks most voters, and lists the unknown \
+                 node {}; empty the data directory, or add that node to the cluster",
+                node.name
+            )));
+        }
+        Ok(())
     })
 }
 
@@ -138,8 +132,7 @@ pub(crate) async fn handle_notice(State(context): State<NodeContext>, body: Byte
     if !context.peer_filter.is_other_incarnation(incarnation) {
         return Ok(());
     }
-    let has_persisted =
-        context.fencing_timers.first_notice_at.get_or_init(Instant::now).elapsed() >= MIN_NOTICE_DURATION;
+    let has_persisted = context.peer_filter.first_notice_at.get_or_init(Instant::now).elapsed() >= MIN_NOTICE_DURATION;
     let has_no_ledger = context.ledger.read(|ledger| ledger.get_layout().is_none());
     if !(is_older_than_restore(&context, version) || (has_no_ledger && has_persisted)) {
         return Ok(());

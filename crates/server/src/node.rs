@@ -15,7 +15,7 @@ use moefed_store::{Store, StoreError, StoreOptions};
 use crate::admission::{Admission, validate_budgets};
 use crate::api::{HoldRequests, ResponseCache};
 use crate::cluster_view::ViewTracker;
-use crate::fencing::{FencingTimers, move_superseded_data, send_notices};
+use crate::fencing::{move_superseded_data, send_notices};
 use crate::metrics::Metrics;
 use crate::peer_filter::{PeerFilter, track_removed_nodes};
 use crate::replicated_ledger::ReplicatedLedger;
@@ -60,7 +60,6 @@ pub(crate) struct Components {
     /// The transport of `peer_filter`.
     pub transport: Arc<dyn Transport>,
     pub peer_filter: Arc<PeerFilter>,
-    pub fencing_timers: FencingTimers,
     pub ledger: Arc<ReplicatedLedger>,
     pub shard: Shard,
     pub view: ViewTracker,
@@ -146,7 +145,6 @@ impl Node {
             file_system,
             transport,
             peer_filter,
-            fencing_timers: FencingTimers::default(),
             ledger,
         }));
         controller::spawn_tasks(&context);

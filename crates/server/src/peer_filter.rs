@@ -34,6 +34,8 @@ pub(crate) struct PeerFilter {
     pub read_incarnation: OnceLock<Box<dyn Fn() -> Option<u64> + Send + Sync>>,
     /// The version of a restore that has replaced this node's cluster.
     pub superseding_version: OnceLock<Version>,
+    /// When a restored cluster of another incarnation first contacted this node.
+    pub first_notice_at: OnceLock<tokio::time::Instant>,
     removed_names: Mutex<BTreeSet<String>>,
 }
 
@@ -54,6 +56,7 @@ impl PeerFilter {
             unfiltered_transport,
             read_incarnation: OnceLock::new(),
             superseding_version: OnceLock::new(),
+            first_notice_at: OnceLock::new(),
             removed_names: Mutex::default(),
         })
     }

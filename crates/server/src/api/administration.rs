@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
-use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
+use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
 use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use tokio::time::{Instant, sleep};
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::authentication::{Caller, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, get_stripe_bytes, read_body, read_json};
+use crate::fencing::check_configured_nodes;
 use crate::node::NodeContext;
 use crate::problems::describe_missing_majority;
 use crate::replicated_ledger::convert_consensus_error;
@@ -103,6 +104,9 @@ pub(super) async fn execute_action(
 ) -> HttpResult<Json<ActionRecord>> {
     let (mut request, _reservation) =
         read_json::<ActionRequest>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
+    if !matches!(request.action, AdminAction::AddNode { .. }) {
+        check_configured_nodes(&context)?;
+    }
     if request.expected_settings.is_some() {
         context.ledger.wait_for_barrier().await?;
         // An entry at level 1 cannot carry the condition, so there it is checked before the proposal.

@@ -17,7 +17,7 @@ use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 use super::HttpError;
 use super::extractors::reserve_ledger_wait;
 use crate::admission::RateLimiter;
-use crate::fencing::check_client_restore;
+use crate::fencing::{check_client_restore, check_configured_nodes};
 use crate::node::NodeContext;
 
 /// Not a valid account name, so the ledger accepts no action under it.
@@ -113,6 +113,10 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
         let token_hash = compute_token_hash(parts)?;
         check_client_restore(context, parse_integer_header(parts, RESTORED_VERSION_HEADER)?)?;
+        // That handler makes the check itself, because an operator must be able to add a configured node.
+        if (&parts.method, parts.uri.path()) != (&http::Method::POST, "/v1/actions") {
+            check_configured_nodes(context)?;
+        }
         let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
         let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level);
         let client_index =
