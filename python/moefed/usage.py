@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -83,7 +83,9 @@ class KeySets:
         if self._additions:
             entries = np.sort(np.concatenate([self._entries, *self._additions]))
             entries = entries[np.diff(entries, prepend=-1) != 0]
-            self._entries = entries[rank_duplicates(entries >> KEY_BITS) < self._limit]
+            indexes, is_kept = entries >> KEY_BITS, np.ones(len(entries), bool)
+            is_kept[self._limit :] = indexes[self._limit :] != indexes[: max(0, len(indexes) - self._limit)]
+            self._entries = entries[is_kept]
             self._additions, self._addition_count = [], 0
             self.is_full = self.count_keys() >= self._limit
 
@@ -136,8 +138,9 @@ class Vocabulary:
 
     path: str
     axes: tuple[tuple[str, int], ...]
-    is_linear: bool
-    """Whether the words are a linear layer's non-zero inputs. The usage then has a last index for all tokens."""
+    kind: Literal["embedding", "linear", "parameter"]
+    """A linear layer's words are its non-zero inputs, and its usage has a last index for all tokens. The words of a
+    bare parameter cannot be seen: index 0 counts its rows without a gradient, and index 1 those with one."""
 
 
 Subject: TypeAlias = ExpertGroup | Branch | Vocabulary
@@ -186,7 +189,10 @@ class RoundUsage:
         rare_words = {}
         for vocabulary, usage in totals.items():
             record_counts, token_counts = usage.records.count_keys(), usage.token_counts
-            if not vocabulary.is_linear:
+            if vocabulary.kind == "parameter":
+                rare_words[vocabulary] = np.full(len(token_counts), token_counts[0] > 0 or token_counts[1] == 0)
+                continue
+            if vocabulary.kind == "embedding":
                 rare_words[vocabulary] = record_counts < min_records
                 continue
             # A feature that many of the tokens have is no word, unless nearly all of them belong to a few records.

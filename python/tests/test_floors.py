@@ -135,6 +135,8 @@ def test_record_counts_apply_the_floors_to_the_callers_deltas(cluster, tmp_path,
     with pytest.raises(moefed.InvalidInputError, match="expert 2 has a token count but no record count"):
         submit({0: 64, 1: 64})
     assert submit(dict.fromkeys(tokens, 63)) == ("withheld", ["63 of 64 records"] * 3)
+    with (site.state_directory / "privacy-log.jsonl").open("a") as log:
+        log.write('{"unix_ms": 17')  # As after a crash during an append.
     for _ in range(2):
         records = {0: 64, 1: 3, 2: {"records": 64, "positions": 63}, "shared": 10}
         assert submit(records) == ("accepted", ["3 of 64 records", "63 of 64 positions"])

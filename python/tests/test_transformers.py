@@ -211,3 +211,25 @@ def test_inspect_shows_each_role_and_guesses_nothing(tmp_path):
     assert roles["model.layers.1.mlp.shared_expert_gate.weight"] == {"kind": "frozen"}
     assert (report["expert_count"], report["largest_expert_bytes"], report["gate_bytes"]) == (8, 3 * 8 * 16 * 4, 512)
     assert "router of 4 to 7" in run_inspect("--preset=qwen-moe", "--backbone=frozen").stdout
+
+
+@pytest.mark.parametrize("class_name", ["JetMoeForCausalLM", "Llama4ForCausalLM"])
+def test_counts_of_experts_that_receive_sorted_tokens(start_cluster, tmp_path, class_name):
+    model_class, expected_counts = getattr(transformers, class_name), Counter()
+    sizes = {"num_hidden_layers": 1, "head_dim": 8, "kv_channels": 8, "use_cache": False}
+    model = model_class(model_class.config_class(**MIXTRAL | sizes))
+    model.save_pretrained(tmp_path / "initial")
+    batch = create_batch("mixtral", 1)
+    routers = sorted((name, module) for name, module in model.named_modules() if name.endswith(".router"))
+    for layer, (_, router) in enumerate(routers):
+
+        def count_choices(_, __, output, layer=layer):
+            choices = output[-1].topk(2).indices[batch["attention_mask"].flatten().bool()]
+            expected_counts.update((layer * EXPERT_COUNT + choices).flatten().tolist())
+
+        router.register_forward_hook(count_choices)
+    cluster = start_cluster(tmp_path / "initial", "--preset=fused", "--backbone=frozen")
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        model(**batch).loss.backward()
+        assert training_round.get_token_counts() == expected_counts

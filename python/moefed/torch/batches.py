@@ -18,7 +18,7 @@ from torch.nn import Module
 
 from moefed.errors import InvalidInputError
 from moefed.torch.hooks import Arguments, GradientReceiver, HookSet, Keywords, copy_to_host, list_tensors
-from moefed.usage import Indexes, Keys, hash_identifiers, rank_duplicates
+from moefed.usage import Indexes, Keys, rank_duplicates
 
 MISSING_RECORDS = (
     "the privacy floors need the records of each batch: call `training_round.add_records(ids)` before each step's "
@@ -66,7 +66,9 @@ class TokenLayout:
             return False
         return shape[:1] == keys.shape[:1] or any(math.prod(other[:2]) == token_count for other in self._shapes)
 
-    def locate_tokens(self, tokens: Indexes, token_count: int) -> tuple[Keys, Indexes | None]:
+    def locate_tokens(
+        self, tokens: Indexes, token_count: int, own_shape: tuple[int, ...] = ()
+    ) -> tuple[Keys, Indexes | None]:
         """Return the record and the position of each of `tokens`. There are no positions if a row is one token."""
         keys = self.get_record_keys()
         if not keys.size or token_count % keys.size or (keys.ndim == 2 and token_count != keys.size):
@@ -76,7 +78,8 @@ class TokenLayout:
         if keys.ndim == 1 and token_count == len(keys):
             return keys[tokens], None
         row_count, position_count = len(keys), token_count // len(keys)
-        shape = next((shape for shape in self._shapes if len(shape) > 1 and shape[0] * shape[1] == token_count), None)
+        shapes = own_shape[:-1], *self._shapes
+        shape = next((shape for shape in shapes if len(shape) > 1 and shape[0] * shape[1] == token_count), None)
         if shape and shape[1] == row_count and (shape[0] != row_count or self._prefers_sequence_first):
             positions, rows = divmod(tokens, row_count)
         else:
@@ -97,8 +100,7 @@ class BatchTracker:
         """For each outermost module, the first row of the next micro-batch."""
         self.has_received_records = False
 
-    def add_records(self, ids: Any) -> None:
-        keys = hash_identifiers(ids)
+    def add_records(self, keys: Keys) -> None:
         self.reset_batch()
         self._record_keys = keys[:, 0] if keys.shape[1:] == (1,) else keys
         self.has_received_records = True
@@ -112,7 +114,7 @@ class BatchTracker:
         self._record_keys, self._next_rows = None, Counter()
         if not is_in_backward():
             self._batch = None
-        if keys is not None and row_count:
+        if keys is not None and 0 < row_count < len(keys):
             raise InvalidInputError(_describe_row_mismatch(len(keys), row_count))
 
     def get_batch(self) -> Batch:
@@ -142,7 +144,7 @@ class BatchTracker:
     ) -> None:
         batch = self._batch
         if batch is None or batch.outermost_path is None or not is_ancestor(batch.outermost_path, path):
-            record_keys = self._assign_records(path, [tensor.shape for tensor in inputs])
+            record_keys = self._assign_records(path, [tensor.shape for tensor in inputs], differentiable_input is None)
             batch = self._batch = Batch(record_keys, path, differentiable_input is not None)
         if inputs:
             batch.shapes[path] = inputs[0].shape
@@ -157,17 +159,22 @@ class BatchTracker:
         # Reentrant checkpointing repeats layers during the backward pass, when other batches may have run since.
         return lambda _: setattr(self, "_batch", batch)
 
-    def _assign_records(self, path: str, shapes: list[torch.Size]) -> Keys | str:
-        """Return the keys of a pass with inputs of `shapes`. Passes with fewer rows are consecutive micro-batches."""
+    def _assign_records(self, path: str, shapes: list[torch.Size], is_data: bool) -> Keys | str:
+        """Return the keys of a pass with inputs of `shapes`.
+
+        Passes with fewer rows are consecutive micro-batches, unless they follow one with all rows, or their input is
+        differentiable (not `is_data`), as in a saliency pass. Their records are then unknown.
+        """
         keys = self._record_keys
         if keys is None:
             return MISSING_RECORDS
         if not shapes or any(len(keys) in shape[: 2 if self._is_sequence_first else 1] for shape in shapes):
+            self._next_rows[path] = self._next_rows[path] or len(keys)
             return keys
         start, row_count = self._next_rows[path], shapes[0][0]
         if path and row_count > len(keys):
             return keys  # An inner module may receive flattened tokens.
-        if start + row_count > len(keys) or is_in_backward():
+        if start + row_count > len(keys) or is_in_backward() or not is_data:
             return _describe_row_mismatch(len(keys), start + row_count)
         self._next_rows[path] = (start + row_count) % len(keys)
         return keys[start : start + row_count]

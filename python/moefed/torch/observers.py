@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 from torch.nn import Module
 from torch.nn.modules.conv import _ConvNd
+from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch.batches import BatchTracker, TokenLayout
@@ -159,13 +160,13 @@ class SubsetObserver(ModuleObserver):
         match = next((match for match in matches if match and match[1] % max(record_keys.size, 1) == 0), None)
         if match is None and not layout.is_whole_batch(output_shape, token_count):
             if not self._is_expert:
-                # The estimate is one record per token. The smallest keys of a batch recur most over the epochs.
-                return np.resize(np.unique(record_keys), len(tokens)), None
+                # The estimate is one record per row. The smallest keys of a batch recur most over the epochs.
+                return np.resize(np.unique(record_keys)[: math.prod(output_shape[:1])], len(tokens)), None
             raise InvalidInputError(
                 f"cannot tell which records reached {self._path}: its input is not a subset of the rows that its "
                 f"router, its block or another module of that block received or returned; {MANUAL_ADVICE}"
             )
-        keys, positions = layout.locate_tokens(*(match or (tokens, token_count)))
+        keys, positions = layout.locate_tokens(*(match or (tokens, token_count, output_shape)))
         self._has_positions |= positions is not None
         return keys, positions
 
@@ -208,6 +209,18 @@ class WordObserver(ModuleObserver):
             self._meter.add_pass(
                 ForwardPass(len(selection), copy_to_host(selection), None, locate_tokens), selection.device
             )
+
+
+def observe_gradient_rows(parameter: Any, meter: UsageMeter) -> RemovableHandle:
+    """Count the rows of `parameter` without and with a gradient, which tells a lookup table from a dense matrix."""
+
+    def count_rows(gradient: Tensor | None) -> None:
+        if gradient is not None:
+            selection = copy_to_host(gradient.to_dense().any(1, keepdim=True).long())
+            meter.add_pass(ForwardPass(len(selection), selection, None, None), gradient.device)
+
+    handle: RemovableHandle = parameter.register_hook(count_rows)
+    return handle
 
 
 def create_manual_observer(observed: ObservedModel, path: str, meter: UsageMeter) -> Callable[..., None]:

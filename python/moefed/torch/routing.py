@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.nn import Module
+from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch.batches import BatchTracker, has_forward, list_ancestors
@@ -27,11 +28,12 @@ from moefed.torch.observers import (
     SubsetObserver,
     WordObserver,
     create_manual_observer,
+    observe_gradient_rows,
 )
 from moefed.torch.row_matching import RowSources
 from moefed.torch.shared_tensors import find_branches, find_vocabularies
 from moefed.torch.updates import UpdateTracker, UsageMeter
-from moefed.usage import ExpertGroup, RoundUsage, Subject, Usage
+from moefed.usage import ExpertGroup, RoundUsage, Subject, Usage, hash_identifiers
 
 
 class TokenCounter:
@@ -41,6 +43,7 @@ class TokenCounter:
         self._binding, self._model = binding, binding.model
         self._record_limit, self._position_limit = record_limit, position_limit
         self._hooks = HookSet()
+        self._parameter_handles: list[RemovableHandle] = []
         self._batches = BatchTracker(self._model, self._hooks)
         self._observed = ObservedModel(self._model, self._hooks, self._batches, record_limit + position_limit > 0)
         self._updates = UpdateTracker(self._batches)
@@ -67,6 +70,8 @@ class TokenCounter:
     def remove_hooks(self) -> None:
         self._hooks.remove_hooks()
         self._updates.remove_hooks()
+        for handle in self._parameter_handles:
+            handle.remove()
         for _, meter in self._meters:
             meter.remove_hooks()
 
@@ -81,13 +86,18 @@ class TokenCounter:
         return self._updates.has_pass_run or bool(self._hooks.has_evaluation_run)
 
     def add_records(self, ids: Any) -> None:
-        self._batches.add_records(ids)
+        keys = hash_identifiers(ids)
+        if self._observed.tracks_records:
+            self._batches.add_records(keys)
 
     def read_usage(self, may_wait: bool = True) -> RoundUsage:
-        """Without `may_wait`, it leaves out the passes that the device has not finished."""
+        """Without `may_wait`, it may leave out the last two steps on a device."""
         for meter in list(self._updates.active_meters):
             meter.detect_update()
-        self._updates.run_tasks(may_wait)
+        if may_wait:
+            self._updates.run_tasks(may_wait)
+        else:
+            self._updates.poll_tasks()
         return RoundUsage([(subject, usage) for subject, meter in self._meters for usage in meter.list_usages()])
 
     def read_counts(self) -> dict[int, int]:
@@ -145,8 +155,11 @@ class TokenCounter:
         for branch in branches:
             SubsetObserver(self._observed, branch.path, self._add_meter(branch, 1), sources, is_expert=False)
         for vocabulary, size in find_vocabularies(self._binding):
-            meter = self._add_meter(vocabulary, size + vocabulary.is_linear)
-            WordObserver(self._observed, vocabulary.path, meter, vocabulary.is_linear)
+            meter = self._add_meter(vocabulary, size + (vocabulary.kind == "linear"))
+            if vocabulary.kind == "parameter":
+                self._parameter_handles.append(observe_gradient_rows(self._model.get_parameter(vocabulary.path), meter))
+            else:
+                WordObserver(self._observed, vocabulary.path, meter, vocabulary.kind == "linear")
 
     def _add_expert_meter(self, experts: Sequence[int]) -> UsageMeter:
         return self._add_meter(ExpertGroup(tuple(experts)), len(experts))

@@ -31,7 +31,7 @@ class RowHashes:
     def __init__(self, tensor: Tensor) -> None:
         # Rounding to bfloat16 ignores an autocast between the two modules, and adding zero turns -0.0 into 0.0.
         bits = (tensor.detach().to(torch.bfloat16) + 0.0).view(torch.int16)
-        self._width = tensor.shape[-1]
+        self._shape, self._width = tensor.shape, tensor.shape[-1]
         self._hashes = copy_to_host((bits * _create_multipliers(self._width, tensor.device)).sum(-1))
         self._sorted_tokens: dict[int, tuple[Keys, Indexes]] = {}
 
@@ -39,8 +39,10 @@ class RowHashes:
         hashes: Keys = self._hashes.numpy().reshape(-1, vectors_per_token).sum(-1)
         return hashes
 
-    def find_tokens(self, subset: "RowHashes", token_count: int, tokens: Indexes) -> tuple[Indexes, int] | None:
-        """Look up `tokens` of the `token_count` in `subset`. Return their indexes here, and the token count here."""
+    def find_tokens(
+        self, subset: "RowHashes", token_count: int, tokens: Indexes
+    ) -> tuple[Indexes, int, torch.Size] | None:
+        """Look up `tokens` of the `token_count` in `subset`. Return their indexes, the count and the shape here."""
         vectors_per_token, remainder = divmod(subset._hashes.numel(), token_count)
         if (
             remainder
@@ -58,7 +60,7 @@ class RowHashes:
         indexes = np.searchsorted(hashes, queries) + rank_duplicates(queries)
         if (indexes >= len(hashes)).any() or (hashes[indexes] != queries).any():
             return None
-        return order[indexes], len(order)
+        return order[indexes], len(order), self._shape
 
 
 class RowSources:

@@ -11,6 +11,16 @@ from moefed.torch.binding import ModelBinding
 from moefed.usage import Branch, Vocabulary
 
 POSITION_TABLE_PATH = re.compile(r"(^|[._])(pos|positions?|positional|relative|wpe)(_[^.]*)?$")
+REPEATED_LAYER_PATH = re.compile(r"\.[0-9]+\.")
+KNOWN_LAYERS = (
+    nn.Linear,
+    nn.Embedding,
+    nn.EmbeddingBag,
+    nn.MultiheadAttention,
+    nn.RNNBase,
+    nn.RNNCellBase,
+    nn.LayerNorm,
+)
 
 
 def find_branches(binding: ModelBinding, expert_ancestors: Collection[str], trunk: Collection[str]) -> list[Branch]:
@@ -51,8 +61,9 @@ def find_vocabularies(binding: ModelBinding) -> Iterator[tuple[Vocabulary, int]]
     for path, module in modules.items():
         if isinstance(module, nn.Embedding | nn.EmbeddingBag) and not POSITION_TABLE_PATH.search(path):
             size, axes = module.num_embeddings, list_axes(module.weight, 0)
-            for linear in linears.values():
-                if linear.out_features == size and (size not in hidden_widths or linear in output_layers):
+            for linear_path, linear in linears.items():
+                may_be_hidden = size in hidden_widths or REPEATED_LAYER_PATH.search(linear_path)
+                if linear.out_features == size and (linear in output_layers or not may_be_hidden):
                     axes += (
                         [] if has_role(linear, "router") else list_axes(linear.weight, 0) + list_axes(linear.bias, 0)
                     )
@@ -67,4 +78,14 @@ def find_vocabularies(binding: ModelBinding) -> Iterator[tuple[Vocabulary, int]]
         else:
             continue
         if axes:
-            yield Vocabulary(path, tuple(sorted(set(axes))), isinstance(module, nn.Linear)), size
+            yield (
+                Vocabulary(path, tuple(sorted(set(axes))), "linear" if isinstance(module, nn.Linear) else "embedding"),
+                size,
+            )
+    for part in layout.gate.parts:
+        location = binding.locations.get(part.name)
+        if location is None or part.role != "shared" or len(part.shape) != 2 or part.shape[0] < 2:
+            continue
+        is_known = isinstance(location.module, KNOWN_LAYERS) or transformers.keys() & list_ancestors(location.path)
+        if location.get_tensor().requires_grad and not is_known and not POSITION_TABLE_PATH.search(location.path):
+            yield Vocabulary(location.path, ((part.name, 0),), "parameter"), part.shape[0]

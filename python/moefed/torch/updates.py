@@ -31,6 +31,7 @@ from moefed.usage import Flags, Indexes, Keys, Usage
 TokenLocator: TypeAlias = Callable[[Indexes, int], tuple[Keys, Indexes | None]]
 
 TRAINING_PRIORITY = (True, True)
+MAX_DEFERRED_TASKS = 4096
 
 
 @dataclass
@@ -56,20 +57,23 @@ class ForwardPass:
         selection = np.zeros((self.token_count, 1), np.int64) if self.selection is None else self.selection.numpy()
         if selection.dtype == bool or (selection.shape[1] == size > 2 and selection.max() <= 1):
             selection = np.where(selection > 0, np.arange(size), size)
-        # Index `size` collects the padding and the placeholders.
-        selection = np.where((selection >= 0) & (selection < size) & is_real[:, None], selection, size)
-        usage.token_counts += np.bincount(selection.reshape(-1), minlength=size)[:size]
-        if self.locate_tokens is None:
+        # Index `size` collects the placeholders, including the negative ones.
+        choices = np.minimum(selection.reshape(-1).astype(np.int64, copy=False).view(np.uint64), size).view(np.int64)
+        real_choices = choices if is_real.all() else choices.reshape(selection.shape).compress(is_real, axis=0)
+        usage.token_counts += np.bincount(real_choices.reshape(-1), minlength=size)[:size]
+        is_needed = (usage.token_counts > 0) & ~(total.records.is_full & total.positions.is_full)
+        if self.locate_tokens is None or not is_needed.any():
             return usage
-        is_needed = np.append(~(total.records.is_full & total.positions.is_full), False)
-        tokens, choices = np.nonzero(is_needed[selection] & has_gradient[:, None])
+        needed_choices = np.flatnonzero(np.append(is_needed, False).take(choices))
+        tokens = needed_choices // selection.shape[1]
+        is_trained = (is_real & has_gradient).take(tokens)
+        tokens, indexes = tokens[is_trained], choices.take(needed_choices[is_trained])
         if len(tokens):
             try:
                 keys, positions = self.locate_tokens(tokens, self.token_count)
             except InvalidInputError as error:
                 usage.error = str(error)
                 return usage
-            indexes = selection[tokens, choices].astype(np.int64)
             is_incomplete = ~total.records.is_full[indexes]
             usage.records.add_keys(indexes[is_incomplete], keys[is_incomplete])
             if positions is not None:
@@ -82,9 +86,14 @@ class HostQueue:
 
     def __init__(self) -> None:
         self._tasks: deque[tuple[torch.Event | None, Callable[[], None]]] = deque()
+        self.has_used_device = False
+
+    def __len__(self) -> int:
+        return len(self._tasks)
 
     def add_task(self, task: Callable[[], None], device: torch.device | None = None) -> None:
         is_on_host = device is None or device.type == "cpu"
+        self.has_used_device |= not is_on_host
         self._tasks.append((None if is_on_host else torch.accelerator.current_stream(device).record_event(), task))
 
     def run_tasks(self, may_wait: bool = False) -> None:
@@ -104,10 +113,9 @@ class UpdateTracker:
         self.batches = batches
         self.reset_state()
         # A step with a closure runs its passes between the two hooks.
-        observe_step = torch.compiler.disable(self._observe_step)
         self._handles = [
-            register_optimizer_step_pre_hook(observe_step),
-            register_optimizer_step_post_hook(observe_step),
+            register_optimizer_step_pre_hook(torch.compiler.disable(self._observe_step)),
+            register_optimizer_step_post_hook(torch.compiler.disable(self._observe_finished_step)),
         ]
 
     def reset_state(self) -> None:
@@ -135,7 +143,16 @@ class UpdateTracker:
         self.optimized_ids |= parameter_ids
         for meter in list(self.active_meters):
             meter.observe_step(parameter_ids)
+        self.poll_tasks()
+
+    def _observe_finished_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        self._observe_step(optimizer)
         self.run_tasks()
+
+    def poll_tasks(self) -> None:
+        """A device's tasks wait for the end of an optimizer's step, whose kernels then run while the host counts."""
+        if not (self.queue.has_used_device and self.optimized_ids) or len(self.queue) > MAX_DEFERRED_TASKS:
+            self.run_tasks()
 
     def run_tasks(self, may_wait: bool = False) -> None:
         """Raise an error, once, if a pass that trained the model could not be assigned to records."""
@@ -190,7 +207,7 @@ class UsageMeter:
         """Return the receiver of the output's gradient. Adapters and FSDP change `parameters` between passes."""
         self.detect_update()
         self._tracker.has_pass_run = True
-        self._tracker.run_tasks()
+        self._tracker.poll_tasks()
         trainable_parameters = [parameter for parameter in parameters if parameter.requires_grad]
         for parameter in trainable_parameters:
             if parameter not in self._handles:
@@ -214,7 +231,7 @@ class UsageMeter:
         tracker.has_pass_run = True
         tracker.queue.add_task(count_pass, device)
         self._finish_update(is_direct=True)
-        tracker.run_tasks()
+        tracker.poll_tasks()
 
     def _receive_output_gradient(self, forward_pass: ForwardPass, gradient: Tensor) -> None:
         torch.autograd.Variable._execution_engine.queue_callback(self._reached_passes.clear)

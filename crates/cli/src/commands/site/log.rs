@@ -15,7 +15,7 @@ use crate::exit::ExitStatus;
 
 pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
     let config = load_site_config(&option.config)?;
-    let entries = read_privacy_log(&config, Arc::new(OsFileSystem))?;
+    let entries = read_privacy_log(&config, &OsFileSystem)?;
     let receipts = read_receipts(&config, Arc::new(OsFileSystem))?;
     context.print_result(&json!({"entries": entries, "receipts": receipts}), || {
         let texts: Vec<_> = entries.iter().map(|entry| describe_entry(entry, &receipts)).collect();
@@ -31,7 +31,7 @@ fn describe_entry(entry: &PrivacyLogEntry, receipts: &[Receipt]) -> String {
     let statuses: Vec<_> = own_receipts.map(|receipt| format_variant(receipt.status)).collect();
     let outcome = match (entry.tokens.0.is_empty(), statuses.is_empty()) {
         (true, _) => "nothing was sent".into(),
-        (false, true) => "no receipt".into(),
+        (false, true) => "no stored receipt".into(),
         (false, false) => format_list(statuses),
     };
     let floors = entry.floors.map_or("no floors applied".into(), |floors| {
@@ -40,7 +40,7 @@ fn describe_entry(entry: &PrivacyLogEntry, receipts: &[Receipt]) -> String {
     let mut text = format!("{}, base version {}: {outcome} ({floors})", format_time(entry.unix_ms), entry.base_version);
     for (expert, token_count) in &entry.tokens.0 {
         text += &format!("\n  sent      expert {expert}: {token_count} tokens");
-        text.extend(entry.records.get(expert).map(|count| format!(" of at least {} records", count.records)));
+        text.extend(entry.records.get(expert).map(|count| format!(" of at least {count} records")));
     }
     if !entry.tokens.0.is_empty() {
         text += match entry.floors {
