@@ -29,7 +29,7 @@ I first meant to call a record lost when every member lacks it. One dead member 
 majority of all members is wrong too, because four empty learners outnumber three voters. It is a majority of the voters.
 
 The first fetch had two pages of 512 KB in flight and ran at 45 to 110 MB/s on the loaded machine, bound by scheduling latency. I stopped it
-after 188 s, with half of the five years fetched, and raised that to six pages.
+after 188 s, with half of the five years fetched, and raised that to six pages. That gave 165 MB/s on 24,000 rounds.
 
 ## Backups
 

@@ -43,7 +43,7 @@ pub enum Command {
 }
 
 /// Never snapshotted: the node sets thresholds that a run does not reach.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Expert {
     members: Vec<(u32, String)>,
     sites: BTreeSet<usize>,
