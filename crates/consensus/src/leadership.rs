@@ -18,6 +18,8 @@ use crate::{StateMachine, Tuning};
 
 /// Limits the growth of the wait after consecutive failed elections to 16 times.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
+/// How long requests wait for a successor after the leader is lost. It covers one split vote.
+const ELECTION_WAIT: Duration = Duration::from_millis(800);
 
 /// The latest message from a leader.
 #[derive(Clone)]
@@ -33,8 +35,8 @@ pub(crate) struct LeaderTracker {
     /// `None` while the leader is silent, or is this node and lacks a quorum.
     pub leader_id: watch::Sender<Option<u32>>,
     contact: Mutex<Option<LeaderContact>>,
-    /// `None` until this process has known a leader.
-    changed_at: Mutex<Option<Instant>>,
+    /// Until when requests wait for a leader. The first request of a process sets it, and each change of leader.
+    wait_deadline: Mutex<Option<Instant>>,
     /// When the first request was sent to the leader on each lane, since its last success there.
     pub unanswered_since: Mutex<BTreeMap<Lane, Instant>>,
 }
@@ -57,9 +59,8 @@ impl LeaderTracker {
     /// Returns `None` once the leader has been lost for longer than an election takes. This node is then probably cut
     /// off, and its callers should try another.
     pub async fn wait_for_leader(&self, tuning: &Tuning) -> Option<u32> {
-        let max_wait = self.changed_at.lock().map_or(tuning.request_timeout, |changed_at| {
-            tuning.election_timeout.saturating_sub(changed_at.elapsed()) + tuning.heartbeat_interval
-        });
+        let deadline = *self.wait_deadline.lock().get_or_insert(Instant::now() + tuning.request_timeout);
+        let max_wait = deadline.duration_since(Instant::now()) + tuning.heartbeat_interval;
         let mut leader_id = self.leader_id.subscribe();
         *timeout(max_wait, leader_id.wait_for(Option::is_some)).await.ok()?.ok()?
     }
@@ -67,7 +68,7 @@ impl LeaderTracker {
     fn set_leader(&self, leader_id: Option<u32>) {
         if self.leader_id.send_if_modified(|current| std::mem::replace(current, leader_id) != leader_id) {
             self.unanswered_since.lock().clear();
-            *self.changed_at.lock() = Some(Instant::now());
+            *self.wait_deadline.lock() = Some(Instant::now() + ELECTION_WAIT);
             tracing::info!(?leader_id, "the ledger's leader changed");
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use moefed_platform::{Transport, TransportError};
 use parking_lot::Mutex;
@@ -57,7 +58,10 @@ struct MonitoredTransport {
 
 #[async_trait::async_trait]
 impl Transport for MonitoredTransport {
-    async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
+    async fn send(&self, mut request: Request<Bytes>) -> Result<Response<Bytes>, TransportError> {
+        // As hyper does. Without it a node takes a chunk for the largest possible one, and tells its site to wait for 5 s.
+        let body_bytes = request.body().len();
+        request.headers_mut().insert(CONTENT_LENGTH, body_bytes.into());
         self.world.request_monitor.observe_request(&self.host, &request);
         let uri = request.uri().clone();
         tracing::trace!(method = %request.method(), %uri, "request");
