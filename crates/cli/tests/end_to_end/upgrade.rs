@@ -131,6 +131,10 @@ impl Operator<'_> {
                     body = serde_json::from_str(&send_request(request, options).unwrap()).unwrap();
                     body.get("code").is_none()
                 });
+                // Rounds close between these requests, so the comparison ends with the close of `version`.
+                if let ("actions", Some(actions)) = (path, body.as_array_mut()) {
+                    actions.truncate(1 + actions.iter().position(|action| action["version"] == version).unwrap());
+                }
                 body
             }));
             assert_eq!(bodies, vec![bodies[0].clone(); NODE_COUNT], "{path}");
