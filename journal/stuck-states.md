@@ -1,0 +1,89 @@
+# Stuck states
+
+Scripted faults found six states in which nothing was lost, but nothing moved either. The deterministic simulation had missed
+all of them: its faults ended after 4 s, and it checked progress only afterwards. Figures from real processes are single runs of
+a debug build on a shared 32-core machine at a load average near 70.
+
+## A leader with a quorum but without rounds
+
+A leader that accepted no connections kept replicating over its own, so no follower campaigned, and none could forward a request.
+A leader that was cut off from two of four followers kept its quorum, while those two got no ledger entries and some stripes had
+no majority. The first lasted for all 330 s of its test, the second until `replace_node_after`.
+
+| Option | Verdict |
+|---|---|
+| A follower that cannot forward stops acknowledging | Not built. A slow leader looks the same, and it does nothing for the partial partition |
+| The leader steps down, and an election follows | Not built. The same node can win, and with two dead replicas every leader would step down in turn |
+| Relay peer requests through a third node | Not built. It needs routing state and doubles the traffic, and nothing reaches a leader without inbound connections |
+| Every node probes every other all the time | Not built. It would be a fourth failure detector, quadratic in the nodes |
+| **The leader measures the voters' links on a symptom, and transfers** | Chosen. It has no state, and sends nothing in a healthy cluster |
+
+A link is measured by a request that the peer answers only after it has called back. Outbound probes alone would make a
+candidate's score depend on who asks, and two nodes could then each find the other better.
+
+On real processes with firewall rules, 10 versions were published from 5 s to 20 s into each fault: without inbound connections
+on three and on five nodes, and with the partial partition on five.
+
+The simulation now breaks links for good at the end of each run, and starts its sites anew. That check corrected the first design:
+
+| Step | Failed seeds | What the failures showed |
+|---|---|---|
+| Transfer only if the leader's links do not suffice | 3 of 150 | Rounds were possible, but cut-off nodes held each request for 5 s and told sites for 6 s that the leader was down |
+| A node without a leader for 0.9 s fails requests, and drops its view after 2.1 s | 0 of 600, then 1 in a longer run | Sites still spent their doubling hedge delays on nodes that another voter reached |
+| Also transfer to a voter with more links | 2 of 600 | A site whose timeout was shorter than its hedge delay returned forever to a node that could not forward |
+| A request that times out marks its nodes as stalled | 9 of about 2,600 | Hedges came later than a timeout of 3 s. A removed node that had restarted held requests for 5 s. Simulated uploads declared no length, so a refusal told them to wait as long as for 4 MiB |
+| Hedges fit in the timeout, such a node fails requests too, and simulated uploads have a length | 3 of 2,500 new ones | See below |
+
+Of the 2,378 checks in that last run, 1,722 had their first acknowledgement within 1 s, 2,376 within 4 s, and one took 5.09 s. In that
+one, every site uploaded to a node that could not connect to its peers while another replica was marked slow, which makes a site wait
+4 s before it hedges. That is not fixed. In the other two failures, `replace_node_after` was 0.5 s, and the badly linked leader moved
+a stripe onto two faulty nodes before it had checked its links. Nodes are now replaced after 2 s at the earliest.
+
+A leader that can send but not receive costs 3 s, because it falls silent only after 2.4 s. Silence after 1.6 s failed the test
+of elections on disks slower than the election timeout, so it stayed.
+
+## A restart beside a dead voter
+
+On three voters this needs an operator, although the leader never stopped. The most cautious rule that would avoid it lets a
+restarted voter resume if the running leader has exactly the voter's ballot and log. The model check (`TrustRunningLeader`) loses an
+entry in nine steps with one rollback: the two followers hold an election, one is rolled back, and it then commits with the old
+leader. That leader and that disk are the same as after a plain restart, so no rule on their state can tell the cases apart.
+
+| Other evidence | Why not |
+|---|---|
+| The restart was shorter than the leader's lease | Correctness would depend on clocks, and few restarts take under 750 ms |
+| A copy of the ballot in `/run` | It is lost with a container, and wrong for a node that moved to another machine and back |
+| Demote the dead voter after `replace_node_after`, so that a poll of two suffices | If that node returned and another died, two intact nodes of three could not resume at all |
+
+The behaviour stays, and guarantees.md now states it.
+
+## Full disks
+
+Only a refused begin released a round, and only at a deadline. Begins are admitted against reports that are up to 0.4 s old, so
+simultaneous ones all passed, their uploads failed, and no begin was ever refused. Pending chunks, abandoned reservations, paused
+rounds, a publication without space and stored downloads could each block rounds in the same way.
+
+Exact admission would need free space in the ledger, and would not cover a disk that something else fills. Instead the leader
+reacts to failed writes on a majority. As a last step it evicts pending submissions. A final `expired` refusal would have been
+simpler, but it discards a site's training, and if all sites were refused no version would follow. An evicted submission begins
+again under its id, which clients of 0.1.0 already do after a restore. A commit that was checked before the eviction could then
+acknowledge deleted chunks, so the eviction changes a stripe's epoch.
+
+Wrong guess: any recent refusal may release a round. A refusal just before a close then released the round that was published next.
+
+With six sites, 4 s rounds, 800 MiB disks and `retained_rounds = 50`, all 25 rounds were published. The 13 on full disks took 3.0 to
+14.2 s, against 3.6 to 4.1 s before. A round there is half a segment of 64 MiB, so several steps of 2 s can pass before a file is
+deleted, and a refused site retries after up to 3 s.
+
+## A sync that outlasts retention
+
+Starting again cannot finish if every stripe changes, so the cluster has to keep the version. Inferring holds from downloads
+would have served old clients too. But a download names a hash and not a version, and every audit would have extended retention.
+Clients therefore ask. Only a superseded version is held, so ordinary syncs write nothing to the ledger. A sync of 11 s beside
+rounds of 1.5 s, which had not ended after 90 s, now takes 12 s.
+
+## Memory for sums
+
+Release 0.1.0 wrote its default of 12 GiB into every node's file, so a new default alone would have fixed no existing cluster. The
+derived value is a maximum too. With a mocked cgroup that gave each node 1 GiB, one submission of 14 experts of 40 MB took the nodes
+to 508 to 517 MiB and was published; it had put every replica over the limit.
