@@ -16,6 +16,8 @@ use crate::cluster_view::TICK_INTERVAL;
 
 /// Completed moves are batched over this time, because each batch makes concurrent commits check again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// A leader with broken links must transfer its leadership before it replaces the healthy nodes that it cannot reach.
+const MIN_REPLACEMENT_DELAY: Duration = Duration::from_secs(2);
 
 /// What a plan depends on. Planning is skipped while it equals the input of the last empty plan.
 #[derive(PartialEq)]
@@ -86,7 +88,9 @@ impl Controller {
             let is_failed = if node.is_failed {
                 report.is_none()
             } else {
-                health.is_down() && TICK_INTERVAL * health.silent_tick_count >= ledger.get_settings().replace_node_after
+                health.is_down()
+                    && TICK_INTERVAL * health.silent_tick_count
+                        >= ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY)
             };
             if is_failed != node.is_failed {
                 operations.push(Operation::SetNodeFailed { node: node.spec.id, is_failed });
