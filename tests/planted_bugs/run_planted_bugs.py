@@ -15,7 +15,7 @@ from pathlib import Path
 
 PATCH_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY_ROOT = PATCH_DIRECTORY.parents[1]
-PACKAGES = ("client", "consensus", "determinism", "ledger", "server", "shard", "store")
+PACKAGES = ("client", "consensus", "determinism", "ledger", "server", "store")
 TEST_TARGETS = ("crashes", "faults", "ledger", "replicas", "seeds", "simulated", "store")
 """The integration tests of PACKAGES that run the protocol's code."""
 TEST_TIMEOUT_SECONDS = 1800

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use moefed_ledger::Ledger;
 use moefed_protocol::{Hash, NodeId, StripeIndex, Version};
-use moefed_shard::LedgerView;
+use moefed_server::LedgerView;
 
 use crate::world::World;
 

@@ -15,6 +15,7 @@ mod manifests;
 mod nodes;
 mod outliers;
 pub mod placement;
+pub mod plan;
 pub mod planner;
 mod receipts;
 mod restore;

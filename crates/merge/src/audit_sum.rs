@@ -6,7 +6,8 @@
 use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 
-use crate::{BaseGroup, FIXED_POINT_SCALE};
+use crate::kernels::FIXED_POINT_SCALE;
+use crate::policy::BaseGroup;
 
 #[derive(Clone, Debug)]
 struct Parameter {

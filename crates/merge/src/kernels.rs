@@ -6,7 +6,8 @@
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use crate::FIXED_POINT_SCALE;
+/// Deltas are rounded to multiples of the inverse of this value.
+pub const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 
 /// Returns `round_half_even(delta * 2^40)` for a valid delta.
 #[inline(always)]

@@ -14,7 +14,8 @@ use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 
-use crate::{BaseGroup, FIXED_POINT_SCALE, kernels};
+use crate::kernels::{self, FIXED_POINT_SCALE};
+use crate::policy::BaseGroup;
 
 /// The count that weights a range of parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +73,8 @@ impl Sums {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Operation {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SumChange {
     Add,
     Subtract,
 }
@@ -152,7 +153,7 @@ impl StripeSum {
     /// # Panics
     /// If `deltas` does not have the stripe's length, or the delta of a trained parameter is invalid.
     pub fn add(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
-        self.accumulate_submission(tokens, deltas, Operation::Add);
+        self.accumulate_submission(tokens, deltas, SumChange::Add);
     }
 
     /// Reverses an earlier [`Self::add`] with the same arguments, exactly.
@@ -160,10 +161,10 @@ impl StripeSum {
     /// # Panics
     /// Like [`Self::add`], and if a total weight would become negative.
     pub fn subtract(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
-        self.accumulate_submission(tokens, deltas, Operation::Subtract);
+        self.accumulate_submission(tokens, deltas, SumChange::Subtract);
     }
 
-    fn accumulate_submission(&mut self, tokens: &TokenCounts, deltas: &[f32], operation: Operation) {
+    fn accumulate_submission(&mut self, tokens: &TokenCounts, deltas: &[f32], change: SumChange) {
         assert_eq!(deltas.len(), self.parameter_count, "deltas must have the stripe's parameter count");
         let trained_segments = self.segments.iter().filter(|segment| segment.statistic.is_none());
         let magnitudes = trained_segments.map(|segment| kernels::get_max_magnitude(&deltas[segment.range.clone()]));
@@ -174,10 +175,10 @@ impl StripeSum {
         let max_weight = self.segments.iter().map(|segment| get_weight(segment.weighting)).max().unwrap_or(0);
         self.sums.reserve_range(u128::from(max_weight) * kernels::convert_to_fixed_point(max_delta) as u128);
         for Segment { range, weighting, total_weight, statistic, statistic_sums } in &mut self.segments {
-            let weight = match (get_weight(*weighting) as i64, operation) {
+            let weight = match (get_weight(*weighting) as i64, change) {
                 (0, _) => continue,
-                (weight, Operation::Add) => weight,
-                (weight, Operation::Subtract) => -weight,
+                (weight, SumChange::Add) => weight,
+                (weight, SumChange::Subtract) => -weight,
             };
             *total_weight =
                 total_weight.checked_add_signed(weight.into()).expect("subtract must reverse an earlier add");

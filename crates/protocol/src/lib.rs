@@ -11,6 +11,7 @@ pub mod layout;
 pub mod limits;
 pub mod magnitude;
 pub mod placement;
+pub mod plan;
 pub mod round;
 pub mod settings;
 pub mod status;

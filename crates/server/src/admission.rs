@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use moefed_blobs::Cache;
 use moefed_platform::process::generate_random_u64;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::limits::MAX_STRIPE_BYTES;
 use moefed_protocol::{ApiError, ErrorCode};
-use moefed_shard::Shard;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -66,10 +66,10 @@ pub(crate) fn validate_budgets(resources: &NodeResources) -> Result<(), String> 
 }
 
 impl Admission {
-    pub fn new(resources: &NodeResources, shard: &Shard) -> Self {
+    pub fn new(resources: &NodeResources, cache: &Cache) -> Self {
         let create_budget = |name, capacity_bytes| {
-            let shard = shard.clone();
-            ByteBudget::new(name, capacity_bytes, move || shard.get_admissible_bytes())
+            let cache = cache.clone();
+            ByteBudget::new(name, capacity_bytes, move || cache.get_admissible_bytes() as u64)
         };
         Self {
             uploads: create_budget(UPLOAD_SETTING, resources.upload_memory_bytes),

@@ -22,9 +22,11 @@ mod peer_filter;
 mod problems;
 mod replicated_ledger;
 mod runtime;
+mod shard;
 mod slow_nodes;
 mod status;
 
 pub use api::build_openapi;
 pub use node::{Node, NodeError, NodeTuning};
 pub use runtime::run_node;
+pub use shard::{LedgerView, Shard};

@@ -145,7 +145,11 @@ fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
         ("disk_unreserved_bytes", "Disk space for new submissions", shard.unreserved_bytes as f64),
         ("store_bytes", "Size of the stored chunks and weights", shard.stored_bytes as f64),
         ("sum_memory_bytes", "Memory of the running sums", shard.sum_bytes as f64),
-        ("cache_memory_bytes", "Memory of cached weights and downloads", context.shard.get_cache_bytes() as f64),
+        (
+            "cache_memory_bytes",
+            "Memory of cached weights and downloads",
+            context.shard.replica.cache.get_cached_bytes() as f64,
+        ),
         (
             "connection_limit_reached",
             "1 for 5 minutes after an excess connection",

@@ -9,7 +9,6 @@ use moefed_platform::process::{run_blocking, spawn, spawn_essential};
 use moefed_platform::{FileSystem, HttpsSetupError, Transport};
 use moefed_protocol::NodeSpec;
 use moefed_protocol::config::NodeConfig;
-use moefed_shard::{LedgerView, Shard, ShardConfig};
 use moefed_store::{Store, StoreError, StoreOptions};
 
 use crate::admission::{Admission, validate_budgets};
@@ -19,6 +18,7 @@ use crate::fencing::{move_superseded_data, send_notices};
 use crate::metrics::Metrics;
 use crate::peer_filter::{PeerFilter, track_removed_nodes};
 use crate::replicated_ledger::ReplicatedLedger;
+use crate::shard::{LedgerView, Shard};
 use crate::{api, certificates, controller, divergence, peer};
 
 #[derive(Debug, thiserror::Error)]
@@ -81,7 +81,7 @@ impl Components {
     /// Tells the replicas which nodes the current view has as down or slow.
     pub fn update_shard_health(&self) {
         let view = self.view.get_current();
-        self.shard.set_node_health(view.down_nodes.clone(), view.slow_nodes.nodes.clone());
+        self.shard.replica.peers.set_node_health(view.down_nodes.clone(), view.slow_nodes.nodes.clone());
     }
 
     /// Returns the ledger's nodes or, while this node has no ledger, those of its configuration.
@@ -132,14 +132,13 @@ impl Node {
         let ledger =
             ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
         peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
-        let shard_config = ShardConfig { node_id: config.node_id, resources: config.resources.clone() };
-        let shard = Shard::start(shard_config, store, ledger.clone(), transport.clone());
+        let shard = Shard::start(config.node_id, &config.resources, store, ledger.clone(), transport.clone());
         let context = NodeContext(Arc::new(Components {
             view: ViewTracker::default(),
             responses: ResponseCache::default(),
             hold_requests: HoldRequests::default(),
             metrics: Metrics::default(),
-            admission: Admission::new(&config.resources, &shard),
+            admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,
             config,
             file_system,

@@ -12,7 +12,6 @@ use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::backup::LOST_RECORD;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, SubmissionId, Version};
-use moefed_shard::LedgerView;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::divergence::{DigestInput, StateDigest, is_digest_due};
+use crate::shard::LedgerView;
 
 /// How long a proposer waits to apply its own committed entry before it answers regardless.
 const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);

@@ -112,7 +112,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     }
     NodeReport {
         space_refusal_age: last_disk_refusal.map(|instant| instant.elapsed()),
-        disk_full_count: context.shard.get_disk_full_count(),
+        disk_full_count: context.shard.replica.store.get_usage().disk_full_count,
         requested_holds: context.hold_requests.list_recent_versions(),
         shard,
         consensus,

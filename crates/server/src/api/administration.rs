@@ -67,7 +67,7 @@ pub(super) async fn import_weights(
     body: Body,
 ) -> HttpResult<StatusCode> {
     let (data, _reservation) = read_body(&context, &caller.name, body, get_stripe_bytes(&context, stripe)?).await?;
-    context.shard.import_weights(stripe, hash, data).await?;
+    context.shard.uploads.import_weights(stripe, hash, data).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

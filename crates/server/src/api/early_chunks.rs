@@ -64,8 +64,8 @@ pub(super) async fn upload_early_chunk(
 }
 
 async fn store_after_begin(context: NodeContext, site: Arc<str>, nonce: u64, stripe: StripeIndex, data: Bytes) {
-    let result = match timeout(BEGIN_TIMEOUT, context.shard.wait_for_begin(&site, nonce)).await {
-        Ok(id) => context.shard.upload_chunk(id, stripe, data).await,
+    let result = match timeout(BEGIN_TIMEOUT, context.shard.uploads.wait_for_begin(&site, nonce)).await {
+        Ok(id) => context.shard.uploads.upload_chunk(id, stripe, data).await,
         Err(_) => Err(ApiError::unavailable(format!("no submission with nonce {nonce} began in {BEGIN_TIMEOUT:?}"))),
     };
     if let Err(error) = result {

@@ -10,11 +10,11 @@ use futures::StreamExt;
 use http::Method;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
+use moefed_blobs::CacheReservation;
+pub(super) use moefed_blobs::attach_reservation;
 use moefed_platform::process::run_compute;
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, MAX_STRIPE_BYTES, estimate_manifest_bytes};
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
-use moefed_shard::CacheReservation;
-pub(super) use moefed_shard::attach_reservation;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -67,7 +67,7 @@ fn reserve_body_bytes(
     size_bytes: usize,
 ) -> Result<BodyReservation, ApiError> {
     let budget_share = context.admission.uploads.try_reserve_bytes(account, size_bytes)?;
-    Ok((budget_share, context.shard.reserve_cache_bytes(size_bytes + UPLOAD_REQUEST_BYTES)))
+    Ok((budget_share, context.shard.replica.cache.reserve_bytes(size_bytes + UPLOAD_REQUEST_BYTES)))
 }
 
 /// Reserves the memory of a request that waits for the ledger before it reads its body. The connection buffers that
@@ -83,7 +83,7 @@ pub(super) fn reserve_ledger_wait(
         // A commit must not be refused because the uploads of other sites fill their budget.
         _ => {
             let budget_share = context.admission.ledger_waits.try_reserve_bytes(account, REQUEST_BYTES)?;
-            Ok((budget_share, context.shard.reserve_cache_bytes(REQUEST_BYTES)))
+            Ok((budget_share, context.shard.replica.cache.reserve_bytes(REQUEST_BYTES)))
         }
     }
 }
@@ -158,6 +158,6 @@ pub(super) async fn load_response<F: Future<Output = Result<Bytes, ApiError>>>(
     load: impl FnOnce() -> F,
 ) -> Result<Bytes, ApiError> {
     let budget_share = context.admission.downloads.reserve_bytes(account, size_bytes).await?;
-    let reservation = (budget_share, context.shard.reserve_cache_bytes(REQUEST_BYTES));
+    let reservation = (budget_share, context.shard.replica.cache.reserve_bytes(REQUEST_BYTES));
     Ok(attach_reservation(load().await?, reservation))
 }

@@ -45,7 +45,7 @@ pub(super) async fn test_link(
     let generate = async || {
         let mut data = vec![0; response_bytes];
         blake3::Hasher::new().finalize_xof().fill(&mut data);
-        Ok(context.shard.attach_cache_reservation(data.into()))
+        Ok(context.shard.replica.cache.reserve_for(data.into()))
     };
     Ok(load_response(&context, &caller.name, response_bytes, generate).await?)
 }

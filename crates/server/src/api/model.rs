@@ -213,7 +213,7 @@ pub(super) async fn get_version(
     // Its size is proportional to the model, and a client may leave any number of responses unread.
     let encode = async || {
         let manifest = context.ledger.read(|ledger| build_manifest(&context, ledger, &caller, requested, &experts))?;
-        Ok(context.shard.attach_cache_reservation(encode_json(&manifest)))
+        Ok(context.shard.replica.cache.reserve_for(encode_json(&manifest)))
     };
     Ok(create_json_response(load_response(&context, &caller.name, stripe_count * JSON_HASH_BYTES, encode).await?))
 }
@@ -237,6 +237,6 @@ pub(super) async fn download_weights(
     Path((stripe, hash)): Path<(StripeIndex, Hash)>,
     Query(query): Query<WeightsQuery>,
 ) -> HttpResult<Bytes> {
-    let read = || context.shard.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
+    let read = || context.shard.downloads.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
     Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

@@ -200,7 +200,7 @@ pub(super) async fn get_manifest(
     Path(id): Path<SubmissionId>,
 ) -> HttpResult<Json<Arc<Manifest>>> {
     check_retained(&context, id).await?;
-    Ok(Json(moefed_shard::LedgerView::load_manifest(&*context.ledger, id).await?))
+    Ok(Json(crate::shard::LedgerView::load_manifest(&*context.ledger, id).await?))
 }
 
 /// Download a stored chunk
@@ -214,6 +214,6 @@ pub(super) async fn download_chunk(
     Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
 ) -> HttpResult<Bytes> {
     check_retained(&context, id).await?;
-    let read = || context.shard.read_chunk(id, stripe);
+    let read = || context.shard.downloads.read_chunk(id, stripe);
     Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

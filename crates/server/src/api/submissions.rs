@@ -15,7 +15,6 @@ use moefed_protocol::{
     ApiError, ErrorCode, FeatureLevel, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version,
     quote_excerpt,
 };
-use moefed_shard::Durability;
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -26,6 +25,7 @@ use super::extractors::{
     Binary, Path, Query, attach_reservation, get_max_manifest_bytes, read_body, read_json, reserve_ledger_wait,
 };
 use crate::node::NodeContext;
+use crate::shard::Durability;
 
 /// Attempts at a commit while the placement keeps changing under it.
 const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
@@ -67,7 +67,7 @@ impl<'a> Submission<'a> {
     /// Turns a lookup into a receipt or, for a pending submission, the replicas' account of its chunks.
     async fn resolve_lookup(&self, mut lookup: SubmissionLookup) -> Result<Progress, ApiError> {
         if lookup == SubmissionLookup::Pending {
-            let error = match self.context.shard.check_durability(self.id).await {
+            let error = match self.context.shard.durability.check_submission(self.id).await {
                 Ok(durability) => return Ok(Progress::Pending(durability)),
                 Err(error) => error,
             };
@@ -237,7 +237,7 @@ pub(super) async fn upload_chunk(
         chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
     let (data, reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
     // The copy to the third replica may outlive this request.
-    context.shard.upload_chunk(id, stripe, attach_reservation(data, reservation)).await?;
+    context.shard.uploads.upload_chunk(id, stripe, attach_reservation(data, reservation)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -61,9 +61,7 @@ impl Controller {
     }
 
     async fn publish_round(&self, round: Version) -> Result<(), ApiError> {
-        let agreed = self.context.shard.collect_round_hashes(round).await?;
-        let operation =
-            Operation::PublishRound { round, placement_epoch: agreed.placement_epoch, hashes: agreed.hashes.into() };
+        let operation = self.context.shard.rounds.prepare_publication(round).await?;
         if self.context.ledger.propose(operation).await? == Outcome::Applied {
             let state = self.context.ledger.read(|ledger| ledger.get_round(round).cloned()).unwrap_or_default();
             let close_to_publish_ms = state.published_at_ms.map(|time_ms| time_ms.saturating_sub(state.deadline_ms));

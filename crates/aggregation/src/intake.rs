@@ -1,0 +1,82 @@
+//! Validates each arriving chunk, adds it to its sum and stores it.
+//!
+//! Each replica validates for itself, so a stored chunk can never fail a merge. Validation also yields the magnitude
+//! that the commit needs. That is kept in memory only, and computed again from the stored chunk on request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_blobs::{BlobId, Replica};
+use moefed_merge::{Chunk, ChunkMagnitude, DeltaLimits, validate_chunk};
+use moefed_protocol::plan::SubmissionPlan;
+use moefed_protocol::{ApiError, StripeIndex, SubmissionId};
+use parking_lot::Mutex;
+
+use crate::decoding::{decode_chunk, get_blob};
+use crate::sums::RunningSums;
+
+pub type ChunkMagnitudes = BTreeMap<StripeIndex, ChunkMagnitude>;
+
+pub struct Intake {
+    replica: Arc<Replica>,
+    sums: Arc<RunningSums>,
+    magnitudes: Mutex<BTreeMap<SubmissionId, ChunkMagnitudes>>,
+}
+
+impl Intake {
+    pub fn new(replica: Arc<Replica>, sums: Arc<RunningSums>) -> Self {
+        Self { replica, sums, magnitudes: Mutex::default() }
+    }
+
+    /// Returns once the chunk is durable on this node. `data` has been verified against the manifest's hash.
+    pub async fn accept_chunk(&self, plan: &SubmissionPlan, stripe: StripeIndex, data: Bytes) -> Result<(), ApiError> {
+        let chunk = Chunk::find(plan.id, plan.manifest.clone(), stripe)?;
+        let (blob, sums, layout, round) = (get_blob(&chunk), self.sums.clone(), plan.layout.clone(), plan.round);
+        let _registration = self.sums.register_unstored_chunk(blob, data.clone());
+        let add = move |deltas: &[f32]| sums.add_on_arrival(&layout, round, chunk, deltas);
+        let limits = DeltaLimits::new(plan.max_abs_delta, plan.feature_level);
+        let is_added = self.validate_blob(plan, blob, data.clone(), limits, add).await?;
+        self.replica.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+        self.replica.put_blob(blob, data).await?;
+        if !is_added {
+            self.sums.request_catch_up();
+        }
+        Ok(())
+    }
+
+    /// Records the magnitude of a stored chunk that this process did not validate.
+    pub async fn measure_chunk(&self, plan: &SubmissionPlan, stripe: StripeIndex) -> Result<(), ApiError> {
+        let chunk = Chunk::find(plan.id, plan.manifest.clone(), stripe)?;
+        let encoded = self.replica.load_chunk(plan.id, chunk.get_info()).await?;
+        self.validate_blob(plan, get_blob(&chunk), encoded, DeltaLimits::default(), |_| ()).await
+    }
+
+    /// Records the chunk's magnitude, and passes its deltas to `consume`, if they are valid.
+    async fn validate_blob<T: Send + 'static>(
+        &self,
+        plan: &SubmissionPlan,
+        blob: BlobId,
+        encoded: Bytes,
+        limits: DeltaLimits,
+        consume: impl FnOnce(&[f32]) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (layout, base_hash) = (plan.layout.clone(), Ok(plan.base_hashes[blob.stripe.to_usize()]));
+        let validate = move |deltas: &[f32]| {
+            validate_chunk(&layout, blob.stripe, deltas, limits).map(|magnitude| (magnitude, consume(deltas)))
+        };
+        let (magnitude, output) =
+            decode_chunk(&self.replica, &plan.layout, blob, base_hash, encoded, validate).await??;
+        self.magnitudes.lock().entry(plan.id).or_default().insert(blob.stripe, magnitude);
+        Ok(output)
+    }
+
+    pub fn list_magnitudes(&self, submission: SubmissionId) -> ChunkMagnitudes {
+        self.magnitudes.lock().get(&submission).cloned().unwrap_or_default()
+    }
+
+    pub fn retain_magnitudes(&self, is_pending: impl Fn(&SubmissionId) -> bool) {
+        self.magnitudes.lock().retain(|submission, _| is_pending(submission));
+    }
+}

@@ -1,0 +1,258 @@
+//! Turns the sums of a closed round into durable weights, and reports their hashes.
+//!
+//! A hash is reported only while its weights are durable on this node.
+//!
+//! A publication needs only a majority of each stripe's replicas. A node therefore first merges the stripes in whose
+//! leading majority it is, reports them, and merges the remaining third afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use moefed_blobs::{BlobId, Replica, Weights};
+use moefed_merge::{Aggregator, BaseGroup, ChunkSet, group_by_base, group_chunks};
+use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
+use moefed_protocol::plan::RoundPlan;
+use moefed_protocol::{ApiError, Hash, NodeId, StripeIndex, StripePlacement, Version};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+
+use crate::reconciliation::Reconciler;
+use crate::sums::{RunningSums, SharedSum};
+
+pub const REPORT_HASHES: &str = "report-hashes";
+/// After this time a replica reports the hashes that it has, so that the controller can name what is missing.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// New weights that may be in memory, between the start of their computation and their fsync.
+const UNSYNCED_WEIGHTS_BYTES: usize = 64 << 20;
+/// Bounds the temporary sums of stripes beyond the memory budget.
+const MAX_CONCURRENT_MERGES: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub struct HashRequest {
+    pub round: Version,
+    /// Stripes whose replicas reported different hashes.
+    pub stripes_to_rebuild: BTreeSet<StripeIndex>,
+}
+
+/// The stripes of a round that have been attempted at least once.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Attempted {
+    #[default]
+    Nothing,
+    LeadingStripes,
+    AllStripes,
+}
+
+#[derive(Default)]
+struct Results {
+    round: Version,
+    hashes: BTreeMap<StripeIndex, Hash>,
+    attempted: Attempted,
+}
+
+/// Returns whether `node` is in the shortest prefix of the stripe's holders that is a majority.
+fn is_in_leading_majority(placement: &StripePlacement, node: NodeId) -> bool {
+    let iterate_predecessors = || placement.iterate_holders().take_while(|holder| *holder != node);
+    !placement.has_majority(|holder| iterate_predecessors().any(|predecessor| predecessor == holder))
+}
+
+pub struct Publisher {
+    replica: Arc<Replica>,
+    sums: Arc<RunningSums>,
+    reconciler: Reconciler,
+    results: watch::Sender<Results>,
+    pub hash_mismatch_count: AtomicU64,
+}
+
+impl Publisher {
+    pub fn new(replica: Arc<Replica>, sums: Arc<RunningSums>) -> Self {
+        let reconciler = Reconciler { replica: replica.clone(), sums: sums.clone() };
+        Self { replica, sums, reconciler, results: watch::Sender::default(), hash_mismatch_count: 0.into() }
+    }
+
+    /// Returns whether this node is still computing `version`, in which case fetching its weights would be wasted.
+    pub fn is_computing(&self, version: Version) -> bool {
+        let results = self.results.borrow();
+        results.round == version && version > Version(0) && results.attempted < Attempted::AllStripes
+    }
+
+    fn record_attempt(&self, attempted: Attempted) {
+        self.results.send_modify(|results| results.attempted = attempted.max(results.attempted));
+    }
+
+    /// Computes and stores this node's stripes of a closing round. A repeated call retries those that failed. No
+    /// catch-up may run meanwhile, because the sums serve one round at a time.
+    pub async fn compute_stripes(self: &Arc<Self>, plan: Arc<RoundPlan>) {
+        let (round, node) = (plan.round, self.replica.peers.node_id);
+        if self.results.borrow().round != round {
+            self.results.send_replace(Results { round, ..Results::default() });
+        }
+        self.sums.begin_round(round, plan.policy);
+        let (mut targets, durable_hashes) = (group_chunks(&plan, node), self.list_durable_hashes(round));
+        targets.retain(|stripe, _| !durable_hashes.contains_key(stripe));
+        let is_leading = |stripe| is_in_leading_majority(plan.placement.get_stripe(stripe), node);
+        let (leading_targets, other_targets) = targets.into_iter().partition(|(stripe, _)| is_leading(*stripe));
+        let mut errors = self.compute_targets(&plan, leading_targets).await;
+        self.record_attempt(Attempted::LeadingStripes);
+        errors.extend(self.compute_targets(&plan, other_targets).await);
+        if let Some(error) = errors.first().filter(|_| self.is_computing(round)) {
+            tracing::warn!(%error, %round, stripe_count = errors.len(), "cannot compute weights");
+        }
+        self.record_attempt(Attempted::AllStripes);
+    }
+
+    /// Merges each stripe, stores its weights and records their hash. Returns the errors of the stripes that failed.
+    async fn compute_targets(
+        self: &Arc<Self>,
+        plan: &Arc<RoundPlan>,
+        targets: BTreeMap<StripeIndex, ChunkSet>,
+    ) -> Vec<ApiError> {
+        let unsynced_bytes = Arc::new(Semaphore::new(UNSYNCED_WEIGHTS_BYTES));
+        let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
+        let mut tasks = Vec::new();
+        for (stripe, target) in targets {
+            let size_bytes = plan.layout.get_stripe(stripe).get_f32_bytes() as u32;
+            let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
+            let merge_slot = merge_slots.clone().acquire_owned().await;
+            let (publisher, plan) = (self.clone(), plan.clone());
+            tasks.push(spawn(async move {
+                let sum = publisher.sums.get_or_create(&plan.layout, stripe, plan.round);
+                let (hash, weights) = publisher.merge_stripe(&plan, stripe, sum, target).await?;
+                drop(merge_slot);
+                publisher.demote_replaced_weights(&plan, stripe);
+                publisher.replica.put_weights(stripe, hash, weights).await?;
+                drop(memory);
+                publisher.results.send_if_modified(|results| {
+                    results.hashes.insert(stripe, hash);
+                    false
+                });
+                Ok::<_, ApiError>(())
+            }));
+        }
+        futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err()).collect()
+    }
+
+    /// Lets the new weights displace their own base in the cache, not the base of a stripe that is yet to be merged. The
+    /// stripe's first replica keeps its base, against which it is about to encode the download.
+    fn demote_replaced_weights(&self, plan: &RoundPlan, stripe: StripeIndex) {
+        if plan.placement.get_stripe(stripe).replicas.first() != Some(&self.replica.peers.node_id)
+            && let Ok(hash) = plan.find_weights_hash(stripe, plan.get_previous_version())
+        {
+            self.replica.demote_weights(stripe, hash);
+        }
+    }
+
+    /// Uses a temporary sum if `sum` is `None`.
+    async fn merge_stripe(
+        &self,
+        plan: &RoundPlan,
+        stripe: StripeIndex,
+        sum: Option<SharedSum>,
+        target: ChunkSet,
+    ) -> Result<(Hash, Weights), ApiError> {
+        let RoundPlan { round, policy, feature_level, ref layout, .. } = *plan;
+        let sum = sum.unwrap_or_else(|| self.sums.create_sum(round, Aggregator::new(layout.clone(), stripe, policy)));
+        let load_weights =
+            |version| async move { self.replica.load_weights(stripe, plan.find_weights_hash(stripe, version)?).await };
+        let previous = load_weights(plan.get_previous_version()).await?;
+        let submissions = target.values().map(|chunk| (chunk.manifest.base_version, chunk.get_capped_tokens(&policy)));
+        let (tokens_by_base, mut bases) =
+            (group_by_base(layout.get_stripe(stripe), feature_level, submissions), Vec::new());
+        for (version, tokens) in tokens_by_base {
+            bases.push(BaseGroup { weights: load_weights(version).await?.to_vec(), tokens });
+        }
+        let (target, bases) = (Arc::new(target), Arc::new(bases));
+        loop {
+            self.reconciler.reconcile_sum(plan, &sum, &target).await?;
+            let (sum, target, previous, bases) = (sum.clone(), target.clone(), previous.clone(), bases.clone());
+            let result = run_sized_compute(4 * previous.len(), move || {
+                let sum = Some(sum.lock()).filter(|sum| sum.round == round);
+                let weights = sum?.aggregator.compute_weights(&target, &previous, &bases)?;
+                Some((Hash::compute(bytemuck::cast_slice(&weights)), Weights::from_values(weights)))
+            });
+            // `None` means that an upload which began before the close has added its chunk meanwhile.
+            if let Some(result) = result.await {
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Restores published weights that no replica holds, from the previous version and the round's chunks.
+    pub async fn recompute_weights(&self, plan: &RoundPlan, blob: BlobId) -> Result<(), ApiError> {
+        let create_error = || ApiError::unavailable(format!("cannot recompute {blob} from round {}", plan.round));
+        let target = group_chunks(plan, self.replica.peers.node_id).remove(&blob.stripe).ok_or_else(create_error)?;
+        match self.merge_stripe(plan, blob.stripe, None, target).await? {
+            (hash, weights) if hash == blob.hash => self.replica.put_weights(blob.stripe, hash, weights).await,
+            _ => Err(create_error()),
+        }
+    }
+
+    pub async fn report_hashes(&self, request: HashRequest) -> Result<BTreeMap<StripeIndex, Hash>, ApiError> {
+        for stripe in request.stripes_to_rebuild {
+            let discard_hash =
+                |results: &mut Results| results.round == request.round && results.hashes.remove(&stripe).is_some();
+            if let Some(sum) = self.sums.find_sum(stripe) {
+                sum.lock().aggregator.clear_chunks();
+                self.sums.request_catch_up();
+            }
+            if self.results.send_if_modified(discard_hash) {
+                self.raise_mismatch_alarm(request.round, stripe);
+            }
+        }
+        let mut results = self.results.subscribe();
+        let is_attempted = |results: &Results| results.round == request.round && results.attempted > Attempted::Nothing;
+        let _ = tokio::time::timeout(REPORT_TIMEOUT, results.wait_for(is_attempted)).await;
+        Ok(self.list_durable_hashes(request.round))
+    }
+
+    fn list_durable_hashes(&self, round: Version) -> BTreeMap<StripeIndex, Hash> {
+        let results = self.results.borrow();
+        let hashes = results.hashes.iter().map(|(stripe, hash)| (*stripe, *hash)).filter(|_| results.round == round);
+        hashes.filter(|(stripe, hash)| self.replica.contains_blob(BlobId::for_weights(*stripe, *hash))).collect()
+    }
+
+    /// Raises an alarm for each stripe whose published hash differs from the one that this node computed.
+    pub fn check_version(&self, round: Version, published_hashes: &[Hash]) {
+        let results = self.results.borrow();
+        for (stripe, hash) in results.hashes.iter().filter(|_| results.round == round) {
+            if published_hashes[stripe.to_usize()] != *hash {
+                self.raise_mismatch_alarm(round, *stripe);
+            }
+        }
+    }
+
+    fn raise_mismatch_alarm(&self, round: Version, stripe: StripeIndex) {
+        tracing::error!(%round, %stripe, "another replica computed different weights; check this node's memory");
+        self.hash_mismatch_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moefed_protocol::placement::ReplicaMove;
+
+    use super::*;
+
+    fn list_leading_nodes(replicas: &[u32], replica_move: Option<(u32, u32)>) -> Vec<u32> {
+        let replica_move = replica_move
+            .map(|(outgoing, incoming)| ReplicaMove { outgoing: NodeId(outgoing), incoming: NodeId(incoming) });
+        let placement =
+            StripePlacement { replicas: replicas.iter().copied().map(NodeId).collect(), replica_move, epoch: 0 };
+        placement
+            .iterate_holders()
+            .filter(|node| is_in_leading_majority(&placement, *node))
+            .map(|node| node.0)
+            .collect()
+    }
+
+    #[test]
+    fn leading_nodes_are_a_majority_before_and_after_a_move() {
+        assert_eq!(list_leading_nodes(&[4], None), [4]);
+        assert_eq!(list_leading_nodes(&[4, 0], None), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], None), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], Some((1, 2))), [4, 0]);
+        assert_eq!(list_leading_nodes(&[4, 0, 1], Some((4, 2))), [4, 0, 1]);
+    }
+}

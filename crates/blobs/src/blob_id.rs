@@ -1,0 +1,70 @@
+//! The identity of a blob. In a peer's request it is part of the path, so that the payload is never copied into a message.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use moefed_platform::process::run_sized_compute;
+use moefed_protocol::{ApiError, ChunkInfo, Hash, StripeIndex, SubmissionId, quote_excerpt};
+use moefed_store::BlobKey;
+
+/// A chunk of `submission` or, without one, a stripe's weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BlobId {
+    pub stripe: StripeIndex,
+    pub hash: Hash,
+    pub submission: Option<SubmissionId>,
+}
+
+impl BlobId {
+    pub fn for_weights(stripe: StripeIndex, hash: Hash) -> Self {
+        Self { stripe, hash, submission: None }
+    }
+
+    pub fn for_chunk(submission: SubmissionId, chunk: &ChunkInfo) -> Self {
+        Self { stripe: chunk.stripe, hash: chunk.hash, submission: Some(submission) }
+    }
+
+    pub(crate) fn format_path(&self) -> String {
+        match self.submission {
+            Some(submission) => format!("{}/{}/{submission}", self.stripe, self.hash),
+            None => format!("{}/{}", self.stripe, self.hash),
+        }
+    }
+
+    pub fn parse_path(stripe: &str, hash: &str, submission: &[&str]) -> Result<BlobId, ApiError> {
+        fn parse_segment<T: FromStr>(segment: &str) -> Result<T, ApiError> {
+            segment
+                .parse()
+                .map_err(|_| ApiError::invalid_input(format!("invalid path segment {}", quote_excerpt(segment))))
+        }
+        let submission = submission.first().map(|segment| parse_segment(segment)).transpose()?;
+        Ok(BlobId { stripe: parse_segment(stripe)?, hash: parse_segment(hash)?, submission })
+    }
+
+    pub fn get_key(&self) -> BlobKey {
+        match self.submission {
+            Some(submission) => BlobKey::Chunk { submission, stripe: self.stripe },
+            None => BlobKey::Weights { stripe: self.stripe, hash: self.hash },
+        }
+    }
+
+    pub async fn verify_hash(&self, data: &Bytes) -> Result<(), ApiError> {
+        let data = data.clone();
+        match run_sized_compute(data.len(), move || Hash::compute(&data)).await {
+            actual if actual == self.hash => Ok(()),
+            actual => Err(ApiError::invalid_input(format!("{self} has hash {actual}, expected {}", self.hash))),
+        }
+    }
+}
+
+impl fmt::Display for BlobId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.submission {
+            Some(submission) => {
+                write!(formatter, "the chunk of submission {submission:.16} for stripe {}", self.stripe)
+            }
+            None => write!(formatter, "the weights blob {:.16} of stripe {}", self.hash, self.stripe),
+        }
+    }
+}

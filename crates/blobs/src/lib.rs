@@ -1,0 +1,35 @@
+//! Keeps immutable, hashed blobs on a majority of their stripe's replicas.
+//!
+//! A blob passes through `replication` (the copies) and `confirmation` (the check before its commit). `replica` reads
+//! it from this node or a peer. `repair`, `release` and `scrub` remove any difference between the store and the
+//! [`Catalog`], which is all that this crate knows of the cluster.
+
+mod blob_id;
+mod cache;
+mod catalog;
+mod confirmation;
+mod inventory;
+mod memory;
+mod peers;
+mod release;
+mod repair;
+mod repair_rate;
+mod replica;
+mod replication;
+mod replication_delays;
+mod resident_limit;
+mod scrub;
+mod weights;
+
+pub use blob_id::BlobId;
+pub use cache::{Cache, CacheReservation, attach_reservation};
+pub use catalog::{Catalog, ExpectedBlobs};
+pub use confirmation::list_missing_stripes;
+pub use peers::Peers;
+pub use release::run_release;
+pub use repair::{Repairer, WeightsSource};
+pub use replica::Replica;
+pub use replication::Replicator;
+pub use resident_limit::run_resident_limit;
+pub use scrub::run_scrubber;
+pub use weights::Weights;

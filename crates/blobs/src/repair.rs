@@ -1,0 +1,150 @@
+//! Copies the blobs that this node lacks from other replicas, and reports what is still missing.
+//!
+//! A skipped fan-out, a restart, an empty or old disk, bit rot and an incoming move are all the same case here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::status::{LostChunk, ShardReport};
+use moefed_protocol::{ApiError, Version};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::blob_id::BlobId;
+use crate::inventory::{Inventory, MissingBlob, Scanner};
+use crate::repair_rate::RepairRate;
+use crate::replica::Replica;
+
+const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+/// A batch holds this much time's worth of the repair rate, so that the report and the priorities stay current.
+const BATCH_DURATION: Duration = Duration::from_millis(500);
+const MAX_BATCH_LENGTH: usize = 2048;
+const REPAIR_CONCURRENCY: usize = 16;
+const MAX_REPORTED_LOST_CHUNKS: usize = 100;
+
+/// Computes weights from chunks.
+pub trait WeightsSource {
+    /// Returns whether the weights of `version` are about to be stored. They need no repair and do not count as missing.
+    fn is_computing(&self, version: Version) -> bool;
+    /// Stores the weights `blob` of `version`, which no reachable replica holds.
+    fn recompute_weights(&self, blob: BlobId, version: Version) -> impl Future<Output = Result<(), ApiError>> + Send;
+}
+
+pub struct Repairer {
+    replica: Arc<Replica>,
+    resources: NodeResources,
+    failure_counts: Mutex<BTreeMap<BlobId, u32>>,
+    /// The last scan's part of the report. Its `unreserved_bytes` lacks the free disk space.
+    scan_report: Mutex<ShardReport>,
+}
+
+impl Repairer {
+    pub fn new(replica: Arc<Replica>, resources: NodeResources) -> Self {
+        Self { replica, resources, failure_counts: Mutex::default(), scan_report: Mutex::default() }
+    }
+
+    /// Returns a report in which the fields about the store are set.
+    pub fn get_report(&self) -> ShardReport {
+        let (usage, report) = (self.replica.store.get_usage(), self.scan_report.lock().clone());
+        ShardReport {
+            unreserved_bytes: report.unreserved_bytes.saturating_add_unsigned(usage.available_bytes),
+            available_bytes: usage.available_bytes,
+            stored_bytes: usage.file_bytes,
+            received_chunk_bytes: self.replica.received_chunk_bytes.load(Ordering::Relaxed),
+            repaired_blob_count: self.replica.repaired_count.load(Ordering::Relaxed),
+            corrupt_blob_count: usage.corrupt_blob_count,
+            ..report
+        }
+    }
+
+    /// Never returns. An idle node whose store is complete does not scan it.
+    pub async fn run_repair(&self, source: &impl WeightsSource) {
+        let (catalog, mut scanner, mut complete_revisions) = (&self.replica.peers.catalog, Scanner::default(), None);
+        let mut rate = RepairRate::new(self.resources.repair_bytes_per_second, Instant::now());
+        loop {
+            let started_at = Instant::now();
+            let uploaded_bytes = self.replica.received_chunk_bytes.load(Ordering::Relaxed);
+            let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
+            let (revisions, mut repaired_bytes) = ((catalog.get_revision(), self.replica.store.get_revision()), 0);
+            if complete_revisions != Some(revisions) {
+                let mut inventory = scanner.scan_store(&self.replica).await;
+                let missing_blobs = &mut inventory.missing_blobs;
+                complete_revisions = (missing_blobs.is_empty() && inventory.unscanned_count == 0).then_some(revisions);
+                missing_blobs
+                    .retain(|missing| missing.blob.submission.is_some() || !source.is_computing(missing.version));
+                let batch = self.select_batch(self.record_inventory(inventory), bytes_per_second);
+                repaired_bytes = self.repair_batch(batch, source).await;
+            }
+            if repaired_bytes == 0 {
+                let _ = timeout(SCAN_INTERVAL, catalog.wait_for_placement_change(scanner.placement_epoch)).await;
+            } else {
+                let duration = Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second);
+                sleep(duration.saturating_sub(started_at.elapsed())).await;
+            }
+        }
+    }
+
+    /// Returns the missing blobs.
+    fn record_inventory(&self, inventory: Inventory) -> Vec<MissingBlob> {
+        let mut failure_counts = self.failure_counts.lock();
+        let missing_ids: BTreeSet<_> = inventory.missing_blobs.iter().map(|missing| missing.blob).collect();
+        failure_counts.retain(|blob, _| missing_ids.contains(blob));
+        let lost_chunks = inventory.missing_blobs.iter().filter_map(|MissingBlob { blob, is_urgent, .. }| {
+            let chunk = LostChunk { submission_id: blob.submission?, stripe: blob.stripe };
+            (*is_urgent && failure_counts.contains_key(blob)).then_some(chunk)
+        });
+        // A submission whose manifest is not loaded yet counts as one missing blob.
+        let missing_blob_count = inventory.unscanned_count + inventory.missing_blobs.len() as u64;
+        let reserved_bytes = self.resources.reserved_disk_bytes + inventory.version_bytes;
+        self.replica.store.set_reserved_bytes(reserved_bytes);
+        *self.scan_report.lock() = ShardReport {
+            is_reconciled: missing_blob_count == 0,
+            missing_blob_count,
+            lost_chunks: lost_chunks.take(MAX_REPORTED_LOST_CHUNKS).collect(),
+            completed_moves: inventory.completed_moves,
+            unreserved_bytes: 0_i64.saturating_sub_unsigned(reserved_bytes + inventory.expected_bytes),
+            round_chunk_bytes: inventory.chunk_bytes.into_iter().collect(),
+            scanned_version: inventory.latest_version,
+            ..ShardReport::default()
+        };
+        inventory.missing_blobs
+    }
+
+    fn select_batch(&self, mut missing_blobs: Vec<MissingBlob>, bytes_per_second: f64) -> Vec<MissingBlob> {
+        let failure_counts = self.failure_counts.lock();
+        missing_blobs.sort_by_key(|missing| (failure_counts.get(&missing.blob).copied(), !missing.is_urgent));
+        let mut remaining_bytes = (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as i64;
+        let batch = missing_blobs.into_iter().take(MAX_BATCH_LENGTH).take_while(|missing| {
+            remaining_bytes -= missing.length as i64;
+            remaining_bytes + missing.length as i64 > 0
+        });
+        batch.collect()
+    }
+
+    /// Returns the bytes repaired.
+    async fn repair_batch(&self, batch: Vec<MissingBlob>, source: &impl WeightsSource) -> u64 {
+        let repair = |missing: MissingBlob| async move {
+            let mut result = self.replica.copy_from_peer(missing.blob).await;
+            if result.is_err() && missing.blob.submission.is_none() {
+                result = source.recompute_weights(missing.blob, missing.version).await;
+            }
+            (missing, result)
+        };
+        let mut results = stream::iter(batch).map(repair).buffer_unordered(REPAIR_CONCURRENCY);
+        let mut repaired_bytes = 0;
+        while let Some((missing, result)) = results.next().await {
+            match result {
+                Ok(()) => repaired_bytes += missing.length,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot repair a blob yet");
+                    *self.failure_counts.lock().entry(missing.blob).or_default() += 1;
+                }
+            }
+        }
+        repaired_bytes
+    }
+}

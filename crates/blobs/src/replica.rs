@@ -1,0 +1,137 @@
+//! This node's copies of the blobs. A blob that the store lacks is read from another replica.
+//!
+//! Whatever comes from a peer is verified against its hash, and stored if this node holds the stripe.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use moefed_platform::Lane;
+use moefed_protocol::{ApiError, ChunkInfo, ErrorCode, Hash, StripeIndex, SubmissionId};
+use moefed_store::{BlobKey, Store, StoreError};
+
+use crate::blob_id::BlobId;
+use crate::cache::{Cache, attach_reservation};
+use crate::memory::WorkLimit;
+use crate::peers::Peers;
+use crate::weights::Weights;
+
+pub struct Replica {
+    pub store: Store,
+    pub peers: Arc<Peers>,
+    /// Holds the bases that chunks are decoded against, the versions that downloads are encoded from, and downloads.
+    pub cache: Cache,
+    pub decoding_limit: WorkLimit,
+    pub encoding_limit: WorkLimit,
+    fetching_limit: WorkLimit,
+    pub received_chunk_bytes: AtomicU64,
+    pub repaired_count: AtomicU64,
+}
+
+impl Replica {
+    pub fn new(store: Store, peers: Arc<Peers>, cache: Cache) -> Self {
+        Self {
+            store,
+            peers,
+            cache,
+            decoding_limit: WorkLimit::default(),
+            encoding_limit: WorkLimit::default(),
+            fetching_limit: WorkLimit::default(),
+            received_chunk_bytes: AtomicU64::new(0),
+            repaired_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Stores `data`, which has been verified against `blob.hash`, durably.
+    pub async fn put_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        self.store.put(blob.get_key(), blob.hash, data).await.map_err(|error| {
+            let code = if matches!(error, StoreError::DiskFull) { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
+            ApiError::new(code, format!("node {} cannot store {blob}: {error}", self.peers.node_id))
+        })
+    }
+
+    pub async fn put_weights(&self, stripe: StripeIndex, hash: Hash, weights: Weights) -> Result<(), ApiError> {
+        let data = self.cache.insert_entry(BlobKey::Weights { stripe, hash }, weights.into_bytes());
+        self.put_blob(BlobId::for_weights(stripe, hash), data).await
+    }
+
+    /// Makes the weights `hash` the first to leave the cache.
+    pub fn demote_weights(&self, stripe: StripeIndex, hash: Hash) {
+        self.cache.demote_entry(&BlobKey::Weights { stripe, hash });
+    }
+
+    pub fn contains_blob(&self, blob: BlobId) -> bool {
+        self.store.contains(&blob.get_key())
+    }
+
+    /// Answers a peer's fetch.
+    pub async fn read_local_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        let data = self.store.get(&blob.get_key()).await.map(|data| self.cache.reserve_for(data));
+        data.ok_or_else(|| ApiError::unavailable(format!("no reachable replica holds {blob}")))
+    }
+
+    pub async fn load_chunk(&self, submission: SubmissionId, chunk: &ChunkInfo) -> Result<Bytes, ApiError> {
+        let reservation = self.cache.reserve_bytes(chunk.length as usize);
+        Ok(attach_reservation(self.load_blob(BlobId::for_chunk(submission, chunk)).await?, reservation))
+    }
+
+    async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        if let Some(data) = self.store.get(&blob.get_key()).await {
+            return Ok(data);
+        }
+        let data = self.fetch_blob(blob).await?;
+        if self.peers.catalog.get_placement(blob.stripe).is_held_by(self.peers.node_id) {
+            // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
+            let _ = self.restore_blob(blob, data.clone()).await;
+        }
+        Ok(data)
+    }
+
+    /// Reads `blob` from another replica.
+    async fn fetch_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        let placement = self.peers.catalog.get_placement(blob.stripe);
+        let operation = &format!("read/{}", blob.format_path());
+        let read = |node| async move {
+            let data = self.peers.send_request(node, operation, Bytes::new(), Lane::Bulk).await?;
+            blob.verify_hash(&data).await?;
+            Ok(data)
+        };
+        let result = self.peers.read_from_any(&placement, read).await;
+        result.map_err(|error| ApiError::unavailable(format!("cannot fetch {blob}: {error}")))
+    }
+
+    /// Stores a blob that this node should have held already.
+    async fn restore_blob(&self, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        self.put_blob(blob, data).await?;
+        self.repaired_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Does nothing if the store has `blob`.
+    pub async fn copy_from_peer(&self, blob: BlobId) -> Result<(), ApiError> {
+        if !self.contains_blob(blob) {
+            let _reservation = self.cache.reserve_bytes(self.peers.catalog.get_stripe_bytes(blob.stripe));
+            self.restore_blob(blob, self.fetch_blob(blob).await?).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {
+        let size_bytes = self.peers.catalog.get_stripe_bytes(stripe);
+        let blob = BlobId::for_weights(stripe, hash);
+        let load = || async { Ok(Weights::from_blob(self.load_blob(blob).await?).into_bytes()) };
+        self.cache.get_or_load(blob.get_key(), size_bytes, load).await.map(Weights::from_aligned_bytes)
+    }
+
+    /// Returns `local_limit` if the store has all the weights `hashes`. Work that may wait for a peer has a separate limit,
+    /// so that it cannot block the work on other stripes.
+    pub fn select_work_limit<'a>(
+        &'a self,
+        local_limit: &'a WorkLimit,
+        stripe: StripeIndex,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> &'a WorkLimit {
+        let is_local = hashes.into_iter().all(|hash| self.store.contains(&BlobKey::Weights { stripe, hash }));
+        if is_local { local_limit } else { &self.fetching_limit }
+    }
+}

@@ -1,0 +1,88 @@
+//! How often each replica stores a chunk long after the majority did, and how often the majority itself takes long.
+//!
+//! The first tells a slow replica from the others, and the second an overloaded replica set from an idle one. Slow sites
+//! count in neither, because both begin when a chunk has arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use moefed_protocol::NodeId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The weight of one sample in the moving average. Three consecutive late samples make it exceed a half.
+const SAMPLE_WEIGHT: f32 = 0.25;
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The moving average of the fraction of samples that were late.
+#[derive(Default)]
+struct LateFraction {
+    average: f32,
+    sampled_at: Option<Instant>,
+}
+
+impl LateFraction {
+    fn record_sample(&mut self, is_late: bool) {
+        self.average += SAMPLE_WEIGHT * (f32::from(is_late) - self.average);
+        self.sampled_at = Some(Instant::now());
+    }
+
+    fn is_mostly_late(&self) -> bool {
+        self.average > 0.5 && self.sampled_at.is_some_and(|time| time.elapsed() < SAMPLE_LIFETIME)
+    }
+}
+
+#[derive(Default)]
+pub struct ReplicationDelays {
+    copies: Mutex<BTreeMap<NodeId, LateFraction>>,
+    majorities: Mutex<LateFraction>,
+}
+
+impl ReplicationDelays {
+    pub fn record_copy(&self, node: NodeId, is_late: bool) {
+        self.copies.lock().entry(node).or_default().record_sample(is_late);
+    }
+
+    pub fn record_majority(&self, is_late: bool) {
+        self.majorities.lock().record_sample(is_late);
+    }
+
+    /// Returns the replicas that are currently late with most of their copies.
+    pub fn list_late_replicas(&self) -> BTreeSet<NodeId> {
+        self.copies.lock().iter().filter(|(_, fraction)| fraction.is_mostly_late()).map(|(node, _)| *node).collect()
+    }
+
+    /// Returns whether most majorities are currently late.
+    pub fn is_backlogged(&self) -> bool {
+        self.majorities.lock().is_mostly_late()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn replica_is_late_only_while_most_of_its_recent_copies_are() {
+        let delays = ReplicationDelays::default();
+        for index in 0..30 {
+            delays.record_copy(NodeId(0), index % 3 == 0);
+            delays.record_copy(NodeId(1), index % 10 != 0);
+        }
+        assert_eq!(delays.list_late_replicas(), [NodeId(1)].into());
+        tokio::time::sleep(SAMPLE_LIFETIME).await;
+        assert!(delays.list_late_replicas().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn node_is_backlogged_only_while_most_of_its_recent_majorities_are_late() {
+        let delays = ReplicationDelays::default();
+        let backlog_states = [true, true, true, false, true].map(|is_late| {
+            delays.record_majority(is_late);
+            delays.is_backlogged()
+        });
+        assert_eq!(backlog_states, [false, false, true, false, true]);
+        tokio::time::sleep(SAMPLE_LIFETIME).await;
+        assert!(!delays.is_backlogged());
+    }
+}

@@ -1,0 +1,54 @@
+//! A submission's chunk for one stripe, and the chunks that a round's plan assigns to each stripe.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use moefed_protocol::plan::RoundPlan;
+use moefed_protocol::{ApiError, ChunkInfo, Manifest, MergePolicy, NodeId, StripeIndex, SubmissionId, TokenCounts};
+
+use crate::policy::{apply_token_cap, count_other_tokens};
+
+#[derive(Clone)]
+pub struct Chunk {
+    pub submission: SubmissionId,
+    pub manifest: Arc<Manifest>,
+    /// See [`count_other_tokens`]. It is 0 unless the chunk comes from a round's plan.
+    pub(crate) other_token_count: u64,
+    index: usize,
+}
+
+/// Chunks for one stripe.
+pub type ChunkSet = BTreeMap<SubmissionId, Chunk>;
+
+impl Chunk {
+    pub fn find(submission: SubmissionId, manifest: Arc<Manifest>, stripe: StripeIndex) -> Result<Self, ApiError> {
+        match manifest.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe) {
+            Ok(index) => Ok(Self { submission, manifest, other_token_count: 0, index }),
+            Err(_) => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
+        }
+    }
+
+    pub fn get_info(&self) -> &ChunkInfo {
+        &self.manifest.chunks[self.index]
+    }
+
+    pub fn get_capped_tokens(&self, policy: &MergePolicy) -> TokenCounts {
+        apply_token_cap(&self.manifest.tokens, self.other_token_count, policy)
+    }
+}
+
+/// Returns the chunks of `plan` for each stripe that `node` holds and that a submission touches.
+pub fn group_chunks(plan: &RoundPlan, node: NodeId) -> BTreeMap<StripeIndex, ChunkSet> {
+    let counts = plan.submissions.values().map(|manifest| (manifest.site.as_str(), &manifest.tokens));
+    let other_token_counts = count_other_tokens(counts, &plan.policy, plan.feature_level);
+    let mut chunks = BTreeMap::<_, ChunkSet>::new();
+    for ((&submission, manifest), other_token_count) in plan.submissions.iter().zip(other_token_counts) {
+        for (index, info) in manifest.chunks.iter().enumerate() {
+            if plan.placement.get_stripe(info.stripe).is_held_by(node) {
+                let chunk = Chunk { submission, manifest: manifest.clone(), other_token_count, index };
+                chunks.entry(info.stripe).or_default().insert(submission, chunk);
+            }
+        }
+    }
+    chunks
+}

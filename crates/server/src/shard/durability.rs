@@ -1,0 +1,148 @@
+//! The check before a commit: which chunks of a submission are durable on a majority.
+//!
+//! The answer names the placement epoch that it holds for. The ledger refuses a commit whose stripes have moved since.
+//! From feature level 2 on, the same requests collect the chunks' magnitudes, by which the ledger refuses outliers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use moefed_aggregation::{ChunkMagnitudes, Intake};
+use moefed_blobs::{BlobId, Replica, list_missing_stripes};
+use moefed_ledger::Ledger;
+use moefed_ledger::plan::plan_submission;
+use moefed_merge::combine_magnitudes;
+use moefed_platform::process::get_core_count;
+use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, SubmissionId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use super::ledger_view::{LedgerReader, create_released_error};
+
+/// The form of [`REPORT_CHUNKS`] at feature level 1, whose response has no magnitudes.
+pub(super) const CONFIRM_CHUNKS: &str = "confirm-chunks";
+pub(super) const REPORT_CHUNKS: &str = "report-chunks";
+/// Shorter than the timeout of [`list_missing_stripes`], so that a replica which is still fetching reports what it has.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const FETCH_CONCURRENCY: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Durability {
+    pub placement_epoch: u64,
+    /// The chunks that the site must upload before it can commit.
+    pub missing_stripes: Vec<StripeIndex>,
+    /// Absent while chunks are missing, and at feature level 1.
+    pub magnitude: Option<Magnitude>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ConfirmRequest {
+    submission: SubmissionId,
+    placement_epoch: u64,
+    /// Chunks that some replica holds, which the receiver copies first if it should hold them too.
+    stripes_to_fetch: BTreeSet<StripeIndex>,
+    /// Chunks whose magnitude no replica reported, which the receiver decodes first.
+    #[serde(default)]
+    stripes_to_measure: BTreeSet<StripeIndex>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ChunkReport {
+    /// The chunks that the replica holds durably.
+    pub stripes: BTreeSet<StripeIndex>,
+    magnitudes: ChunkMagnitudes,
+}
+
+pub struct DurabilityChecker {
+    pub(super) ledger: Arc<LedgerReader>,
+    pub(super) replica: Arc<Replica>,
+    pub(super) intake: Arc<Intake>,
+}
+
+impl DurabilityChecker {
+    pub async fn check_submission(&self, submission: SubmissionId) -> Result<Durability, ApiError> {
+        let snapshot = self.ledger.read(|ledger| {
+            let (plan, placement) = (plan_submission(ledger, submission)?, ledger.get_placement());
+            let stripes = plan.manifest.chunks.iter().map(|chunk| chunk.stripe);
+            let placements: Vec<_> = stripes.map(|stripe| (stripe, placement.get_stripe(stripe).clone())).collect();
+            Some((plan, placement.epoch, placements))
+        });
+        let (plan, placement_epoch, placements) = snapshot.ok_or_else(|| create_released_error(submission))?;
+        let magnitudes = &Mutex::new(ChunkMagnitudes::new());
+        let confirm = |stripes_to_measure: BTreeSet<StripeIndex>| {
+            list_missing_stripes(&self.replica.peers, &placements, move |node, stripes_to_fetch| {
+                let stripes_to_measure = stripes_to_measure.clone();
+                async move {
+                    let request = ConfirmRequest { submission, placement_epoch, stripes_to_fetch, stripes_to_measure };
+                    let report = self.request_report(node, request).await?;
+                    magnitudes.lock().extend(report.magnitudes);
+                    Ok(report.stripes)
+                }
+            })
+        };
+        let missing_stripes = confirm(BTreeSet::new()).await?;
+        if plan.feature_level < FeatureLevel::V2 || !missing_stripes.is_empty() {
+            return Ok(Durability { placement_epoch, missing_stripes, magnitude: None });
+        }
+        // A magnitude is absent only if the replicas that validated its chunk have restarted or did not answer.
+        let mut unmeasured_stripes: BTreeSet<_> = placements.iter().map(|(stripe, _)| *stripe).collect();
+        unmeasured_stripes.retain(|stripe| !magnitudes.lock().contains_key(stripe));
+        if !unmeasured_stripes.is_empty() {
+            confirm(unmeasured_stripes).await?;
+        }
+        let magnitudes = magnitudes.lock();
+        let magnitude = match placements.len() - magnitudes.len() {
+            0 => Some(combine_magnitudes(&plan.layout, &magnitudes)),
+            count => return Err(ApiError::unavailable(format!("the replicas have yet to measure {count} chunks"))),
+        };
+        Ok(Durability { placement_epoch, missing_stripes, magnitude })
+    }
+
+    async fn request_report(&self, node: NodeId, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {
+        let peers = &self.replica.peers;
+        if node == peers.node_id {
+            self.report_chunks(request).await
+        } else if self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2 {
+            peers.call_node(node, REPORT_CHUNKS, &request).await
+        } else {
+            let stripes = peers.call_node(node, CONFIRM_CHUNKS, &request).await?;
+            Ok(ChunkReport { stripes, magnitudes: ChunkMagnitudes::new() })
+        }
+    }
+
+    /// Returns the stripes of the submission that this node holds durably, under an epoch at least as new as the
+    /// request's. Under an older one it might be about to release them.
+    pub(super) async fn report_chunks(&self, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {
+        let find_blobs = |ledger: &Ledger| {
+            let (plan, placement) = (plan_submission(ledger, request.submission)?, ledger.get_placement());
+            let is_current = placement.epoch >= request.placement_epoch;
+            let mut blobs: Vec<_> =
+                plan.manifest.chunks.iter().map(|chunk| BlobId::for_chunk(plan.id, chunk)).collect();
+            blobs.retain(|blob| placement.get_stripe(blob.stripe).is_held_by(self.replica.peers.node_id));
+            is_current.then_some((plan, blobs))
+        };
+        let (plan, blobs) = &self.ledger.wait_for_entry("the submission or its epoch", find_blobs).await?;
+        let select_blobs = |stripes: &BTreeSet<StripeIndex>| {
+            stream::iter(Vec::from_iter(blobs.iter().copied().filter(|blob| stripes.contains(&blob.stripe))))
+        };
+        let fetches =
+            select_blobs(&request.stripes_to_fetch).for_each_concurrent(FETCH_CONCURRENCY, |blob| async move {
+                if let Err(error) = self.replica.copy_from_peer(blob).await {
+                    tracing::debug!(%error, "the site has to upload a chunk again");
+                }
+            });
+        let measure = |blob: BlobId| async move {
+            if let Err(error) = self.intake.measure_chunk(plan, blob.stripe).await {
+                tracing::debug!(%error, "cannot measure a chunk");
+            }
+        };
+        let measurements = select_blobs(&request.stripes_to_measure).for_each_concurrent(get_core_count(), measure);
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let _ = timeout_at(deadline, fetches).await;
+        let _ = timeout_at(deadline, measurements).await;
+        let stripes = blobs.iter().filter(|blob| self.replica.contains_blob(**blob)).map(|blob| blob.stripe);
+        Ok(ChunkReport { stripes: stripes.collect(), magnitudes: self.intake.list_magnitudes(plan.id) })
+    }
+}

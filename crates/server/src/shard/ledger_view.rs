@@ -1,0 +1,189 @@
+//! Read access to this node's copy of the ledger, and the catalog of blobs that it implies.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use moefed_blobs::{Catalog, ExpectedBlobs};
+use moefed_ledger::Ledger;
+use moefed_protocol::{
+    ApiError, ErrorCode, Hash, Manifest, ModelLayout, NodeId, NodeSpec, StripeIndex, StripePlacement, SubmissionId,
+};
+use moefed_store::BlobKey;
+use tokio::sync::watch;
+
+/// How long a request waits for this node to apply an entry that its sender has applied.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[async_trait::async_trait]
+pub trait LedgerView: Send + Sync {
+    /// Calls `reader` once. No entry is applied during the call.
+    fn read(&self, reader: &mut dyn FnMut(&Ledger));
+    /// Changes after entries have been applied.
+    fn subscribe_applied(&self) -> watch::Receiver<u64>;
+    /// Returns once every entry that was committed before the call has been applied.
+    async fn wait_for_read_barrier(&self) -> Result<u64, ApiError>;
+    /// Returns the manifest if the ledger has moved it to the archive and not deleted it.
+    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError>;
+
+    /// Returns a manifest from the state or the archive. The error's code is `Released` if no retry can succeed.
+    async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+        let mut manifest = None;
+        self.read(&mut |ledger| manifest = ledger.get_submission(&id).map(|record| record.manifest.clone()));
+        match manifest {
+            Some(manifest) => Ok(manifest),
+            None => self.read_archived_manifest(id).await?.ok_or_else(|| create_released_error(id)),
+        }
+    }
+}
+
+pub(super) struct LedgerReader(pub Arc<dyn LedgerView>);
+
+impl LedgerReader {
+    pub fn read<T>(&self, reader: impl FnOnce(&Ledger) -> T) -> T {
+        let (mut reader, mut output) = (Some(reader), None);
+        self.0.read(&mut |ledger| output = reader.take().map(|reader| reader(ledger)));
+        output.expect("LedgerView::read calls its reader once")
+    }
+
+    /// Waits until `reader` returns a value.
+    pub async fn wait_for<T>(&self, reader: impl Fn(&Ledger) -> Option<T>) -> T {
+        let mut applied = self.0.subscribe_applied();
+        loop {
+            applied.mark_unchanged();
+            if let Some(output) = self.read(&reader) {
+                return output;
+            }
+            if applied.changed().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+
+    /// Like [`Self::wait_for`], for state that the sender of a request has already seen.
+    pub async fn wait_for_entry<T>(
+        &self,
+        description: &str,
+        reader: impl Fn(&Ledger) -> Option<T>,
+    ) -> Result<T, ApiError> {
+        tokio::time::timeout(APPLY_TIMEOUT, self.wait_for(reader))
+            .await
+            .map_err(|_| ApiError::unavailable(format!("the replica's ledger does not contain {description}")))
+    }
+
+    /// Waits until the cluster exists and this node has applied all that it could have applied before a restart.
+    pub async fn wait_until_current(&self) {
+        self.wait_for(|ledger| ledger.get_layout().map(drop)).await;
+        while self.0.wait_for_read_barrier().await.is_err() {
+            tokio::time::sleep(BARRIER_RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Panics before the cluster's creation. Callers have found a submission, a round or a version in `ledger`.
+pub(super) fn get_layout(ledger: &Ledger) -> Arc<ModelLayout> {
+    ledger.get_layout().expect("the ledger has applied its first entry").clone()
+}
+
+/// Returns the placement of `stripe` if `hash` is its weights in a retained version.
+pub(super) fn find_retained_weights(ledger: &Ledger, stripe: StripeIndex, hash: Hash) -> Option<&StripePlacement> {
+    let is_retained = ledger.iterate_versions().any(|(_, hashes)| hashes.get(stripe.to_usize()) == Some(&hash));
+    is_retained.then(|| ledger.get_placement().get_stripe(stripe))
+}
+
+pub(super) fn create_released_error(submission: SubmissionId) -> ApiError {
+    ApiError::new(ErrorCode::Released, format!("the chunks of submission {submission} have been released"))
+}
+
+fn is_expected(ledger: &Ledger, node: NodeId, key: &BlobKey) -> bool {
+    let is_held = |stripe| ledger.get_placement().get_stripe(stripe).is_held_by(node);
+    match *key {
+        BlobKey::Chunk { submission, stripe } => ledger.is_submission_retained(&submission) && is_held(stripe),
+        // While a round is closing, weights that no version lists may be its result.
+        BlobKey::Weights { .. } if ledger.get_closing_round().is_some() => true,
+        BlobKey::Weights { stripe, hash } => find_retained_weights(ledger, stripe, hash).is_some() && is_held(stripe),
+        BlobKey::Download { stripe, hash, .. } => {
+            let latest_hashes = ledger.get_version(ledger.get_latest_version());
+            latest_hashes.is_some_and(|hashes| hashes[stripe.to_usize()] == hash) && is_held(stripe)
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Catalog for LedgerReader {
+    fn get_revision(&self) -> u64 {
+        *self.0.subscribe_applied().borrow()
+    }
+
+    fn find_node(&self, node: NodeId) -> Option<NodeSpec> {
+        self.read(|ledger| ledger.get_node(node).cloned())
+    }
+
+    fn get_placement(&self, stripe: StripeIndex) -> StripePlacement {
+        self.read(|ledger| ledger.get_placement().get_stripe(stripe).clone())
+    }
+
+    fn get_stripe_bytes(&self, stripe: StripeIndex) -> usize {
+        self.read(get_layout).get_stripe(stripe).get_f32_bytes()
+    }
+
+    fn list_expected_blobs(&self) -> ExpectedBlobs {
+        self.read(|ledger| {
+            let layout = get_layout(ledger);
+            let stripe_bytes = layout.iterate_stripes().map(|stripe| layout.get_stripe(stripe).get_f32_bytes() as u64);
+            let submissions = ledger.iterate_submissions().map(|(id, record)| (*id, record.round));
+            let archived = ledger.iterate_archived_submissions().map(|(id, round)| (id, Some(round)));
+            ExpectedBlobs {
+                placement: ledger.get_placement().clone(),
+                stripe_bytes: stripe_bytes.collect(),
+                versions: ledger.iterate_versions().map(|(version, hashes)| (version, hashes.clone())).collect(),
+                submissions: submissions.chain(archived).collect(),
+                manifests: ledger.iterate_submissions().map(|(id, record)| (*id, record.manifest.clone())).collect(),
+            }
+        })
+    }
+
+    async fn load_manifest(&self, submission: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+        self.0.load_manifest(submission).await
+    }
+
+    fn visit_released_keys(&self, node: NodeId, keys: &[BlobKey], release: &mut dyn FnMut(&BlobKey)) {
+        self.read(|ledger| keys.iter().filter(|key| !is_expected(ledger, node, key)).for_each(release));
+    }
+
+    fn watch_releases(&self) -> BoxFuture<'_, ()> {
+        let get_progress = |ledger: &Ledger| {
+            let retention = (ledger.get_oldest_round(), ledger.iterate_versions().count());
+            (ledger.get_latest_version(), ledger.get_placement().epoch, retention)
+        };
+        let progress = self.read(get_progress);
+        Box::pin(self.wait_for(move |ledger| (get_progress(ledger) != progress).then_some(())))
+    }
+
+    async fn wait_for_placement_change(&self, placement_epoch: u64) {
+        self.wait_for(|ledger| (ledger.get_placement().epoch != placement_epoch).then_some(())).await;
+    }
+
+    fn describe_missing_majority(
+        &self,
+        stripes: &[StripeIndex],
+        has_answered: &dyn Fn(StripeIndex, NodeId) -> bool,
+    ) -> String {
+        const MAX_LISTED_GROUPS: usize = 8;
+        let layout = self.read(get_layout);
+        let mut groups: Vec<_> = stripes.iter().map(|stripe| layout.get_stripe(*stripe).group).collect();
+        groups.dedup();
+        let mut group_names: Vec<_> = groups.iter().take(MAX_LISTED_GROUPS).map(ToString::to_string).collect();
+        if groups.len() > MAX_LISTED_GROUPS {
+            group_names.push(format!("{} more", groups.len() - MAX_LISTED_GROUPS));
+        }
+        let mut nodes = BTreeSet::new();
+        for stripe in stripes {
+            nodes.extend(self.get_placement(*stripe).iterate_holders().filter(|node| !has_answered(*stripe, *node)));
+        }
+        let node_names: Vec<_> = nodes.into_iter().filter_map(|node| Some(self.find_node(node)?.name)).collect();
+        format!("no majority of replicas for {}: waiting for {}", group_names.join(", "), node_names.join(", "))
+    }
+}

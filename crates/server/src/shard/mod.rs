@@ -1,0 +1,131 @@
+//! This node's replicas of the stripes that the ledger places on it.
+//!
+//! The crates `blobs` and `aggregation` do the work and never read the ledger. These modules read it for them: it
+//! reaches the first as a catalog of expected blobs, and the second as immutable plans.
+
+mod downloads;
+mod durability;
+mod ledger_view;
+mod rounds;
+mod uploads;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use moefed_aggregation::{Intake, Publisher, REPORT_HASHES, RunningSums};
+use moefed_blobs::{
+    BlobId, Cache, Peers, Repairer, Replica, Replicator, run_release, run_resident_limit, run_scrubber,
+};
+use moefed_platform::Transport;
+use moefed_platform::process::spawn_essential;
+use moefed_protocol::config::NodeResources;
+use moefed_protocol::status::ShardReport;
+use moefed_protocol::{ApiError, ErrorCode, NodeId, quote_excerpt};
+use moefed_record::{decode_message, encode_message};
+use moefed_store::{BlobKey, Store};
+use serde::de::DeserializeOwned;
+
+use self::downloads::{Downloads, ENCODE_WEIGHTS};
+pub(crate) use self::durability::Durability;
+use self::durability::{CONFIRM_CHUNKS, DurabilityChecker, REPORT_CHUNKS};
+use self::ledger_view::LedgerReader;
+pub use self::ledger_view::LedgerView;
+use self::rounds::RoundDriver;
+use self::uploads::Uploads;
+
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    decode_message(body).map_err(|error| ApiError::unavailable(error.to_string()))
+}
+
+#[derive(Clone)]
+pub struct Shard {
+    pub replica: Arc<Replica>,
+    pub uploads: Arc<Uploads>,
+    pub durability: Arc<DurabilityChecker>,
+    pub rounds: Arc<RoundDriver>,
+    pub downloads: Arc<Downloads>,
+    repairer: Arc<Repairer>,
+}
+
+impl Shard {
+    /// Starts the background tasks, which run until the process ends.
+    pub fn start(
+        node_id: NodeId,
+        resources: &NodeResources,
+        store: Store,
+        view: Arc<dyn LedgerView>,
+        transport: Arc<dyn Transport>,
+    ) -> Self {
+        let ledger = Arc::new(LedgerReader(view));
+        let peers = Arc::new(Peers::new(node_id, ledger.clone(), transport));
+        let cache = Cache::new(resources.buffer_memory_bytes as usize);
+        let replica = Arc::new(Replica::new(store, peers.clone(), cache.clone()));
+        let sums = Arc::new(RunningSums::new(resources.sum_memory_bytes.unwrap_or(u64::MAX)));
+        let intake = Arc::new(Intake::new(replica.clone(), sums.clone()));
+        let publisher = Arc::new(Publisher::new(replica.clone(), sums.clone()));
+        let replicator = Replicator::new(peers);
+        let uploads = Uploads { ledger: ledger.clone(), replica: replica.clone(), replicator, intake: intake.clone() };
+        let durability = DurabilityChecker { ledger: ledger.clone(), replica: replica.clone(), intake: intake.clone() };
+        let shard = Self {
+            uploads: Arc::new(uploads),
+            durability: Arc::new(durability),
+            downloads: Arc::new(Downloads::new(ledger.clone(), replica.clone(), publisher.clone())),
+            rounds: Arc::new(RoundDriver { ledger, replica: replica.clone(), sums: sums.clone(), intake, publisher }),
+            repairer: Arc::new(Repairer::new(replica.clone(), resources.clone())),
+            replica,
+        };
+        let get_sum_bytes = move || sums.get_allocated_bytes();
+        spawn_essential(run_resident_limit(cache, resources.buffer_memory_bytes as usize, get_sum_bytes));
+        spawn_essential(shard.clone().run_background_tasks(resources.scrub_bytes_per_second));
+        shard
+    }
+
+    async fn run_background_tasks(self, scrub_bytes_per_second: u64) {
+        // A restarted node's ledger may lack entries that its store already reflects.
+        self.rounds.ledger.wait_until_current().await;
+        let (replica, sums) = (self.replica.clone(), self.rounds.sums.clone());
+        let prepare_removal = move |key: &BlobKey| match *key {
+            BlobKey::Chunk { submission, stripe } => sums.release_chunk(submission, stripe),
+            _ => true,
+        };
+        spawn_essential(self.rounds.clone().follow_rounds());
+        spawn_essential(async move { run_release(&replica, prepare_removal).await });
+        spawn_essential(run_scrubber(self.replica.store.clone(), scrub_bytes_per_second));
+        self.repairer.run_repair(&*self.rounds).await;
+    }
+
+    pub fn get_report(&self) -> ShardReport {
+        ShardReport {
+            late_replicas: self.uploads.replicator.delays.list_late_replicas(),
+            is_backlogged: self.uploads.replicator.delays.is_backlogged(),
+            sum_bytes: self.rounds.sums.get_memory_bytes(),
+            served_weights_bytes: self.downloads.served_bytes.load(Ordering::Relaxed),
+            hash_mismatch_count: self.rounds.publisher.hash_mismatch_count.load(Ordering::Relaxed),
+            ..self.repairer.get_report()
+        }
+    }
+
+    /// Answers another node's request for `/peer/shard/{operation}`.
+    pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ApiError> {
+        Ok(match operation.split('/').collect::<Vec<_>>()[..] {
+            ["store", stripe, hash, ref submission @ ..] => {
+                self.uploads.receive_copy(BlobId::parse_path(stripe, hash, submission)?, body).await?;
+                Bytes::new()
+            }
+            ["read", stripe, hash, ref submission @ ..] => {
+                self.replica.read_local_blob(BlobId::parse_path(stripe, hash, submission)?).await?
+            }
+            [CONFIRM_CHUNKS] => {
+                encode_message(&self.durability.report_chunks(decode_body(&body)?).await?.stripes).into()
+            }
+            [REPORT_CHUNKS] => encode_message(&self.durability.report_chunks(decode_body(&body)?).await?).into(),
+            [REPORT_HASHES] => encode_message(&self.rounds.publisher.report_hashes(decode_body(&body)?).await?).into(),
+            [ENCODE_WEIGHTS] => self.downloads.serve_forwarded_download(decode_body(&body)?).await?,
+            _ => {
+                let message = format!("unknown shard operation {}", quote_excerpt(operation));
+                return Err(ApiError::new(ErrorCode::NotFound, message));
+            }
+        })
+    }
+}
