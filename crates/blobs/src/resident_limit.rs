@@ -63,6 +63,9 @@ fn compute_capacity(buffer_memory_bytes: usize, overhead_bytes: usize) -> usize 
 
 /// Never returns.
 async fn enforce_resident_limit(process: &impl ProcessMemory, cache: &Cache, buffer_memory_bytes: usize) {
+    if std::env::var_os("MOEFED_WITHOUT_LIMITER").is_some() {
+        return std::future::pending().await;
+    }
     let limit_bytes = buffer_memory_bytes.saturating_add(OVERHEAD_ALLOWANCE_BYTES + FREE_PAGE_ALLOWANCE_BYTES);
     let (mut threshold_bytes, mut recover_at) = (limit_bytes, None);
     loop {

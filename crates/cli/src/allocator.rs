@@ -37,7 +37,10 @@ pub fn configure_shared_heap() {
 }
 
 fn is_small(size_bytes: usize) -> bool {
-    size_bytes <= MAX_SMALL_BYTES
+    // SAFETY: the name ends with a NUL, and the first allocation precedes every other thread.
+    static USES_ONLY_MIMALLOC: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| unsafe { !libc::getenv(c"MOEFED_WITHOUT_ALLOCATOR".as_ptr()).is_null() });
+    *USES_ONLY_MIMALLOC || size_bytes <= MAX_SMALL_BYTES
 }
 
 // SAFETY: callers pass a block's current size in `layout`, so every call reaches the allocator that owns the block.

@@ -31,7 +31,7 @@ pub(crate) fn assign_parents(
 ) -> BTreeMap<u32, String> {
     let (mut nodes, learners): (Vec<_>, Vec<_>) =
         membership.nodes().filter(|(node_id, _)| **node_id != leader_id).partition(|(_, peer)| peer.is_electable);
-    if learners.len() <= MAX_DIRECT_LEARNER_COUNT {
+    if learners.len() <= MAX_DIRECT_LEARNER_COUNT || std::env::var_os("MOEFED_WITHOUT_RELAY").is_some() {
         return BTreeMap::new();
     }
     let root_count = nodes.len().max(1);

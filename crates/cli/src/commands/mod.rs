@@ -62,6 +62,7 @@ impl Command {
             Self::Demo(command) => block_on(command.run(context)),
             Self::Cluster(command) => block_on(command.run(context)),
             Self::Site(command) => block_on(command.run(context)),
+            Self::Node(command) if std::env::var_os("MOEFED_WITHOUT_SCHEDULER").is_some() => block_on(command.run()),
             Self::Node(command) => moefed_platform::run_with_scheduler(command.run())?,
             Self::Status(command) => block_on(command.run(context)),
             Self::Round(command) => block_on(command.run(context)),

@@ -39,11 +39,11 @@ impl NodeHealth {
     }
 
     fn is_congested(&self) -> bool {
-        self.congestion_tick_count > 0
+        self.congestion_tick_count > 0 && std::env::var_os("MOEFED_WITHOUT_CONGESTED").is_none()
     }
 
     fn is_backlogged(&self) -> bool {
-        self.backlog_tick_count > 0
+        self.backlog_tick_count > 0 && std::env::var_os("MOEFED_WITHOUT_BACKLOGGED").is_none()
     }
 
     fn record_tick(&mut self) {
