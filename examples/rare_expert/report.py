@@ -17,7 +17,6 @@ STYLES = {
     "cap": ("site_token_cap", "tab:orange"),
     "reserved": ("Reserved experts", "tab:green"),
     "floors": ("Privacy floors", "tab:red"),
-    "floors-resumed": ("Privacy floors, resumed", "tab:purple"),
     "floors-reserved": ("Privacy floors, reserved experts", "tab:olive"),
 }
 # The runs of each method, for each scenario and site count.

@@ -35,8 +35,6 @@ class Method:
     cluster_options: tuple[str, ...] = ()
     applies_floors: bool = False
     """Sites pass record counts, and carry what the privacy floors withhold."""
-    resumes_progress: bool = False
-    """Sites begin each round's training at the published weights plus their carried deltas."""
 
 
 METHODS = {
@@ -46,7 +44,6 @@ METHODS = {
     "cap": Method(SiteRules(), (f"--site-token-cap={2 * CLINIC_SAMPLE_COUNT}",)),
     "reserved": Method(SiteRules(reserved_experts=(EXPERT_COUNT - 2, EXPERT_COUNT - 1))),
     "floors": Method(SiteRules(), applies_floors=True),
-    "floors-resumed": Method(SiteRules(), applies_floors=True, resumes_progress=True),
 }
 METHODS["floors-reserved"] = replace(METHODS["reserved"], applies_floors=True)
 
@@ -79,8 +76,6 @@ def contribute_update(
     method, model = METHODS[run.method], download_model(site, version)
     rules = replace(method.rules, is_in_cohort=site_index < CLINIC_COUNT)
     generator = np.random.default_rng([run.seed, 2, version + 1, site_index])
-    if method.resumes_progress:
-        model = {name: weights + carry.deltas[name] for name, weights in model.items()}
     update = train_site(model, samples, run.router, rules, generator)
     if not update.tokens:
         return  # Every token of this site went to the reserved experts, which it may not train.

@@ -26,6 +26,7 @@ RecordSets: TypeAlias = dict[str, Keys]
 KEY_BITS = 40
 KEY_MASK = 2**KEY_BITS - 1
 MAX_WORD_DENSITY = 0.25
+NO_KEYS: Keys = np.empty(0, np.int64)
 
 
 def hash_identifiers(ids: Any) -> Keys:
@@ -60,17 +61,19 @@ class KeySets:
 
     def __init__(self, set_count: int, limit: int) -> None:
         self._set_count, self._limit = set_count, limit
-        self._entries: Keys = np.empty(0, np.int64)
+        self._entries = NO_KEYS
         self._additions: list[Keys] = []
         self._addition_count = 0
-        self.is_full: Flags = np.full(set_count, limit == 0)
+        self.is_full: Flags = np.zeros(set_count, bool) if limit else np.ones(set_count, bool)
         """May lag behind the latest additions."""
+        self.are_all_full = limit == 0
 
     def add_keys(self, indexes: Indexes, keys: Keys) -> None:
         self._add_entries([indexes << KEY_BITS | keys & KEY_MASK])
 
     def add_sets(self, other: "KeySets") -> None:
-        self._add_entries([other._entries, *other._additions])
+        if other._additions or len(other._entries):
+            self._add_entries([other._entries, *other._additions])
 
     def _add_entries(self, arrays: list[Keys]) -> None:
         # Sorting waits until the size has doubled, which keeps the cost per key logarithmic.
@@ -88,6 +91,7 @@ class KeySets:
             self._entries = entries[is_kept]
             self._additions, self._addition_count = [], 0
             self.is_full = self.count_keys() >= self._limit
+            self.are_all_full = bool(self.is_full.all())
 
     def count_keys(self) -> Indexes:
         self._merge_additions()
@@ -160,7 +164,8 @@ class RoundUsage:
         counts: Counter[int] = Counter()
         for subject, usage in self.usages:
             if isinstance(subject, ExpertGroup):
-                counts.update(dict(zip(subject.experts, usage.token_counts.tolist(), strict=True)))
+                for expert, count in zip(subject.experts, usage.token_counts.tolist(), strict=True):
+                    counts[expert] += count
         return dict(sorted((+counts).items()))
 
     @cached_property
@@ -203,4 +208,4 @@ class RoundUsage:
 
 
 def _unite_keys(arrays: list[Keys]) -> Keys:
-    return arrays[0] if len(arrays) == 1 else np.unique(np.concatenate([np.empty(0, np.int64), *arrays]))
+    return arrays[0] if len(arrays) == 1 else np.unique(np.concatenate([NO_KEYS, *arrays]))

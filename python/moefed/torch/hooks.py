@@ -154,11 +154,11 @@ class HookSet:
 
 def list_tensors(value: Any) -> list[Tensor]:
     """Return the tensors in `value`, which may be nested in mappings, tuples and lists."""
-    if isinstance(value, Mapping):
-        value = list(value.values())
+    if isinstance(value, Tensor):
+        return [value]
     if isinstance(value, (tuple, list)):
         return [tensor for item in value for tensor in list_tensors(item)]
-    return [value] if isinstance(value, Tensor) else []
+    return list_tensors(list(value.values())) if isinstance(value, (dict, Mapping)) else []
 
 
 def find_tensor(value: Any) -> Tensor | None:

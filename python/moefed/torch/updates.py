@@ -15,13 +15,13 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 import torch
 from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
-from torch.utils.weak import WeakIdKeyDictionary
+from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import InvalidInputError
 from moefed.torch.batches import MISSING_RECORDS, BatchTracker
@@ -53,6 +53,9 @@ class ForwardPass:
 
     def measure_usage(self, is_real: Flags, has_gradient: Flags, total: Usage, usage: Usage) -> Usage:
         """Fill `usage` from the tokens in `is_real`, without the records that `total` no longer needs."""
+        if self.selection is None and self.locate_tokens is None:
+            usage.token_counts[0] += np.count_nonzero(is_real)
+            return usage
         size = len(usage.token_counts)
         selection = np.zeros((self.token_count, 1), np.int64) if self.selection is None else self.selection.numpy()
         if selection.dtype == bool or (selection.shape[1] == size > 2 and selection.max() <= 1):
@@ -85,25 +88,33 @@ class HostQueue:
     """Runs tasks in order, each once its device has finished the work that was launched before it."""
 
     def __init__(self) -> None:
-        self._tasks: deque[tuple[torch.Event | None, Callable[[], None]]] = deque()
+        self._items: deque[torch.Event | Callable[[], None]] = deque()
+        self._new_tasks: list[Callable[[], None]] = []
+        self._streams: set[torch.Stream] = set()
+        """The streams of `_new_tasks`. One event for each serves all of those tasks."""
         self.has_used_device = False
 
     def __len__(self) -> int:
-        return len(self._tasks)
+        return len(self._items) + len(self._new_tasks)
 
     def add_task(self, task: Callable[[], None], device: torch.device | None = None) -> None:
-        is_on_host = device is None or device.type == "cpu"
-        self.has_used_device |= not is_on_host
-        self._tasks.append((None if is_on_host else torch.accelerator.current_stream(device).record_event(), task))
+        self._new_tasks.append(task)
+        if device is not None and device.type != "cpu":
+            self._streams.add(torch.accelerator.current_stream(device))
+            self.has_used_device = True
 
     def run_tasks(self, may_wait: bool = False) -> None:
-        while self._tasks:
-            event = self._tasks[0][0]
-            if event is not None and may_wait:
-                event.synchronize()
-            elif event is not None and not event.query():
+        self._items += [*(stream.record_event() for stream in self._streams), *self._new_tasks]
+        self._streams, self._new_tasks = set(), []
+        while self._items:
+            item = self._items[0]
+            if not callable(item) and may_wait:
+                item.synchronize()
+            elif not callable(item) and not item.query():
                 return
-            self._tasks.popleft()[1]()
+            self._items.popleft()
+            if callable(item):
+                item()
 
 
 class UpdateTracker:
@@ -177,7 +188,7 @@ class UsageMeter:
 
     def __init__(self, tracker: UpdateTracker, create_usage: Callable[[], Usage]) -> None:
         self._tracker, self._create_usage = tracker, create_usage
-        self._handles: Any = WeakIdKeyDictionary()
+        self._handles: dict[Tensor, tuple[RemovableHandle, ...]] = {}
         self.reset_usage()
 
     def reset_usage(self) -> None:
@@ -199,9 +210,7 @@ class UsageMeter:
                 handle.remove()
 
     def needs_records(self, has_positions: bool) -> bool:
-        return not (
-            self._applied.records.is_full.all() and (not has_positions or self._applied.positions.is_full.all())
-        )
+        return not self._applied.records.are_all_full or (has_positions and not self._applied.positions.are_all_full)
 
     def watch_pass(self, forward_pass: ForwardPass, parameters: Iterable[Tensor]) -> GradientReceiver | None:
         """Return the receiver of the output's gradient. Adapters and FSDP change `parameters` between passes."""
@@ -210,12 +219,15 @@ class UsageMeter:
         self._tracker.poll_tasks()
         trainable_parameters = [parameter for parameter in parameters if parameter.requires_grad]
         for parameter in trainable_parameters:
-            if parameter not in self._handles:
-                handles = self._handles[parameter] = [parameter.register_hook(self._receive_parameter_gradient)]
-                if parameter.is_leaf:
-                    handles.append(parameter.register_post_accumulate_grad_hook(self._remember_gradient))
-            if parameter.is_leaf and id(parameter) not in self._states:
+            if not parameter.is_leaf:
+                parameter.register_hook(self._receive_parameter_gradient)
+            elif id(parameter) not in self._states:
                 self._states[id(parameter)] = _ParameterState(parameter, parameter._version)
+                if parameter not in self._handles:
+                    self._handles[parameter] = (
+                        parameter.register_hook(self._receive_parameter_gradient),
+                        parameter.register_post_accumulate_grad_hook(self._remember_gradient),
+                    )
         return partial(self._receive_output_gradient, forward_pass) if trainable_parameters else None
 
     def add_pass(self, forward_pass: ForwardPass, device: torch.device, checks_range: bool = False) -> None:
@@ -238,7 +250,7 @@ class UsageMeter:
         has_gradient = None
         is_gradient_needed = forward_pass.mask is None or forward_pass.locate_tokens is not None
         if is_gradient_needed and gradient.numel() % forward_pass.token_count == 0:
-            has_gradient = copy_to_host(gradient.detach().reshape(forward_pass.token_count, -1).any(1))
+            has_gradient = gradient.reshape(forward_pass.token_count, -1).any(1).to("cpu", non_blocking=True)
         self._reached_passes.append((forward_pass, has_gradient))
 
     def _receive_parameter_gradient(self, gradient: Tensor | None) -> None:
