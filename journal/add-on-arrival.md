@@ -1,5 +1,7 @@
 # When a delta enters the running sum
 
+`experiments/design_variants` has left the tree, and is in commit 230fec8.
+
 ## Problem
 
 Sites train as long as they can, so nearly all commits fall in a round's last seconds. Whatever a replica has not summed

@@ -1,5 +1,7 @@
 # Client transfers: keeping a site's link busy, and leaving a dead node quickly
 
+`experiments/client-transfers` has left the tree, and is in commit 230fec8.
+
 ## The problem
 
 A site pays everything beyond `encoded bytes / link rate` out of its training window. The targets are 0.5 s at p99 with

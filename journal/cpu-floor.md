@@ -1,5 +1,7 @@
 # The floor of the nodes' CPU time
 
+`experiments/node_cpu` has left the tree, and is in commit 230fec8.
+
 node-efficiency.md left the product at about 20 CPU-seconds per GB of deltas at 40 throttled sites, against a roofline of
 3.5 s. That roofline counted user-space arithmetic only, so it could not say whether a different data path would reach 6 s.
 `experiments/node_cpu/floor` is that data path, with everything else removed.

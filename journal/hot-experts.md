@@ -1,5 +1,7 @@
 # Spreading hot experts over the nodes
 
+`experiments/design_variants` has left the tree, and is in commit 230fec8.
+
 ## Problem
 
 In `hot-experts`, 300 sites update the same five experts, and the five change every round without warning. The target is

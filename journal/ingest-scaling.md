@@ -1,5 +1,7 @@
 # Why ingest did not scale to 48 nodes
 
+`experiments/slow-nodes/*.patch` has left the tree, and is in commit 230fec8.
+
 The target is 80% of linear. **On equal links on one machine it is now met up to 24 nodes, and 48 nodes reach 78 to 83%.** The last
 two sections have those changes. They were not measured on separate machines, where 24 and 48 nodes had missed it.
 

@@ -1,5 +1,7 @@
 # Close to publish, CPU and memory of a node
 
+`experiments/node_cpu` has left the tree, and is in commit 230fec8.
+
 This follows round-speed.md, which left three targets missed. "Shared" is 9 to 12 cores of a 32-core AMD EPYC virtual machine
 (AVX-512) whose other cores and disk were busy. "Separate" is another 32-core machine (family 25) that ran nothing else,
 although its host was sometimes busy. Every run was verified. `experiments/node_cpu/switches.patch`, on commit 2cdc557,

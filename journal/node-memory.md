@@ -1,5 +1,7 @@
 # A node's memory beyond its sums
 
+`experiments/node_memory` has left the tree, and is in commit 230fec8.
+
 The target is the sums plus 512 MB, at any number of sites. At 400 sites a node took 495 to 613 MB, for no known reason.
 
 **Buffers and requests are bounded by construction, and they yield to the rest. Connections are not bounded:** the target is met

@@ -1,5 +1,7 @@
 # One thread until it is overloaded
 
+`experiments/node_cpu` has left the tree, and is in commit 230fec8.
+
 ## Problem
 
 Nodes took about 22 CPU-seconds per GB of deltas at 40 throttled sites, against a target of 6. A single async worker had saved

@@ -1,5 +1,7 @@
 # Immutable chunks against one Raft group per expert
 
+`experiments/raft_per_expert` has left the tree, and is in commit 230fec8.
+
 ## Problem
 
 The obvious way to replicate an expert's sum is a Raft group with the deltas in its log. moefed keeps payloads out of

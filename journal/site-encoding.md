@@ -1,5 +1,7 @@
 # Encoding before the upload
 
+`experiments/site-encoding` has left the tree, and is in commit 230fec8.
+
 ## Problem
 
 The submission id hashes every encoded chunk, so a site's link is idle until the last chunk is encoded. In the full-size run of

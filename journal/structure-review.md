@@ -1,5 +1,7 @@
 # Review of the code's structure
 
+`experiments/node_cpu` has left the tree, and is in commit 230fec8.
+
 The reviewer had written none of the code. The review read the `src/` of every crate, `python/moefed`, and the docs and
 journal as of commit `d67378d`. Tests, benchmarks and examples were only searched: for duplicates, tests without a check,
 sleeps and vocabulary.
