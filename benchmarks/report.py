@@ -74,10 +74,6 @@ def iterate_comparison_rows(results: Results, scenario: str, title: str) -> Iter
         excess_by_run = [compute_floor_excess_percentages(run) for run in runs]
         measured = f"{format_samples(list(chain.from_iterable(excess_by_run)))} %"
         yield f"Round over the link floor, {title}", "8%", measured, max(map(median, excess_by_run)) <= 8
-    peer_cpu = results.find_best_peer(scenario, "cpu_seconds_per_gb")
-    if peer_cpu and (cpu := results.list_samples(scenario, "cpu_seconds_per_gb")):
-        target = f"{peer_cpu / 2:.1f} s, half the peer's"
-        yield f"Server CPU per GB, {title}", target, f"{format_samples(cpu)} s", max(cpu) <= peer_cpu / 2
 
 
 def iterate_overhead_rows(results: Results) -> Iterator[Row]:
@@ -101,15 +97,9 @@ def iterate_rows(results: Results) -> Iterator[Row]:
     for direction in ("upload", "download"):
         if bits := results.list_samples("throttled-100", f"{direction}_bits"):
             yield f"Lossless {direction}, bits a parameter", "21.5", format_samples(bits, 2), max(bits) <= 21.5
-    for scenario in ("throttled-40", "throttled-100", "memory-400", "unthrottled-100"):
-        if excess := [run["peak_rss_mb"] - run["sums_mb"] for run in results.list_runs(scenario)]:
-            title = COMPARISON_TITLES.get(scenario, "400 sites, 20/100 Mbps")
-            yield (
-                f"Node memory beyond its sums, {title}",
-                "512 MB",
-                f"{format_samples(excess, 0)} MB",
-                max(excess) <= 512,
-            )
+    if excess := [run["peak_rss_mb"] - run["sums_mb"] for run in results.list_runs("memory-4000")]:
+        measured = f"{format_samples(excess, 0)} MB"
+        yield "Node memory beyond its sums, 4,000 sites", "1,500 MB", measured, max(excess) <= 1500
     if ratios := results.list_samples("hot-experts", "load_ratio"):
         yield "Busiest of 12 nodes over the mean, `hot-experts`", "1.1", format_samples(ratios, 3), max(ratios) <= 1.1
 

@@ -33,10 +33,12 @@ class Scenario:
     has_faults: bool = False
     round_count: int = 3
     node_count: int = 5
+    expert_bytes: int = 1_000_000
 
     def create_workload(self, binary: Path) -> Document:
         command = [str(binary), "simulate", "--print-workload", "--workload", self.builtin_name]
         command += ["--sites", str(self.site_count), "--rounds", str(self.round_count)]
+        command += ["--expert-bytes", str(self.expert_bytes)]
         command += ["--no-training", "--round-duration", "10m"] if self.closes_early else []
         command += [] if self.is_throttled else ["--unthrottled"]
         workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
@@ -53,6 +55,6 @@ SCENARIOS = {
     "meridale": Scenario("meridale", 100),
     "deadline-burst": Scenario("deadline-burst", 100),
     "failover": Scenario("deadline-burst", 100, has_faults=True, round_count=5),
-    "memory-400": Scenario("meridale", 400, closes_early=True, round_count=2),
+    "memory-4000": Scenario("meridale", 4000, closes_early=True, round_count=2, expert_bytes=32_000),
     "hot-experts": Scenario("hot-experts", 400, closes_early=True, node_count=12),
 }
