@@ -55,7 +55,7 @@ def plot_results(results: Results, path: Path) -> None:
             panel.plot(rounds, curves.mean(axis=0), color=color, label=label, linewidth=2)
         panel.set(title=f"Rare {scenario}, 3 clinics among {site_count} sites", xlabel="Round", ylim=(0, 100))
     axes[0, 0].set_ylabel("Accuracy on the rare task (%), synthetic data")
-    axes[0, 0].legend(loc="center right")
+    axes[0, 0].legend(loc="center right", fontsize="x-small", framealpha=0.5)
     figure.tight_layout()
     figure.savefig(path, dpi=110)
 
