@@ -23,7 +23,7 @@ lane, so that Raft never waits behind a chunk; errors that name their stage; and
 
 ## What each choice gains
 
-`cargo bench -p moefed-platform` uploads 250 KB bodies over one loopback connection. For this table it ran on two threads
+`cargo bench -p moefed-https-server` uploads 250 KB bodies over one loopback connection. For this table it ran on two threads
 with glibc's allocator, with one choice changed at a time, in alternation. CPU time is that of client and server together.
 The machine was shared, at a load average of 70 to 250 on 32 cores, so differences under 15% mean little.
 

@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use clap::ValueEnum;
 use moefed_protocol::layout::{LAYOUT_FORMAT, LayoutError, LayoutSpec, Striping};
 use moefed_protocol::limits::MAX_EXPERT_COUNT;
 use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, TensorInfo, TensorRole};
@@ -17,20 +16,21 @@ use crate::reader::{Checkpoint, StoredTensor};
 use crate::rules::{Backbone, LayoutFile, Rule, RuleMatch, RuleRole, compile_preset};
 use crate::ties::{ALIAS_KEY_PREFIX, Ties};
 
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Model layout", about = None, long_about = None)]
+#[derive(Clone, Debug, Default)]
+#[cfg_attr(feature = "clap", derive(clap::Args))]
+#[cfg_attr(feature = "clap", command(next_help_heading = "Model layout", about = None, long_about = None))]
 pub struct LayoutOptions {
     /// The model family's tensor names [default: experts.N.* and gate.*, unless the layout file has rules]
-    #[arg(long)]
+    #[cfg_attr(feature = "clap", arg(long))]
     pub preset: Option<Preset>,
     /// A TOML file of rules that give tensors their roles; they precede the preset's
-    #[arg(long = "layout", value_name = "FILE")]
+    #[cfg_attr(feature = "clap", arg(long = "layout", value_name = "FILE"))]
     pub layout_file: Option<PathBuf>,
     /// The role of tensors that no rule matches, such as attention and embeddings
-    #[arg(long)]
+    #[cfg_attr(feature = "clap", arg(long))]
     pub backbone: Option<Backbone>,
     /// The largest stripe, in bytes of f32 [default: 2097152]
-    #[arg(long, value_name = "BYTES")]
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES"))]
     pub stripe_bytes: Option<u32>,
 }
 
@@ -122,7 +122,7 @@ impl Checkpoint {
     }
 
     fn suggest_presets(&self) -> String {
-        let presets = Preset::value_variants().iter().filter(|preset| self.has_experts(&compile_preset(**preset)));
+        let presets = Preset::ALL.iter().filter(|preset| self.has_experts(&compile_preset(**preset)));
         match presets.map(|preset| format!("--preset {preset}")).collect::<Vec<_>>() {
             options if options.is_empty() => self.explain_missing_experts(),
             options => format!("the names match {}", options.join(" or ")),

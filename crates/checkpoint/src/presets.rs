@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use clap::ValueEnum;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::rules::RuleRole::{self, Expert, FusedExperts, Router, Shared};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 #[serde(rename_all = "kebab-case")]
 pub enum Preset {
     /// experts.N.* and gate.*
@@ -25,6 +25,9 @@ pub enum Preset {
 }
 
 impl Preset {
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Default, Self::Mixtral, Self::QwenMoe, Self::Olmoe, Self::Switch, Self::Fused];
+
     pub(crate) fn list_patterns(self) -> &'static [(&'static str, RuleRole)] {
         match self {
             Self::Default => {
@@ -60,6 +63,6 @@ impl Preset {
 
 impl fmt::Display for Preset {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.to_possible_value().expect("no variant is skipped").get_name())
+        self.serialize(formatter)
     }
 }

@@ -16,7 +16,8 @@ const MAX_RULE_COUNT: usize = 256;
 const MAX_PATTERN_BYTES: usize = 512;
 
 /// The role of the floating-point tensors that no rule matches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 #[serde(rename_all = "snake_case")]
 pub enum Backbone {
     /// Never trained; each site downloads it once

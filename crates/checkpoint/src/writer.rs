@@ -19,7 +19,8 @@ use crate::error::{CheckpointError, Result};
 use crate::parts::{TensorPart, list_group_parts};
 use crate::ties::{ALIAS_KEY_PREFIX, iterate_ties};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 pub enum ExportDtype {
     /// The dtypes of the imported checkpoint
     #[default]

@@ -6,7 +6,7 @@
 
 mod config;
 pub mod file_system;
-mod https;
+pub mod https;
 mod os_file_system;
 pub mod process;
 mod scheduler;
@@ -16,10 +16,7 @@ pub mod transport;
 
 pub use config::{ConfigError, load_config};
 pub use file_system::{File, FileSystem, OpenMode};
-pub use https::{
-    ConnectionInfo, HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape, ServerTls, raise_open_file_limit,
-    serve_https,
-};
-pub use os_file_system::OsFileSystem;
-pub use scheduler::{build_worker_pool, run_with_scheduler};
+pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape};
+pub use os_file_system::{OsFileSystem, raise_open_file_limit};
+pub use scheduler::{MovableExecutor, build_worker_pool, run_with_scheduler};
 pub use transport::{Lane, TransferProgress, Transport, TransportError};

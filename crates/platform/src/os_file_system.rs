@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use crate::file_system::{File, FileSystem, OpenMode, get_parent_directory};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -120,4 +122,13 @@ impl FileSystem for OsFileSystem {
         file.try_lock()?;
         Ok(Box::new(FileLock { file, process_id: std::process::id() }))
     }
+}
+
+/// Raises the soft limit on open files, commonly 1,024, to the hard limit. Returns the limit in effect.
+pub fn raise_open_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -137,7 +137,7 @@ impl Serialize for ModelLayout {
 }
 
 /// The part of a tensor that belongs to one group, before it is split into stripes.
-struct Extent {
+struct TensorSpan {
     tensor_index: usize,
     words: Range<u64>,
     router_row: Option<ExpertIndex>,
@@ -151,8 +151,8 @@ impl TryFrom<LayoutSpec> for ModelLayout {
         spec.tensors.sort_by(|left, right| left.name.cmp(&right.name));
         validate_spec(&spec).map_err(LayoutError)?;
         let mut stripes = Vec::new();
-        for (group, extents) in collect_extents(&spec).map_err(LayoutError)? {
-            append_stripes(&mut stripes, group, extents, &spec.striping).map_err(LayoutError)?;
+        for (group, spans) in collect_spans(&spec).map_err(LayoutError)? {
+            append_stripes(&mut stripes, group, spans, &spec.striping).map_err(LayoutError)?;
         }
         let layout = Self { spec, stripes };
         let mut groups = std::iter::once(Group::Gate).chain(layout.iterate_experts().map(Group::Expert));
@@ -192,10 +192,10 @@ fn validate_spec(spec: &LayoutSpec) -> Result<(), String> {
     }
 }
 
-fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, String> {
+fn collect_spans(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<TensorSpan>>, String> {
     const MAX_EXTENT_COUNT: u64 = 8 * MAX_TENSOR_COUNT as u64;
-    let mut extents = BTreeMap::<Group, Vec<Extent>>::new();
-    let mut extent_count = 0;
+    let mut spans = BTreeMap::<Group, Vec<TensorSpan>>::new();
+    let mut span_count = 0;
     for (tensor_index, tensor) in spec.tensors.iter().enumerate() {
         let (first_expert, row_count) = match tensor.role {
             TensorRole::Expert { expert } => (expert.0, 1),
@@ -212,8 +212,8 @@ fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, St
                 tensor.name, tensor.shape, spec.expert_count
             ));
         }
-        extent_count += row_count;
-        if extent_count > MAX_EXTENT_COUNT {
+        span_count += row_count;
+        if span_count > MAX_EXTENT_COUNT {
             return Err(format!("tensors and per-expert rows exceed the limit of {MAX_EXTENT_COUNT}"));
         }
         let statistic = spec.find_statistic(tensor);
@@ -227,41 +227,41 @@ fn collect_extents(spec: &LayoutSpec) -> Result<BTreeMap<Group, Vec<Extent>>, St
                 TensorRole::Frozen | TensorRole::Local => (Group::Frozen, None),
             };
             let words = row * row_length..(row + 1) * row_length;
-            extents.entry(group).or_default().push(Extent { tensor_index, words, router_row, statistic });
+            spans.entry(group).or_default().push(TensorSpan { tensor_index, words, router_row, statistic });
         }
     }
-    Ok(extents)
+    Ok(spans)
 }
 
 fn append_stripes(
     stripes: &mut Vec<Stripe>,
     group: Group,
-    extents: Vec<Extent>,
+    spans: Vec<TensorSpan>,
     striping: &Striping,
 ) -> Result<(), String> {
-    let word_count = extents.iter().fold(0u64, |sum, extent| sum.saturating_add(extent.words.end - extent.words.start));
+    let word_count = spans.iter().fold(0u64, |sum, span| sum.saturating_add(span.words.end - span.words.start));
     let stripe_count = striping.count_stripes(word_count.min(1 << 60));
     if stripe_count > (MAX_STRIPE_COUNT - stripes.len()) as u64 {
         return Err(format!("{group} takes the model beyond the limit of {MAX_STRIPE_COUNT} stripes"));
     }
-    let mut extents = extents.into_iter().filter(|extent| !extent.words.is_empty()).peekable();
+    let mut spans = spans.into_iter().filter(|span| !span.words.is_empty()).peekable();
     for index in 0..stripe_count {
         let parameter_count = (word_count * (index + 1) / stripe_count - word_count * index / stripe_count) as usize;
         let mut slices = Vec::new();
         let mut position = 0;
         while position < parameter_count {
-            let extent = extents.peek_mut().expect("the extents hold word_count words");
-            let length = (extent.words.end - extent.words.start).min((parameter_count - position) as u64);
+            let span = spans.peek_mut().expect("the spans hold word_count words");
+            let length = (span.words.end - span.words.start).min((parameter_count - position) as u64);
             slices.push(Slice {
-                tensor_index: extent.tensor_index,
-                tensor_offset: extent.words.start,
+                tensor_index: span.tensor_index,
+                tensor_offset: span.words.start,
                 stripe_range: position..position + length as usize,
-                router_row: extent.router_row,
-                statistic: extent.statistic,
+                router_row: span.router_row,
+                statistic: span.statistic,
             });
             position += length as usize;
-            extent.words.start += length;
-            extents.next_if(|extent| extent.words.is_empty());
+            span.words.start += length;
+            spans.next_if(|span| span.words.is_empty());
         }
         stripes.push(Stripe { group, parameter_count, slices });
     }

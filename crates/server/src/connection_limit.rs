@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::request::Parts;
-use moefed_platform::ConnectionInfo;
+use moefed_https_server::ConnectionInfo;
 use moefed_protocol::admin::Role;
 use moefed_protocol::{ApiError, ErrorCode};
 use parking_lot::Mutex;

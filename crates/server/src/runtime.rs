@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem, ServerTls, serve_https};
+use moefed_https_server::{ServerTls, serve_https};
+use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem};
 use moefed_protocol::config::{CertificateFiles, NodeConfig};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};

@@ -1,5 +1,6 @@
 //! Configurations with default values, which a test overrides with the struct update syntax.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use moefed_client::ClusterSpec;
@@ -15,11 +16,19 @@ fn build_token(account: &str) -> Token {
     Token(account.into())
 }
 
+pub fn format_host(index: impl Display) -> String {
+    format!("node-{index}")
+}
+
+pub fn parse_node_index(name: &str) -> u32 {
+    name.strip_prefix("node-").unwrap().parse().unwrap()
+}
+
 /// With a `zone_count` of 0 the node has no zone.
 pub fn build_node_spec(index: u32, zone_count: u32) -> NodeSpec {
     NodeSpec {
         id: NodeId(index),
-        name: format!("node-{index}"),
+        name: format_host(index),
         zone: index.checked_rem(zone_count).map(|zone| format!("zone-{zone}")),
         api_address: format!("node-{index}:1"),
         peer_address: format!("node-{index}:2"),

@@ -83,12 +83,12 @@ impl Index {
 }
 
 /// Methods that read or write stripes, or change the synced version, block.
-pub(super) struct Cache {
+pub(super) struct WeightsCache {
     directory: StateDirectory,
     index: Mutex<Index>,
 }
 
-impl Cache {
+impl WeightsCache {
     pub fn open(directory: StateDirectory) -> Result<Self> {
         directory.create_directory(CACHE_DIRECTORY)?;
         let (synced, pinned_base) =

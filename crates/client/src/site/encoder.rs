@@ -8,14 +8,14 @@ use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
 use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex};
 
 use super::SubmissionInput;
-use super::cache::Cache;
+use super::cache::WeightsCache;
 use super::largest_delta::LargestDelta;
 use crate::weights::{StripeKey, compute_weights_hash};
 use crate::{ClientError, Result};
 
 pub(super) struct StripeEncoder {
     pub layout: Arc<ModelLayout>,
-    pub cache: Arc<Cache>,
+    pub cache: Arc<WeightsCache>,
     /// The format in which the site reads its weights.
     pub weights_format: WeightsFormat,
     pub input: SubmissionInput,

@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use self::cache::Cache;
+use self::cache::WeightsCache;
 pub use self::check::{AddressCheck, CheckReport, CheckStage, LinkCheck, check_site};
 pub use self::floors::{Floors, RecordCount, RecordCounts, Withheld};
 pub use self::prepare::{PreparedSubmission, SubmissionInput};
@@ -69,7 +69,7 @@ pub struct Site {
     config: Arc<SiteConfig>,
     connection: Arc<Connection>,
     directory: StateDirectory,
-    cache: Arc<Cache>,
+    cache: Arc<WeightsCache>,
     spool: Arc<Spool>,
     state: Arc<SiteState>,
 }
@@ -143,7 +143,7 @@ impl Site {
         Ok(Self {
             config: Arc::new(config),
             connection,
-            cache: Arc::new(Cache::open(directory.clone())?),
+            cache: Arc::new(WeightsCache::open(directory.clone())?),
             spool: Arc::new(Spool::open(directory.clone())?),
             directory,
             state: Arc::new(state),

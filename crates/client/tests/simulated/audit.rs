@@ -1,9 +1,9 @@
 //! The audit reports shares, and fails when what a node presents does not add up.
 
 use moefed_protocol::{ExpertIndex, Version};
+use moefed_test_cluster::{Fault, TestCluster};
 
-use crate::cluster::{TestCluster, create_input, run_with_cluster};
-use crate::link::Fault;
+use crate::workload::{create_input, run_with_cluster};
 
 /// Site "north" routes 101 tokens to experts 1 and 2, and "south" 303 to expert 2.
 async fn publish_two_submissions(cluster: &TestCluster) {

@@ -8,12 +8,12 @@ use std::time::Duration;
 use moefed_client::{ClientError, Event, Observer, Site, StripeSource, SubmissionInput};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{RefusalReason, Settings, StripeIndex, SubmissionId};
+use moefed_test_cluster::{Fault, TestCluster, TestSite};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, create_source, run_with_cluster};
-use crate::link::Fault;
+use crate::workload::{STRIPES_PER_EXPERT, create_input, create_source, publish_round, run_with_cluster};
 
 pub const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
 
@@ -66,7 +66,7 @@ fn chunks_leave_before_the_spool_is_complete_and_the_deltas_are_released_on_retu
         assert_eq!(deltas.strong_count(), 0);
         let receipt = site.upload_and_commit(prepared).await.unwrap();
         assert_eq!(count_matches("PUT") + north.link.take_request_count("PUT"), CHUNK_COUNT);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -91,7 +91,7 @@ fn irreproducible_input_sends_nothing_before_its_spool_is_durable() {
         drop(site.prepare_and_start_upload(input).await.unwrap());
         assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
         north.disk.lose_power();
-        cluster.verify_round(&north.reopen(site).await.resume_submissions().await.unwrap()[0]).await;
+        cluster.close_and_verify_round(&[north.reopen(site).await.resume_submissions().await.unwrap()[0]]).await;
     });
 }
 
@@ -106,7 +106,7 @@ fn backfilled_spool_survives_a_power_loss_and_resumes_without_the_deltas() {
         north.disk.lose_power();
         let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
         assert_eq!((receipts.len(), north.link.take_request_count("PUT")), (1, CHUNK_COUNT - sent_count));
-        cluster.verify_round(&receipts[0]).await;
+        cluster.close_and_verify_round(std::slice::from_ref(&receipts[0])).await;
     });
 }
 
@@ -146,13 +146,13 @@ fn interrupted_backfill_keeps_its_id_after_a_sync_has_replaced_its_base() {
         site.sync(None).await.unwrap();
         let stripe_count = north.list_files("cache-1").len();
         interrupt_backfill(&site).await;
-        cluster.publish_round(0..10).await;
+        publish_round(&cluster, 0..10).await;
         let site = north.reopen(site).await;
         site.sync(None).await.unwrap();
         let site = north.reopen(site).await;
         let receipt = site.submit(create_trained_input()).await.unwrap();
         assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
 
         site.sync(None).await.unwrap();
         sleep(Duration::from_secs(1)).await;
@@ -171,7 +171,7 @@ fn interrupted_backfill_is_not_resumed_and_its_input_keeps_the_id() {
         assert_eq!((site.resume_submissions().await.unwrap(), north.list_files("spool").len()), (vec![], 0));
         let receipt = site.submit(create_trained_input()).await.unwrap();
         assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -199,7 +199,7 @@ fn base_that_is_damaged_between_the_passes_gives_one_counted_submission() {
         let announced_ids = ids.0.lock().clone();
         assert!(matches!(announced_ids[..], [first, second] if first != second && second == receipt.submission_id));
         assert_eq!(site.submit(input).await.unwrap(), receipt);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -214,7 +214,7 @@ fn disk_that_fills_during_the_backfill_fails_the_call_before_the_commit() {
         north.disk.set_capacity_bytes(None);
         let receipt = site.submit(create_input(0, 0..10, 1)).await.unwrap();
         assert_eq!(*ids.0.lock(), [receipt.submission_id; 2]);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -225,7 +225,7 @@ fn concurrent_calls_with_one_input_share_its_submission() {
         let submit = || site.submit(create_input(0, 0..10, 1));
         let (receipt, other_receipt) = tokio::try_join!(submit(), submit()).unwrap();
         assert_eq!(receipt, other_receipt);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -249,13 +249,13 @@ fn paused_upload_does_not_block_the_maintenance_of_other_submissions() {
         let site = north.open().await;
         site.prepare(create_input(0, [0], 1)).await.unwrap();
         for _ in 0..2 {
-            cluster.publish_round([0]).await;
+            publish_round(&cluster, [0]).await;
         }
         // The first submission is stale, so maintenance asks for its state, and that request is never answered.
         north.link.set_single_fault("?base_version=0", Fault::Hang);
         let prepared = site.prepare_and_start_upload(create_input(2, 0..10, 1)).await.unwrap();
         timeout(north.options.timeout, site.maintain_spool()).await.expect("maintenance is blocked").unwrap();
         assert_eq!(site.list_receipts().await.unwrap()[0].reason, Some(RefusalReason::StaleBase));
-        cluster.verify_round(&site.upload_and_commit(prepared).await.unwrap()).await;
+        cluster.close_and_verify_round(&[site.upload_and_commit(prepared).await.unwrap()]).await;
     });
 }

@@ -13,11 +13,11 @@ use moefed_platform::simulation::{SimulatedDisk, Simulation, run_simulation};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::round::compute_version_hash;
 use moefed_protocol::{Encoding, Hash, ModelLayout, Receipt, StripeIndex, SubmissionId, Verdict, Version};
-use moefed_server::NodeTuning;
+use moefed_test_cluster::TestCluster;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{TestCluster, create_input, create_layout, list_node_specs};
+use crate::workload::{build_options, create_input, create_layout, import_model};
 
 const NODE_COUNT: usize = 3;
 const EXPECTATIONS_FILE: &str = "expected.json";
@@ -43,11 +43,11 @@ fn read_expectations() -> Expectations {
     serde_json::from_slice(&fs::read(get_fixture_directory().join(EXPECTATIONS_FILE)).unwrap()).unwrap()
 }
 
-async fn start_nodes(simulation: Simulation, disks: Vec<Arc<SimulatedDisk>>) -> TestCluster {
+fn build_cluster(simulation: Simulation) -> TestCluster {
+    let mut options = build_options(create_layout(3, 2048), NODE_COUNT);
     // The ledger then has a snapshot as well as log entries after it.
-    let mut tuning = NodeTuning::default();
-    tuning.consensus.snapshot_entry_count = 8;
-    TestCluster::start_nodes(simulation, create_layout(3, 2048), disks, tuning).await
+    options.tuning.consensus.snapshot_entry_count = 8;
+    TestCluster::new(simulation, options)
 }
 
 fn copy_to_disk(source: &Path, disk: &SimulatedDisk, destination: &Path) {
@@ -98,11 +98,11 @@ fn format_1_opens_with_its_versions_receipts_weights_and_pending_submission() {
     let directory = get_fixture_directory();
     let expected = read_expectations();
     run_simulation(1, async |simulation| {
-        let disks: Vec<_> = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
-        for (index, disk) in disks.iter().enumerate() {
+        let cluster = build_cluster(simulation);
+        for (index, disk) in cluster.disks[..NODE_COUNT].iter().enumerate() {
             copy_to_disk(&directory.join(format!("node-{index}")), disk, Path::new("/data"));
         }
-        let cluster = start_nodes(simulation, disks).await;
+        let cluster = cluster.start_nodes().await;
         cluster.wait_until_ready().await;
         let (admin, status) = (&cluster.admin, cluster.admin.get_status().await.unwrap());
         assert_eq!((status.version, status.acknowledged_count, status.pending_count), (Version(2), 1, 1));
@@ -138,10 +138,8 @@ fn backup_of_format_1_restores_its_weights_and_receipts() {
         let backup_disk = simulation.create_disk();
         copy_to_disk(&directory.join("backup"), &backup_disk, Path::new("/backup"));
         let backup = BackupDirectory::open(Path::new("/backup"), backup_disk).await.unwrap();
-        let disks = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
-        let cluster = start_nodes(simulation, disks).await;
-        let nodes = list_node_specs(NODE_COUNT);
-        moefed_test_cluster::restore_backup(&cluster.admin, &backup, nodes, Some(Version(10))).await.unwrap();
+        let cluster = build_cluster(simulation).start_nodes().await;
+        cluster.restore_backup(&backup, Some(Version(10))).await.unwrap();
         assert_eq!(hash_exported_version(&cluster, 10).await, expected.version_hashes[2]);
         assert_eq!(cluster.admin.list_receipts("north", None, None).await.unwrap(), expected.north_receipts);
     });
@@ -154,9 +152,8 @@ fn write_fixture() {
     fs::create_dir_all(directory.parent().unwrap()).unwrap();
     fs::create_dir(&directory).expect("an existing fixture must not be replaced");
     run_simulation(1, async |simulation| {
-        let disks = (0..NODE_COUNT).map(|_| simulation.create_disk()).collect();
-        let cluster = start_nodes(simulation, disks).await;
-        cluster.import_model().await;
+        let cluster = build_cluster(simulation).start_nodes().await;
+        import_model(&cluster).await;
         cluster.admin.execute(AdminAction::PinVersion { version: Version(0) }).await.unwrap();
         let north = cluster.create_site("north");
         let (site, mut north_receipts) = (north.open().await, Vec::new());
@@ -173,7 +170,7 @@ fn write_fixture() {
         north.link.disconnect_after("PUT", 1);
         site.upload_and_commit(pending).await.unwrap_err();
 
-        for (index, (_, disk)) in cluster.nodes.iter().enumerate() {
+        for (index, disk) in cluster.disks[..NODE_COUNT].iter().enumerate() {
             copy_from_disk(disk, Path::new("/data"), &directory.join(format!("node-{index}")));
         }
         copy_from_disk(&north.disk, Path::new("/state"), &directory.join("north"));

@@ -5,10 +5,10 @@ use std::time::Duration;
 use moefed_client::{ClientError, list_model_stripes};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ErrorCode, ExpertIndex, StripeIndex, Version};
+use moefed_test_cluster::Fault;
 use tokio::time::sleep;
 
-use crate::cluster::{EXPERT_COUNT, STRIPES_PER_EXPERT, run_with_cluster, select_experts};
-use crate::link::Fault;
+use crate::workload::{EXPERT_COUNT, STRIPES_PER_EXPERT, publish_round, run_with_cluster, select_experts};
 
 const STRIPE_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 2;
 
@@ -19,7 +19,7 @@ fn sync_downloads_differences_of_the_selected_changed_experts_only() {
         let site = north.open().await;
         let first = site.sync(Some(&experts)).await.unwrap();
         assert_eq!(first.downloaded_experts, Vec::from_iter(experts.clone()));
-        cluster.publish_round([2, 7]).await;
+        publish_round(&cluster, [2, 7]).await;
         let site = north.reopen(site).await;
         let second = site.sync(Some(&experts)).await.unwrap();
         assert_eq!((second.version, second.downloaded_experts), (Version(1), vec![ExpertIndex(2)]));
@@ -44,7 +44,7 @@ fn damaged_cache_costs_only_a_download() {
         site.sync(None).await.unwrap();
         north.damage_file(&north.list_files("cache-1")[5]);
         cluster.verify_weights(&site, 0, None).await;
-        cluster.publish_round([2]).await;
+        publish_round(&cluster, [2]).await;
         let state_files = ["layout", "cluster", "synced-version"].map(|name| format!("/state/{name}").into());
         north.list_files("cache-1").iter().chain(&state_files).for_each(|path| north.damage_file(path));
         let site = north.reopen(site).await;
@@ -61,7 +61,7 @@ fn damaged_file_of_an_earlier_process_is_not_offered_as_the_held_stripe() {
         let north = cluster.create_site("north");
         let site = north.open().await;
         site.sync(None).await.unwrap();
-        cluster.publish_round(0..EXPERT_COUNT).await;
+        publish_round(&cluster, 0..EXPERT_COUNT).await;
         north.list_files("cache-1").iter().for_each(|path| north.damage_file(path));
         let site = north.reopen(site).await;
         north.link.take_requests();
@@ -77,7 +77,7 @@ fn interrupted_sync_keeps_the_previous_version_whole_and_resumes() {
         let north = cluster.create_site("north");
         let site = north.open().await;
         site.sync(None).await.unwrap();
-        cluster.publish_round(0..EXPERT_COUNT).await;
+        publish_round(&cluster, 0..EXPERT_COUNT).await;
         north.link.disconnect_after("/weights", 20);
         site.sync(None).await.unwrap_err();
         let site = north.reopen(site).await;
@@ -101,7 +101,7 @@ fn first_download_that_outlasts_its_version_catches_up_and_keeps_matching_stripe
         let publish_rounds = async {
             sleep(Duration::from_secs(5)).await;
             for _ in 0..6 {
-                cluster.publish_round([EXPERT_COUNT - 1]).await;
+                publish_round(&cluster, [EXPERT_COUNT - 1]).await;
             }
             north.link.clear_faults();
         };
@@ -117,7 +117,7 @@ fn further_experts_come_from_the_synced_version_until_it_is_released() {
         cluster.disable_version_history().await;
         let site = cluster.create_site("north").open().await;
         site.sync(Some(&select_experts([]))).await.unwrap();
-        cluster.publish_round([4, 5]).await;
+        publish_round(&cluster, [4, 5]).await;
         let outcome = site.fetch_experts(Version(0), &select_experts([4])).await.unwrap();
         assert_eq!((outcome.version, outcome.downloaded_experts), (Version(0), vec![ExpertIndex(4)]));
         cluster.verify_weights(&site, 0, Some(&select_experts([4]))).await;
@@ -126,7 +126,7 @@ fn further_experts_come_from_the_synced_version_until_it_is_released() {
             ClientError::InvalidInput(_)
         ));
         for _ in 0..5 {
-            cluster.publish_round([5]).await;
+            publish_round(&cluster, [5]).await;
         }
         let error = site.fetch_experts(Version(0), &select_experts([5])).await.unwrap_err();
         assert_eq!(error.get_api_code(), Some(ErrorCode::Released));
@@ -139,7 +139,7 @@ fn prefetch_leaves_the_synced_version_and_saves_the_next_download() {
         let (north, experts) = (cluster.create_site("north"), select_experts([4, 5]));
         let site = north.open().await;
         site.sync(Some(&experts)).await.unwrap();
-        cluster.publish_round([4]).await;
+        publish_round(&cluster, [4]).await;
         assert_eq!(site.prefetch(&experts).await.unwrap().downloaded_experts, [ExpertIndex(4)]);
         north.link.take_requests();
         cluster.verify_weights(&site, 0, Some(&experts)).await;
@@ -168,7 +168,7 @@ fn bf16_download_is_the_rounded_weights_with_exact_frozen_tensors() {
                 assert!(rounding_site.read_stripe(version, stripe).await.unwrap() == expected, "stripe {stripe}");
             }
             assert_eq!(north.link.take_request_count("/weights"), 0);
-            cluster.publish_round([4]).await;
+            publish_round(&cluster, [4]).await;
         }
     });
 }
@@ -179,7 +179,7 @@ fn site_refuses_a_version_below_one_that_it_saw_before_a_power_loss() {
         let old_round = serde_json::to_string(&cluster.admin.get_round().await.unwrap()).unwrap();
         let north = cluster.create_site("north");
         let site = north.open().await;
-        cluster.publish_round([0]).await;
+        publish_round(&cluster, [0]).await;
         site.sync(Some(&select_experts([]))).await.unwrap();
         north.disk.lose_power();
         let site = north.reopen(site).await;

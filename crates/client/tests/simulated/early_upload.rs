@@ -2,10 +2,10 @@
 
 use moefed_client::{ClientError, Site};
 use moefed_protocol::{ApiError, ErrorCode};
+use moefed_test_cluster::{Fault, TestCluster, TestSite};
 
 use crate::backfill::{CHUNK_COUNT, create_backfilling_site, create_observed_input};
-use crate::cluster::{TestCluster, TestSite, create_input, run_with_cluster};
-use crate::link::Fault;
+use crate::workload::{create_input, run_with_cluster};
 
 const EARLY_CHUNK_COUNT: usize = CHUNK_COUNT.div_ceil(8);
 const BEGIN_PATH: &str = "/v1/submissions";
@@ -31,7 +31,7 @@ async fn submit_and_verify(cluster: &TestCluster, north: &TestSite, site: &Site)
     north.link.take_requests();
     let receipt = site.submit(create_input(0, 0..10, 1)).await.unwrap();
     let requests = north.link.take_requests();
-    cluster.verify_round(&receipt).await;
+    cluster.close_and_verify_round(&[receipt]).await;
     requests
 }
 
@@ -63,7 +63,7 @@ fn early_chunks_in_flight_at_the_begin_are_awaited_and_the_others_come_from_the_
         let RequestCounts { early_chunks, other_chunks, commits } = count_requests(&north.link.take_requests());
         assert!((1..EARLY_CHUNK_COUNT).contains(&early_chunks), "{early_chunks} early chunks");
         assert_eq!((early_chunks + other_chunks, commits), (CHUNK_COUNT, 1));
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 

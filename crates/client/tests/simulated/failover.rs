@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use moefed_protocol::{ApiError, ErrorCode, Version};
+use moefed_test_cluster::{Fault, TestCluster, TestSite};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{
-    EXPERT_COUNT, NODE_COUNT, STRIPES_PER_EXPERT, TestCluster, TestSite, create_input, run_with_cluster,
-};
-use crate::link::Fault;
+use crate::workload::{EXPERT_COUNT, NODE_COUNT, STRIPES_PER_EXPERT, create_input, publish_round, run_with_cluster};
 
 pub const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
 
@@ -28,7 +26,7 @@ pub async fn measure_overhead(
     let started_at = Instant::now();
     let upload = async { (client.upload_and_commit(prepared).await.unwrap(), started_at.elapsed()) };
     let ((receipt, elapsed), ()) = tokio::join!(upload, fault);
-    cluster.verify_round(&receipt).await;
+    cluster.close_and_verify_round(&[receipt]).await;
     elapsed.as_secs_f64() - link_seconds
 }
 
@@ -53,7 +51,11 @@ fn any_node_paused_or_killed_during_an_upload_costs_less_than_the_target() {
         run_with_cluster(async |cluster| {
             let fault = async {
                 sleep(Duration::from_millis(600)).await;
-                if is_paused { cluster.nodes[index].0.pause() } else { cluster.nodes[index].0.crash() }
+                if is_paused {
+                    cluster.get_node(index as u32).process.pause()
+                } else {
+                    cluster.get_node(index as u32).process.crash()
+                }
             };
             let overhead = measure_overhead(&cluster, &cluster.create_site("north"), 20.0, 30, fault).await;
             assert!(overhead < 2.5, "{overhead} s with node {index}, is_paused {is_paused}");
@@ -125,10 +127,10 @@ fn long_poll_on_a_paused_node_moves_to_another() {
             sleep(Duration::from_millis(100)).await;
             let request = north.link.take_requests().pop().unwrap();
             let index = (0..NODE_COUNT).find(|index| request.contains(&format!("node-{index}:"))).unwrap();
-            cluster.nodes[index].0.pause();
+            cluster.get_node(index as u32).process.pause();
             sleep(Duration::from_secs(2)).await;
             assert!(north.link.take_request_count("min_version=1") > 0);
-            cluster.publish_round([0]).await;
+            publish_round(&cluster, [0]).await;
         };
         assert_eq!(tokio::join!(site.wait_for_version(Version(1)), publish).0.unwrap().version, Version(1));
     });

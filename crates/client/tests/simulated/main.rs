@@ -3,12 +3,11 @@
 
 mod audit;
 mod backfill;
-mod cluster;
 mod compatibility;
 mod downloads;
 mod early_upload;
 mod failover;
-mod link;
 mod slow_nodes;
 mod submissions;
 mod upload_window;
+mod workload;

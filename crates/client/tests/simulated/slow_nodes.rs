@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_client::{Event, Observer};
+use moefed_test_cluster::TestCluster;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{EXPERT_COUNT, NODE_COUNT, TestCluster, create_input, run_with_cluster};
 use crate::failover::{CHUNK_COUNT, measure_overhead};
+use crate::workload::{EXPERT_COUNT, NODE_COUNT, create_input, publish_round, run_with_cluster};
 
 /// The node's share of one submission takes more than 10 s at this rate.
 const SLOW_BYTES_PER_SECOND: f64 = 1e5;
@@ -18,7 +19,7 @@ const OVERLOADED_BYTES_PER_SECOND: f64 = 2e5;
 /// Uploads from site "south" until the status names node `name` as slow, and publishes the round.
 async fn expose_slow_node(cluster: &TestCluster, name: &str) {
     cluster.network.limit_link(name, SLOW_BYTES_PER_SECOND);
-    cluster.publish_round(0..EXPERT_COUNT).await;
+    publish_round(&cluster, 0..EXPERT_COUNT).await;
     let problems = cluster.admin.get_status().await.unwrap().problems;
     let slow_nodes: Vec<_> = problems.iter().filter_map(|problem| problem.split_once(" stores chunks later")).collect();
     assert!(matches!(slow_nodes[..], [(slow_name, _)] if slow_name == name), "{problems:?}");
@@ -121,7 +122,7 @@ fn site_abandons_its_request_to_a_silent_node_unless_that_node_is_congested() {
         run_with_cluster(async |cluster| {
             let leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
             let index = if leader == "node-2" { 3 } else { 2 };
-            let process = &cluster.nodes[index].0;
+            let process = &cluster.get_node(index as u32).process;
             let pause_node = async |pause_ms| {
                 process.pause();
                 sleep(Duration::from_millis(pause_ms)).await;

@@ -10,10 +10,10 @@ use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, ExpertIndex, Group, RefusalReason, Settings, StripeIndex, Verdict, Version};
+use moefed_test_cluster::Fault;
 use tokio::time::sleep;
 
-use crate::cluster::{NODE_COUNT, STRIPES_PER_EXPERT, create_input, run_with_cluster};
-use crate::link::Fault;
+use crate::workload::{NODE_COUNT, STRIPES_PER_EXPERT, create_input, publish_round, run_with_cluster};
 
 const CHUNK_COUNT: usize = 10 * STRIPES_PER_EXPERT + 1;
 
@@ -24,7 +24,7 @@ fn lost_commit_reply_gives_the_original_receipt_without_another_upload() {
         north.link.set_single_fault("/commit", Fault::DropReply);
         let receipt = north.open().await.submit(create_input(0, 0..10, 1)).await.unwrap();
         assert_eq!((receipt.status, north.link.take_request_count("PUT")), (Verdict::Accepted, CHUNK_COUNT));
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -37,13 +37,13 @@ fn link_that_drops_for_six_minutes_resumes_with_the_missing_chunks_and_is_deferr
         let site = north.open().await;
         let restore_link = async {
             sleep(Duration::from_secs(180)).await;
-            cluster.publish_round([0]).await;
+            publish_round(&cluster, [0]).await;
             sleep(Duration::from_secs(180)).await;
             north.link.clear_faults();
         };
         let receipt = tokio::join!(site.submit(create_input(0, 0..10, 1)), restore_link).0.unwrap();
         assert_eq!((receipt.status, north.link.take_request_count("PUT")), (Verdict::Deferred, CHUNK_COUNT));
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -59,7 +59,7 @@ fn spool_survives_a_power_loss_and_resumes_without_the_deltas() {
         let receipts = site.resume_submissions().await.unwrap();
         assert_eq!((receipts.len(), north.link.take_request_count("PUT")), (1, CHUNK_COUNT - 25));
         assert_eq!(site.resume_submissions().await.unwrap(), []);
-        cluster.verify_round(&receipts[0]).await;
+        cluster.close_and_verify_round(std::slice::from_ref(&receipts[0])).await;
     });
 }
 
@@ -78,7 +78,7 @@ fn damaged_spool_is_encoded_again_under_the_same_id() {
             );
             let receipt = north.reopen(site).await.submit(create_input(0, 0..10, 1)).await.unwrap();
             assert_eq!(receipt.submission_id, id);
-            cluster.verify_round(&receipt).await;
+            cluster.close_and_verify_round(&[receipt]).await;
         });
     }
 }
@@ -96,7 +96,7 @@ fn input_whose_spool_and_receipt_are_lost_gets_its_original_receipt_in_any_encod
             .for_each(|path| north.disk.remove_file(path).unwrap());
         let input = SubmissionInput { encoding: Encoding::Raw, ..create_input(0, [3], 1) };
         assert_eq!(north.reopen(site).await.submit(input).await.unwrap(), receipt);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -110,7 +110,7 @@ fn receipt_outlives_the_spool_and_other_deltas_for_its_base_are_a_duplicate() {
         assert_eq!((duplicate.reason, duplicate.original.as_deref()), (Some(RefusalReason::Duplicate), Some(&receipt)));
         site.get_round().await.unwrap();
         assert_eq!(north.list_files("spool").len(), 2, "the spool stays until its round is published");
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
         site.wait_for_version(Version(1)).await.unwrap();
         assert_eq!(north.list_files("spool").len(), 0);
         north.disk.lose_power();
@@ -147,10 +147,10 @@ fn abandoned_submission_gets_a_refusal_and_frees_its_spool_once_its_base_is_stal
         let north = cluster.create_site("north");
         let site = north.open().await;
         site.prepare(create_input(0, [3], 1)).await.unwrap();
-        cluster.publish_round([0]).await;
+        publish_round(&cluster, [0]).await;
         site.maintain_spool().await.unwrap();
         assert_eq!(north.list_files("spool").len(), 2);
-        cluster.publish_round([0]).await;
+        publish_round(&cluster, [0]).await;
         site.maintain_spool().await.unwrap();
         assert_eq!(north.list_files("spool").len(), 0);
         assert_eq!(site.list_receipts().await.unwrap()[0].reason, Some(RefusalReason::StaleBase));
@@ -159,7 +159,7 @@ fn abandoned_submission_gets_a_refusal_and_frees_its_spool_once_its_base_is_stal
 
 #[test]
 fn waiting_site_unblocks_a_round_whose_chunks_every_replica_lost() {
-    run_with_cluster(async |mut cluster| {
+    run_with_cluster(async |cluster| {
         let site = cluster.create_site("north").open().await;
         let input = SubmissionInput { encoding: Encoding::Raw, ..create_input(0, [3], 1) };
         let stripe = cluster.layout.list_submission_stripes(input.tokens.iterate_experts())[1];
@@ -169,10 +169,10 @@ fn waiting_site_unblocks_a_round_whose_chunks_every_replica_lost() {
         sleep(Duration::from_secs(2)).await;
         let marker: &[u8] = bytemuck::cast_slice(&deltas[100..108]);
         let damaged_count: usize =
-            cluster.nodes.iter().map(|(_, disk)| damage_matches(&**disk, "/data".as_ref(), marker)).sum();
+            cluster.disks[..NODE_COUNT].iter().map(|disk| damage_matches(&**disk, "/data".as_ref(), marker)).sum();
         assert_eq!(damaged_count, 3);
         for index in 0..NODE_COUNT {
-            cluster.restart_node(index).await;
+            cluster.start_node(index as u32).await;
         }
         cluster.admin.execute(AdminAction::CloseRound { round: Version(1) }).await.unwrap();
         sleep(Duration::from_secs(30)).await;
@@ -203,7 +203,7 @@ fn invalid_delta_in_the_last_stripe_is_named_and_nothing_is_uploaded_or_kept() {
             assert!(message.contains("element 65535 of the delta of tensor experts.9.weight"), "{message}");
         }
         assert_eq!((north.link.take_request_count("PUT"), north.list_files("spool").len()), (0, 0));
-        cluster.verify_round(&site.submit(create_input(0, 0..10, 1)).await.unwrap()).await;
+        cluster.close_and_verify_round(&[site.submit(create_input(0, 0..10, 1)).await.unwrap()]).await;
     });
 }
 
@@ -229,14 +229,14 @@ fn next_version_syncs_while_an_upload_runs() {
         north.link.set_shape(0.5, 30);
         let prepared = site.prepare(create_input(0, 0..10, 1)).await.unwrap();
         let sync_next = async {
-            cluster.publish_round([0, 1]).await;
+            publish_round(&cluster, [0, 1]).await;
             site.sync(None).await.unwrap();
             assert_eq!(site.list_receipts().await.unwrap(), [], "the upload is still running");
         };
         let receipt = tokio::join!(site.upload_and_commit(prepared), sync_next).0.unwrap();
         cluster.verify_weights(&site, 1, None).await;
         assert_eq!(receipt.status, Verdict::Deferred);
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
 
@@ -265,7 +265,7 @@ fn acknowledged_submission_whose_reply_was_lost_keeps_its_receipt_after_the_delt
         let settings = Settings { max_abs_delta: 1e-6, ..cluster.admin.get_round().await.unwrap().settings };
         cluster.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
         let receipts = north.reopen(site).await.resume_submissions().await.unwrap();
-        cluster.verify_round(&receipts[0]).await;
+        cluster.close_and_verify_round(std::slice::from_ref(&receipts[0])).await;
     });
 }
 
@@ -299,7 +299,7 @@ fn site_that_switches_to_bf16_does_not_subtract_the_f32_base_in_its_cache() {
             weights.insert(stripe, site.read_stripe(Version(0), stripe).await.unwrap());
         }
         let input = SubmissionInput { deltas: Arc::new(UnchangedWeights(weights)), ..input };
-        cluster.verify_round(&site.submit(input).await.unwrap()).await;
+        cluster.close_and_verify_round(&[site.submit(input).await.unwrap()]).await;
         let get_hashes = async |version| cluster.admin.get_stripe_hashes(Version(version)).await.unwrap();
         assert!(get_hashes(1).await == get_hashes(0).await, "the deltas were not zero");
     });

@@ -2,10 +2,9 @@
 
 use moefed_platform::simulation::run_simulation;
 use moefed_protocol::{ApiError, ErrorCode};
-use moefed_server::NodeTuning;
+use moefed_test_cluster::{Fault, TestCluster};
 
-use crate::cluster::{STRIPES_PER_EXPERT, TestCluster, create_input, create_layout};
-use crate::link::Fault;
+use crate::workload::{STRIPES_PER_EXPERT, build_options, create_input, create_layout, import_model};
 
 const EXPERT_COUNT: u32 = 40;
 const CHUNK_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 1;
@@ -18,10 +17,9 @@ const FIRST_FINAL_UPLOAD_INDEX: usize = 2 * REFUSED_UPLOAD_INDEX;
 /// uploads at the start of the refused one, and their maximum from [`FIRST_FINAL_UPLOAD_INDEX`] on.
 fn measure_upload_concurrency(code: ErrorCode) -> (usize, usize) {
     run_simulation(1, async |simulation| {
-        let disks = (0..3).map(|_| simulation.create_disk()).collect();
         let layout = create_layout(EXPERT_COUNT, 32 << 10);
-        let cluster = TestCluster::start_nodes(simulation, layout, disks, NodeTuning::default()).await;
-        cluster.import_model().await;
+        let cluster = TestCluster::start_empty(simulation, build_options(layout, 3)).await;
+        import_model(&cluster).await;
         let north = cluster.create_site("north");
         north.link.set_shape(8.0, 30);
         let (body, mut upload_indexes) = (serde_json::to_string(&ApiError::new(code, "refused")).unwrap(), 0..);
@@ -30,7 +28,7 @@ fn measure_upload_concurrency(code: ErrorCode) -> (usize, usize) {
                 .then(|| Fault::Respond(code.get_http_status(), body.clone()))
         });
         let receipt = north.open().await.submit(create_input(0, 0..EXPERT_COUNT, 1)).await.unwrap();
-        cluster.verify_round(&receipt).await;
+        cluster.close_and_verify_round(&[receipt]).await;
         let samples = north.link.take_concurrency_samples();
         assert_eq!(samples.len(), CHUNK_COUNT + 1, "only the refused chunk is sent twice");
         (samples[REFUSED_UPLOAD_INDEX], *samples[FIRST_FINAL_UPLOAD_INDEX..].iter().max().unwrap())

@@ -4,9 +4,9 @@ use std::time::Duration;
 use moefed_consensus::ConsensusError;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Command, create_archive_value, wait_until};
 use crate::run_seeds;
 use crate::storage::{edit_file, list_files};
+use crate::workload::{Cluster, Command, create_archive_value, wait_until};
 
 /// Returns whether the command was acknowledged.
 async fn update_archive(cluster: &Cluster, added: Range<u64>, deleted: Range<u64>) -> bool {
@@ -136,7 +136,7 @@ fn power_loss_at_any_step_of_a_compaction_loses_no_record() {
         sleep(Duration::from_secs(1)).await;
         let image = cluster.disks[0].take_snapshot();
         for step_count in 0..30 {
-            cluster.get_node(0).unwrap().process.crash_after_steps(Some(step_count));
+            cluster.get_running_node(0).unwrap().process.crash_after_steps(Some(step_count));
             update_archive(&cluster, 0..0, 1010..1040).await;
             sleep(Duration::from_secs(1)).await;
             cluster.cut_power([0]);

@@ -7,8 +7,8 @@ use moefed_fuzzing::{assert_both_outcomes, iterate_mutators};
 use moefed_platform::simulation::{Simulation, run_simulation};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, create_archive_value, wait_until};
 use crate::storage::{edit_file, has_second_generation, list_files};
+use crate::workload::{Cluster, create_archive_value, wait_until};
 
 /// Returns a stopped node with a snapshot, several log segments and archive records, and the values that it holds.
 async fn create_stopped_node(simulation: Simulation) -> (Cluster, BTreeMap<u64, u64>) {

@@ -1,10 +1,11 @@
 use std::time::Duration;
 
 use moefed_consensus::{Consensus, ConsensusError, MAX_COMMAND_BYTES};
+use moefed_test_cluster::format_host;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, Command, get_host, wait_until};
 use crate::run_seeds;
+use crate::workload::{Cluster, Command, wait_until};
 
 async fn transfer_leadership(cluster: &Cluster, successor_id: usize) {
     let transfer = |node: Consensus<_>| async move { node.transfer_leadership(successor_id as u32).await };
@@ -16,7 +17,7 @@ fn requests_to_a_paused_leader_move_to_its_successor() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 6).create(5).await;
         let leader_id = cluster.get_leader();
-        let leader = cluster.get_node(leader_id).unwrap();
+        let leader = cluster.get_running_node(leader_id).unwrap();
         leader.process.pause();
         let outcomes = tokio::join!(biased; cluster.try_add_value((leader_id + 1) % 5), cluster.try_check_node(5));
         assert_eq!(outcomes, (true, true));
@@ -60,7 +61,7 @@ fn a_leader_that_can_send_but_not_receive_is_replaced() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 3).create(3).await;
         let [leader_id, follower_ids @ ..] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
-        follower_ids.iter().for_each(|id| cluster.network.block_route(&get_host(*id), &get_host(leader_id)));
+        follower_ids.iter().for_each(|id| cluster.network.block_route(&format_host(*id), &format_host(leader_id)));
         wait_until("a follower leads", || follower_ids.iter().any(|id| cluster.get_status(*id).is_leader)).await;
         cluster.add_values(follower_ids[0], 3).await;
     });
@@ -76,7 +77,9 @@ fn neither_a_returning_follower_nor_slow_disks_cause_an_election() {
         cluster.network.heal_partitions();
         cluster.start_node((leader_id + 2) % 5).await;
         cluster.check_running_nodes().await;
-        (0..5).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(1500)));
+        (0..5).for_each(|id| {
+            cluster.get_running_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(1500))
+        });
         cluster.add_values(leader_id, 50).await;
         assert!((0..5).all(|node_id| cluster.get_status(node_id).term == term));
     });
@@ -104,7 +107,7 @@ fn an_election_follows_a_transfer_to_a_crashed_voter() {
         let [leader_id, crashed_id, other_id] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
         cluster.crash_node(crashed_id);
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(cluster.get_node(leader_id).unwrap().consensus.list_successors(), [other_id as u32].into());
+        assert_eq!(cluster.get_running_node(leader_id).unwrap().service.list_successors(), [other_id as u32].into());
         transfer_leadership(&cluster, crashed_id).await;
         cluster.add_values(leader_id, 3).await;
     });
@@ -114,7 +117,9 @@ fn an_election_follows_a_transfer_to_a_crashed_voter() {
 fn an_election_completes_on_disks_slower_than_the_election_timeout() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 5).create(5).await;
-        (0..5).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_secs(6)));
+        (0..5).for_each(|id| {
+            cluster.get_running_node(id).unwrap().process.set_max_blocking_delay(Duration::from_secs(6))
+        });
         cluster.crash_node(cluster.get_leader());
         let applied_index = (0..5).map(|node_id| cluster.get_status(node_id).applied_index).max().unwrap();
         wait_until("a new leader commits", || (0..5).any(|id| cluster.get_status(id).applied_index > applied_index))
@@ -141,7 +146,7 @@ fn concurrent_read_barriers_share_requests() {
 fn oversized_commands_and_invalid_requests_are_refused() {
     run_seeds(1, async |simulation| {
         let cluster = Cluster::new(simulation, 2).create(1).await;
-        let node = cluster.get_node(0).unwrap().consensus;
+        let node = cluster.get_running_node(0).unwrap().service;
         let command = Command::Add { value: 0, padding: vec![0; MAX_COMMAND_BYTES].into() };
         assert!(matches!(node.propose(command).await, Err(ConsensusError::CommandTooLarge { .. })));
         for operation in ["append", "vote", "snapshot", "propose", "unknown"] {

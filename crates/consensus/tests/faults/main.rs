@@ -3,13 +3,13 @@
 //! `CONSENSUS_SEEDS=first..end` replaces the seeds of every test, and `RUST_LOG` prints the nodes' logs.
 
 mod archive;
-mod cluster;
 mod fuzz;
 mod leadership;
 mod membership;
 mod random_faults;
 mod returning_voters;
 mod storage;
+mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

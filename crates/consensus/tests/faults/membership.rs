@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use moefed_consensus::{ConsensusConfig, ConsensusError};
+use moefed_test_cluster::format_host;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Command, get_host, wait_until};
 use crate::run_seeds;
+use crate::workload::{Cluster, Command, wait_until};
 
 async fn try_create_cluster(cluster: &Cluster, node_id: usize, command: Command) -> Result<u64, ConsensusError> {
     Ok(cluster.call_node(node_id, |node| async move { node.create_cluster(command).await }).await.unwrap()?.1)
@@ -25,7 +26,7 @@ fn creation_is_explicit_and_needs_every_seed() {
         assert_eq!(try_create_cluster(&cluster, 0, command_without_voters).await.unwrap(), 0);
         cluster.crash_node(3);
         let error = try_create_cluster(&cluster, 0, build_creation_command(&cluster)).await.unwrap_err();
-        assert!(error.is_retryable() && error.to_string().contains(&get_host(3)), "{error}");
+        assert!(error.is_retryable() && error.to_string().contains(&format_host(3)), "{error}");
         // The creator is not one of the desired voters.
         cluster.start_node(3).await;
         try_create_cluster(&cluster, 3, build_creation_command(&cluster)).await.unwrap();
@@ -54,8 +55,8 @@ fn concurrent_and_interrupted_creations_give_one_cluster() {
         let cluster = Cluster::new(simulation.clone(), 3);
         cluster.start_stopped_nodes().await;
         for node_id in 0..1 + simulation.choose_index(3) {
-            let (node, command) = (cluster.get_node(node_id).unwrap(), build_creation_command(&cluster));
-            node.process.spawn(async move { node.consensus.create_cluster(command).await });
+            let (node, command) = (cluster.get_running_node(node_id).unwrap(), build_creation_command(&cluster));
+            node.process.spawn(async move { node.service.create_cluster(command).await });
         }
         let delay_limit = Duration::from_millis([20, 500][simulation.choose_index(2)]);
         sleep(simulation.choose_duration(delay_limit)).await;
@@ -112,7 +113,11 @@ fn voter_relays_entries_unless_it_is_excluded_or_unreachable() {
         let leader_id = cluster.get_leader();
         let parent_id = usize::from(leader_id == 0);
         let is_relayed = async |excluded_ids: &[u32]| {
-            cluster.get_node(leader_id).unwrap().consensus.set_excluded_parents(excluded_ids.iter().copied().collect());
+            cluster
+                .get_running_node(leader_id)
+                .unwrap()
+                .service
+                .set_excluded_parents(excluded_ids.iter().copied().collect());
             sleep(Duration::from_secs(1)).await;
             cluster.received_bytes.lock().clear();
             cluster.add_values(leader_id, 1).await;
@@ -121,7 +126,7 @@ fn voter_relays_entries_unless_it_is_excluded_or_unreachable() {
         };
         assert!(!is_relayed(&[parent_id as u32]).await);
         assert!(is_relayed(&[]).await);
-        cluster.network.partition_hosts(&get_host(parent_id), &get_host(3));
+        cluster.network.partition_hosts(&format_host(parent_id), &format_host(3));
         assert!(!is_relayed(&[]).await);
         cluster.crash_node(parent_id);
         cluster.add_values(leader_id, 10).await;
@@ -146,7 +151,7 @@ fn learners_relay_entries_and_outlive_their_parent() {
         };
         assert!(add_spaced_values().await < cluster.padding_bytes);
         // Node 4, the second learner, is the parent of node 17.
-        cluster.network.partition_hosts(&get_host(4), &get_host(17));
+        cluster.network.partition_hosts(&format_host(4), &format_host(17));
         assert!(add_spaced_values().await > cluster.padding_bytes);
         cluster.crash_node(4);
         cluster.check_running_nodes().await;

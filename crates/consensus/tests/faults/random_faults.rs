@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use moefed_platform::simulation::{DiskSnapshot, NetworkFaults, Simulation, run_simulation};
+use moefed_test_cluster::format_host;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, get_host, wait_until};
 use crate::run_seeds;
+use crate::workload::{Cluster, wait_until};
 
 const FAULT_COUNT: usize = 40;
 const CLIENT_COUNT: usize = 3;
@@ -53,15 +54,15 @@ impl FaultInjector<'_> {
             voter_ids.insert(cluster.simulation.choose_index(cluster.disks.len()));
         }
         let command = cluster.build_members_command(0..cluster.disks.len(), &voter_ids);
-        if let Some(node) = cluster.get_node(node_id) {
-            node.process.spawn(async move { node.consensus.propose(command).await });
+        if let Some(node) = cluster.get_running_node(node_id) {
+            node.process.spawn(async move { node.service.propose(command).await });
         }
     }
 
     async fn inject_fault(&mut self) {
         let (cluster, simulation) = (self.cluster, &self.cluster.simulation);
         let (node_id, other_id) = (self.choose_node(), self.choose_node());
-        let process = cluster.get_node(node_id).map(|node| node.process);
+        let process = cluster.get_running_node(node_id).map(|node| node.process);
         let fault_index = simulation.choose_index(20);
         tracing::info!(fault_index, node_id, other_id, "injecting a fault");
         match (fault_index, process) {
@@ -72,7 +73,7 @@ impl FaultInjector<'_> {
             (4, Some(process)) => process.pause(),
             (5, Some(process)) => process.set_max_blocking_delay(Duration::from_millis(300)),
             (6, _) => cluster.isolate_node(node_id),
-            (7, _) => cluster.network.block_route(&get_host(node_id), &get_host(other_id)),
+            (7, _) => cluster.network.block_route(&format_host(node_id), &format_host(other_id)),
             (8, _) => cluster.network.set_faults(NetworkFaults {
                 max_delay: Duration::from_millis(30),
                 loss_probability: 0.03,
@@ -92,7 +93,7 @@ impl FaultInjector<'_> {
         let cluster = self.cluster;
         cluster.network.heal_partitions();
         cluster.network.set_faults(NetworkFaults::default());
-        for node in cluster.list_running_nodes().into_iter().filter_map(|node_id| cluster.get_node(node_id)) {
+        for node in cluster.list_running_nodes().into_iter().filter_map(|node_id| cluster.get_running_node(node_id)) {
             node.process.crash_after_steps(None);
             node.process.set_max_blocking_delay(Duration::from_millis(2));
             node.process.resume();

@@ -3,8 +3,8 @@ use std::time::Duration;
 use moefed_platform::simulation::{DiskSnapshot, Simulation};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, wait_until};
 use crate::run_seeds;
+use crate::workload::{Cluster, wait_until};
 
 async fn resume_on_majority(cluster: &Cluster, node_id: usize) -> Result<(), String> {
     let result = cluster.call_node(node_id, |node| async move { node.resume_on_majority().await }).await;
@@ -196,7 +196,7 @@ fn a_voter_counts_toward_resuming_from_the_moment_of_its_promotion() {
         cluster.set_members(&[0, 1, 2, 3], &[0, 1, 3]).await;
         cluster.start_node(3).await;
         let flush_delay = Duration::from_millis([2, 400][simulation.choose_index(2)]);
-        cluster.get_node(3).unwrap().process.set_max_blocking_delay(flush_delay);
+        cluster.get_running_node(3).unwrap().process.set_max_blocking_delay(flush_delay);
         wait_until("node 3 is a voter", || cluster.get_status(1).voters == [0, 1, 3]).await;
         verify_resume_without_node_0(&cluster).await;
     });
@@ -207,7 +207,7 @@ fn every_voter_counts_toward_resuming_from_the_moment_of_the_creation() {
     run_seeds(20, async |simulation| {
         let cluster = Cluster::new(simulation, 3);
         cluster.start_stopped_nodes().await;
-        cluster.get_node(2).unwrap().process.set_max_blocking_delay(Duration::from_millis(400));
+        cluster.get_running_node(2).unwrap().process.set_max_blocking_delay(Duration::from_millis(400));
         let command = cluster.build_members_command(0..3, &[0, 1, 2].into());
         cluster.call_node(0, |node| async move { node.create_cluster(command).await }).await.unwrap().unwrap();
         verify_resume_without_node_0(&cluster).await;
@@ -287,7 +287,7 @@ fn a_node_restored_to_when_it_was_the_only_voter_does_not_lead_alone() {
         cluster.check_running_nodes().await;
         cluster.cut_power(0..if simulation.choose_bool(0.5) { 3 } else { 1 });
         cluster.disks[0].restore_snapshot(&image);
-        for node_id in [1, 2].into_iter().filter(|node_id| cluster.get_node(*node_id).is_none()) {
+        for node_id in [1, 2].into_iter().filter(|node_id| cluster.get_running_node(*node_id).is_none()) {
             cluster.start_node(node_id).await;
         }
         cluster.start_node(0).await;
@@ -301,7 +301,9 @@ fn all_nodes_lose_power_at_any_moment_of_a_voter_change() {
         let cluster = Cluster::new(simulation.clone(), 5).create(3).await;
         let leader_id = cluster.get_leader();
         // The voters flush late, so the learners get ahead of them.
-        (0..3).for_each(|id| cluster.get_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(200)));
+        (0..3).for_each(|id| {
+            cluster.get_running_node(id).unwrap().process.set_max_blocking_delay(Duration::from_millis(200))
+        });
         cluster.set_members(&[0, 1, 2, 3, 4], &[leader_id, 3, 4]).await;
         let load = futures::future::join_all((0..3).map(|_| cluster.add_values(leader_id, 1000)));
         assert!(timeout(simulation.choose_duration(Duration::from_millis(1500)), load).await.is_err());

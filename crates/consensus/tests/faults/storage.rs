@@ -7,8 +7,8 @@ use moefed_platform::simulation::ProcessExit;
 use moefed_record::encode_record;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Command, DIRECTORY, LATER_FORMAT_VALUE, create_archive_value, wait_until};
 use crate::run_seeds;
+use crate::workload::{Cluster, Command, DIRECTORY, LATER_FORMAT_VALUE, create_archive_value, wait_until};
 
 pub fn list_files(cluster: &Cluster, node_id: usize, subdirectory: &str) -> Vec<PathBuf> {
     let directory = Path::new(DIRECTORY).join(subdirectory);
@@ -55,7 +55,7 @@ fn a_node_that_is_sent_a_snapshot_of_a_later_format_stops_and_says_why() {
         cluster.call_node(0, |node| async move { node.propose(command).await }).await.unwrap().unwrap();
         cluster.add_values(0, 200).await;
         cluster.start_node(2).await;
-        let process = cluster.get_node(2).unwrap().process;
+        let process = cluster.get_running_node(2).unwrap().process;
         wait_until("the node to stop", || !process.is_alive()).await;
         let exit = process.wait_for_exit().await;
         assert!(matches!(&exit, ProcessExit::Aborted(reason) if reason.contains("upgrade moefed")), "{exit:?}");
@@ -67,7 +67,7 @@ fn a_single_node_keeps_what_it_acknowledged_through_power_loss_at_any_step() {
     run_seeds(3, async |simulation| {
         let cluster = Cluster::new(simulation, 1).create(1).await;
         for step_count in 0..150 {
-            cluster.get_node(0).unwrap().process.crash_after_steps(Some(step_count));
+            cluster.get_running_node(0).unwrap().process.crash_after_steps(Some(step_count));
             while cluster.try_add_value(0).await {}
             cluster.cut_power([0]);
             cluster.start_node(0).await;
@@ -82,7 +82,7 @@ fn a_single_node_keeps_what_it_acknowledged_through_power_loss_at_any_step() {
 fn the_log_is_not_purged_ahead_of_a_backlog_of_archive_records() {
     run_seeds(3, async |simulation| {
         let cluster = Cluster::new(simulation, 1).create(1).await;
-        cluster.get_node(0).unwrap().process.set_max_blocking_delay(Duration::from_millis(200));
+        cluster.get_running_node(0).unwrap().process.set_max_blocking_delay(Duration::from_millis(200));
         futures::future::join_all((0..500).map(|_| cluster.add_values(0, 6))).await;
         cluster.cut_power([0]);
         cluster.start_node(0).await;
@@ -154,7 +154,7 @@ fn an_fsync_error_stops_the_process() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation.clone(), 3).create(3).await;
         let node_id = simulation.choose_index(3);
-        let process = cluster.get_node(node_id).unwrap().process;
+        let process = cluster.get_running_node(node_id).unwrap().process;
         cluster.disks[node_id].set_next_sync_failing(true);
         cluster.add_values((node_id + 1) % 3, 5).await;
         assert!(matches!(process.get_exit(), Some(ProcessExit::Aborted(reason)) if reason.contains("cannot write")));

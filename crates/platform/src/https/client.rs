@@ -4,7 +4,6 @@
 //! or proxy that offers only HTTP/1.1 gets one connection per concurrent request.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -19,38 +18,13 @@ use hyper::body::{Body, Incoming};
 use hyper::client::conn::{http1, http2};
 use parking_lot::Mutex;
 
-use super::connector::{Connection, Connector};
+use super::connector::{Connector, HttpsOptions, RequestSender};
 use super::request_body::RequestBody;
-use super::{HttpsSetupError, Link, describe_error};
+use super::{HttpsSetupError, describe_error};
 use crate::scheduler::spawn_on_main_thread;
 use crate::{Lane, TransferProgress, Transport, TransportError};
 
 const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
-
-#[derive(Clone, Debug)]
-pub struct HttpsOptions {
-    /// PEM file of the trusted authorities; `None` selects the operating system's.
-    pub ca_file: Option<PathBuf>,
-    /// PEM certificate file and key file that a node presents to its peers.
-    pub client_identity: Option<(PathBuf, PathBuf)>,
-    /// Whether to tunnel through the proxy that `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` select.
-    pub use_proxy_environment: bool,
-    pub link: Option<Arc<Link>>,
-    /// A longer response body fails the request.
-    pub max_response_bytes: usize,
-}
-
-impl Default for HttpsOptions {
-    fn default() -> Self {
-        Self {
-            ca_file: None,
-            client_identity: None,
-            use_proxy_environment: false,
-            link: None,
-            max_response_bytes: 256 << 20,
-        }
-    }
-}
 
 type IdleConnections = Mutex<Vec<http1::SendRequest<RequestBody>>>;
 
@@ -95,8 +69,8 @@ impl HttpsTransport {
         // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
         let task = spawn_on_main_thread(async move {
             Ok(match connector.open_connection(&uri).await? {
-                Connection::Http2(sender) => Session::Http2(sender),
-                Connection::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![sender]))),
+                RequestSender::Http2(sender) => Session::Http2(sender),
+                RequestSender::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![sender]))),
             })
         });
         let attempt = task.map(|result| result.unwrap_or_else(|error| Err(TransportError::Connect(error.to_string()))));
@@ -107,11 +81,11 @@ impl HttpsTransport {
         attempt
     }
 
-    async fn take_http1_connection(&self, idle: &IdleConnections, uri: &Uri) -> Result<Connection, TransportError> {
+    async fn take_http1_connection(&self, idle: &IdleConnections, uri: &Uri) -> Result<RequestSender, TransportError> {
         loop {
             let Some(mut sender) = idle.lock().pop() else { return self.connector.open_connection(uri).await };
             if sender.ready().await.is_ok() {
-                return Ok(Connection::Http1(sender));
+                return Ok(RequestSender::Http1(sender));
             }
         }
     }
@@ -152,15 +126,15 @@ impl Transport for HttpsTransport {
         let progress: Option<TransferProgress> = request.extensions().get().cloned();
         let mut request = request.map(|unsent| RequestBody { unsent, progress: progress.clone() });
         let (connection, idle) = match self.get_session(&uri, authority, lane).await? {
-            Session::Http2(sender) => (Connection::Http2(sender), None),
+            Session::Http2(sender) => (RequestSender::Http2(sender), None),
             // Boxed, because the handshake's state would add 10 KB to the future of every request.
             Session::Http1(idle) => (Box::pin(self.take_http1_connection(&idle, &uri)).await?, Some(idle)),
         };
         match connection {
-            Connection::Http2(mut sender) => {
+            RequestSender::Http2(mut sender) => {
                 self.read_response(sender.send_request(request).await, authority, progress).await
             }
-            Connection::Http1(mut sender) => {
+            RequestSender::Http1(mut sender) => {
                 // HTTP/1.1 carries the authority in a header instead of the request target.
                 let host = HeaderValue::from_str(authority.as_str()).expect("an authority is a valid header value");
                 request.headers_mut().insert(HOST, host);

@@ -3,6 +3,7 @@
 use std::future::Future;
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +25,7 @@ use super::request_body::{PROGRESS_FRAME_BYTES, RequestBody};
 use super::socket::ByteStream;
 use super::tls::{ALPN_HTTP2, ReloadingConfig, SEND_BUFFER_BYTES, load_client_config};
 use super::{
-    HEADER_TABLE_BYTES, HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES,
-    describe_error,
+    HEADER_TABLE_BYTES, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES, describe_error,
 };
 use crate::TransportError;
 use crate::scheduler::MovableExecutor;
@@ -41,7 +41,32 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const SITE_TIMEOUT: Duration = Duration::from_secs(15);
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) enum Connection {
+#[derive(Clone, Debug)]
+pub struct HttpsOptions {
+    /// PEM file of the trusted authorities; `None` selects the operating system's.
+    pub ca_file: Option<PathBuf>,
+    /// PEM certificate file and key file that a node presents to its peers.
+    pub client_identity: Option<(PathBuf, PathBuf)>,
+    /// Whether to tunnel through the proxy that `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` select.
+    pub use_proxy_environment: bool,
+    pub link: Option<Arc<Link>>,
+    /// A longer response body fails the request.
+    pub max_response_bytes: usize,
+}
+
+impl Default for HttpsOptions {
+    fn default() -> Self {
+        Self {
+            ca_file: None,
+            client_identity: None,
+            use_proxy_environment: false,
+            link: None,
+            max_response_bytes: 256 << 20,
+        }
+    }
+}
+
+pub(super) enum RequestSender {
     Http2(http2::SendRequest<RequestBody>),
     Http1(http1::SendRequest<RequestBody>),
 }
@@ -56,7 +81,7 @@ pub(super) struct Connector {
 impl Connector {
     pub fn new(options: &HttpsOptions) -> Result<Self, HttpsSetupError> {
         Ok(Self {
-            tls: load_client_config(options)?,
+            tls: load_client_config(options.ca_file.clone(), options.client_identity.clone())?,
             proxies: options.use_proxy_environment.then(ProxyEnvironment::read_variables).flatten(),
             link: options.link.clone().unwrap_or_else(|| Link::new(LinkShape::default())),
             timeout: if options.client_identity.is_some() { NODE_TIMEOUT } else { SITE_TIMEOUT },
@@ -67,7 +92,7 @@ impl Connector {
         self.proxies.as_ref().map_or(Ok(None), |proxies| proxies.select_proxy(uri))
     }
 
-    pub async fn open_connection(&self, uri: &Uri) -> Result<Connection, TransportError> {
+    pub async fn open_connection(&self, uri: &Uri) -> Result<RequestSender, TransportError> {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = uri.port_u16().unwrap_or(443);
         let address = format!("{host}:{port}");
@@ -100,14 +125,18 @@ impl Connector {
         }
     }
 
-    async fn run_handshakes(&self, name: ServerName<'static>, stream: Box<dyn ByteStream>) -> io::Result<Connection> {
+    async fn run_handshakes(
+        &self,
+        name: ServerName<'static>,
+        stream: Box<dyn ByteStream>,
+    ) -> io::Result<RequestSender> {
         let mut stream = TlsConnector::from(self.tls.get_config()).connect(name, stream).await?;
         let session = stream.get_mut().1;
         session.set_buffer_limit(Some(SEND_BUFFER_BYTES));
         if session.alpn_protocol() != Some(ALPN_HTTP2) {
             let (sender, connection) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
             tokio::spawn(connection);
-            return Ok(Connection::Http1(sender));
+            return Ok(RequestSender::Http1(sender));
         }
         let (sender, connection) = http2::Builder::new(MovableExecutor)
             .timer(TokioTimer::new())
@@ -123,7 +152,7 @@ impl Connector {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(Connection::Http2(sender))
+        Ok(RequestSender::Http2(sender))
     }
 }
 

@@ -39,8 +39,8 @@ pub struct LinkShape {
 #[derive(Debug)]
 pub struct Link {
     shape: LinkShape,
-    uplink: Direction,
-    downlink: Direction,
+    uplink: LinkQueue,
+    downlink: LinkQueue,
     counters: Arc<ByteCounters>,
 }
 
@@ -48,8 +48,8 @@ impl Link {
     pub fn new(shape: LinkShape) -> Arc<Link> {
         Arc::new(Link {
             shape,
-            uplink: Direction::new(shape.uplink_mbps, shape.round_trip / 2),
-            downlink: Direction::new(shape.downlink_mbps, shape.round_trip / 2),
+            uplink: LinkQueue::new(shape.uplink_mbps, shape.round_trip / 2),
+            downlink: LinkQueue::new(shape.downlink_mbps, shape.round_trip / 2),
             counters: Arc::default(),
         })
     }
@@ -95,14 +95,14 @@ impl Link {
 }
 
 #[derive(Debug)]
-struct Direction {
+struct LinkQueue {
     bytes_per_second: f64,
     packet_bytes: usize,
     delay: Duration,
     last_departure: Mutex<Instant>,
 }
 
-impl Direction {
+impl LinkQueue {
     fn new(mbps: Option<f64>, delay: Duration) -> Self {
         // The lower bound keeps serialization times finite.
         let bytes_per_second = mbps.map_or(f64::INFINITY, |mbps| (mbps * 1e6 / 8.0).max(1.0));

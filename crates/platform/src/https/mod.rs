@@ -1,33 +1,31 @@
-//! HTTPS on real sockets: the client transport, the server loop and link shaping.
+//! HTTPS on real sockets: the client transport, link shaping, and the layers that `moefed-https-server` shares.
 //!
-//! The layers of a connection, from the kernel up: [`socket`], optionally [`link`], TLS, then HTTP/2 or HTTP/1.1.
+//! The layers of a connection, from the kernel up: [`socket`], optionally `link`, TLS, then HTTP/2 or HTTP/1.1.
 //! journal/https-transport.md has the measurements behind the buffer and window sizes.
 
 mod client;
 mod connector;
-mod draining_body;
 mod link;
 mod proxy;
 mod request_body;
-mod server;
-mod socket;
-mod tls;
+pub mod socket;
+pub mod tls;
 
 use std::path::PathBuf;
 
-pub use client::{HttpsOptions, HttpsTransport};
+pub use client::HttpsTransport;
+pub use connector::HttpsOptions;
 pub use link::{Link, LinkShape};
-pub use server::{ConnectionInfo, ServerTls, raise_open_file_limit, serve_https};
 
 /// Flow-control window of an HTTP/2 stream: the largest chunk is sent without waiting for a window update.
-const STREAM_WINDOW_BYTES: u32 = 5 << 20;
+pub const STREAM_WINDOW_BYTES: u32 = 5 << 20;
 
 /// Largest HTTP/2 frame on connections whose number is small. The receiver buffers a whole frame per connection.
-const LARGE_FRAME_BYTES: u32 = 256 << 10;
+pub const LARGE_FRAME_BYTES: u32 = 256 << 10;
 
 /// Disables HPACK's dynamic tables. The log index changes with every message, so they fill with values that never recur,
 /// and take about 15 KB on each of a node's connections.
-const HEADER_TABLE_BYTES: u32 = 0;
+pub const HEADER_TABLE_BYTES: u32 = 0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HttpsSetupError {
@@ -40,7 +38,7 @@ pub enum HttpsSetupError {
 }
 
 /// Formats `error` with all its causes, because hyper's own messages omit them.
-fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
+pub fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     let messages: Vec<String> =
         std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
     messages.join(": ")

@@ -14,12 +14,12 @@ use tokio::net::TcpStream;
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 
 #[derive(Debug, Default)]
-pub(super) struct ByteCounters {
+pub struct ByteCounters {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
 }
 
-pub(super) struct Socket {
+pub struct Socket {
     stream: TcpStream,
     counters: Arc<ByteCounters>,
 }

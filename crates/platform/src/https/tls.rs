@@ -9,30 +9,29 @@ use parking_lot::Mutex;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CipherSuite, ClientConfig, RootCertStore};
 
-use super::{HttpsOptions, HttpsSetupError, LARGE_FRAME_BYTES, ServerTls};
+use super::{HttpsSetupError, LARGE_FRAME_BYTES};
 
-pub(super) const ALPN_HTTP2: &[u8] = b"h2";
-const ALPN_HTTP1: &[u8] = b"http/1.1";
+pub const ALPN_HTTP2: &[u8] = b"h2";
+pub const ALPN_HTTP1: &[u8] = b"http/1.1";
 
 /// Limit of a connection's encrypted, unsent data: one frame and its header leave in one system call.
-pub(super) const SEND_BUFFER_BYTES: usize = LARGE_FRAME_BYTES as usize + 1024;
+pub const SEND_BUFFER_BYTES: usize = LARGE_FRAME_BYTES as usize + 1024;
 
 /// Inode, length and change time of each file; `None` for a missing file.
 type FileVersions = Vec<Option<(u64, u64, i64, i64)>>;
 
 /// A configuration that follows its files. While they are invalid, as in the middle of a renewal, the last valid
 /// configuration stays in use.
-pub(super) struct ReloadingConfig<T> {
+pub struct ReloadingConfig<T> {
     paths: Vec<PathBuf>,
     build_config: Box<dyn Fn() -> Result<T, HttpsSetupError> + Send + Sync>,
     current: Mutex<(FileVersions, Arc<T>)>,
 }
 
 impl<T> ReloadingConfig<T> {
-    fn load(
+    pub fn load(
         paths: Vec<PathBuf>,
         build_config: impl Fn() -> Result<T, HttpsSetupError> + Send + Sync + 'static,
     ) -> Result<Self, HttpsSetupError> {
@@ -60,8 +59,10 @@ fn read_file_versions(paths: &[PathBuf]) -> FileVersions {
     paths.iter().map(read_version).collect()
 }
 
-pub(super) fn load_client_config(options: &HttpsOptions) -> Result<ReloadingConfig<ClientConfig>, HttpsSetupError> {
-    let (ca_file, identity) = (options.ca_file.clone(), options.client_identity.clone());
+pub(super) fn load_client_config(
+    ca_file: Option<PathBuf>,
+    identity: Option<(PathBuf, PathBuf)>,
+) -> Result<ReloadingConfig<ClientConfig>, HttpsSetupError> {
     let identity_paths = identity.clone().into_iter().flat_map(<[PathBuf; 2]>::from);
     ReloadingConfig::load(identity_paths.chain(ca_file.clone()).collect(), move || {
         let roots = ca_file.as_deref().map_or_else(load_system_roots, load_roots)?;
@@ -80,34 +81,14 @@ pub(super) fn load_client_config(options: &HttpsOptions) -> Result<ReloadingConf
     })
 }
 
-pub(super) fn load_server_config(tls: ServerTls) -> Result<ReloadingConfig<ServerConfig>, HttpsSetupError> {
-    let paths = [&tls.certificate_file, &tls.key_file].into_iter().chain(&tls.client_ca_file).cloned().collect();
-    ReloadingConfig::load(paths, move || {
-        let verifier = match &tls.client_ca_file {
-            Some(path) => WebPkiClientVerifier::builder_with_provider(load_roots(path)?.into(), build_provider())
-                .build()
-                .map_err(|error| build_file_error(path, error))?,
-            None => WebPkiClientVerifier::no_client_auth(),
-        };
-        let mut config = ServerConfig::builder_with_provider(build_provider())
-            .with_safe_default_protocol_versions()
-            .expect("the provider supports the default protocol versions")
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(load_certificates(&tls.certificate_file)?, load_key(&tls.key_file)?)
-            .map_err(|error| build_file_error(&tls.key_file, error))?;
-        config.alpn_protocols = vec![ALPN_HTTP2.into(), ALPN_HTTP1.into()];
-        Ok(config)
-    })
-}
-
 /// Prefers AES-128-GCM, which has 10 rounds against the 14 of the default AES-256-GCM.
-fn build_provider() -> Arc<CryptoProvider> {
+pub fn build_provider() -> Arc<CryptoProvider> {
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
 
-fn build_file_error(path: &Path, cause: impl Display) -> HttpsSetupError {
+pub fn build_file_error(path: &Path, cause: impl Display) -> HttpsSetupError {
     HttpsSetupError::InvalidFile { path: path.into(), cause: cause.to_string() }
 }
 
@@ -116,7 +97,7 @@ fn read_pem_file(path: &Path) -> Result<Vec<u8>, HttpsSetupError> {
     Ok(contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents).to_vec())
 }
 
-fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, HttpsSetupError> {
+pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, HttpsSetupError> {
     let certificates: Result<Vec<_>, pem::Error> = CertificateDer::pem_slice_iter(&read_pem_file(path)?).collect();
     match certificates {
         Ok(certificates) if certificates.is_empty() => Err(build_file_error(path, "it holds no PEM certificate")),
@@ -124,12 +105,12 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, HttpsS
     }
 }
 
-fn load_key(path: &Path) -> Result<PrivateKeyDer<'static>, HttpsSetupError> {
+pub fn load_key(path: &Path) -> Result<PrivateKeyDer<'static>, HttpsSetupError> {
     PrivateKeyDer::from_pem_slice(&read_pem_file(path)?)
         .map_err(|error| build_file_error(path, format!("it holds no valid PEM private key: {error}")))
 }
 
-fn load_roots(path: &Path) -> Result<RootCertStore, HttpsSetupError> {
+pub fn load_roots(path: &Path) -> Result<RootCertStore, HttpsSetupError> {
     let mut roots = RootCertStore::empty();
     for certificate in load_certificates(path)? {
         roots.add(certificate).map_err(|error| build_file_error(path, error))?;

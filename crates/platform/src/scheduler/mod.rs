@@ -78,7 +78,7 @@ pub(crate) fn spawn_on_main_thread<F: Future<Output: Send> + Send + 'static>(fut
 
 /// Spawns hyper's tasks with [`spawn_movable`].
 #[derive(Clone, Copy)]
-pub(crate) struct MovableExecutor;
+pub struct MovableExecutor;
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for MovableExecutor {
     fn execute(&self, future: F) {

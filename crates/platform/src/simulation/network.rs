@@ -6,8 +6,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use axum::Router;
-use axum::body::Body;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,7 +13,6 @@ use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tower_service::Service;
 
 use super::{SimulatedProcess, Simulation, get_current_process, wait_for_delay};
 use crate::{TransferProgress, Transport, TransportError};
@@ -123,17 +120,6 @@ impl SimulatedNetwork {
         process.spawn(async move {
             let _handler = handler;
             pending::<()>().await;
-        });
-    }
-
-    pub fn serve_router(&self, address: &str, process: &SimulatedProcess, router: Router) {
-        self.serve(address, process, move |request| {
-            let response = router.clone().call(request.map(Body::from));
-            async move {
-                let Ok(response) = response.await;
-                let (head, body) = response.into_parts();
-                Response::from_parts(head, axum::body::to_bytes(body, usize::MAX).await.expect("bodies are buffered"))
-            }
         });
     }
 

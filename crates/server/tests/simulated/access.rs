@@ -4,8 +4,8 @@ use std::path::Path;
 
 use moefed_protocol::admin::{AccountState, AdminAction};
 use moefed_protocol::{ErrorCode, Hash};
+use moefed_test_cluster::{ClusterOptions, run_with_cluster};
 
-use crate::cluster::{ClusterOptions, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error};
 
 /// Each endpoint, as a method and a path pattern, with the tag that names its roles.

@@ -12,9 +12,9 @@ use moefed_protocol::admin::{AccountState, AdminAction};
 use moefed_protocol::backup::Backup;
 use moefed_protocol::{ErrorCode, Hash, RefusalReason, Verdict, Version};
 use moefed_record::{decode_record, encode_record};
+use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, run_with_cluster};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterOptions, TestCluster, create_input, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error};
 
 const BACKUP_PATH: &str = "/backup";
@@ -47,7 +47,7 @@ async fn restore_backup(
     backup: &BackupDirectory,
     version: Option<Version>,
 ) -> moefed_client::Result<Version> {
-    moefed_test_cluster::restore_backup(&cluster.admin, backup, cluster.options.list_node_specs(), version).await
+    cluster.restore_backup(backup, version).await
 }
 
 #[test]

@@ -7,9 +7,9 @@ use moefed_protocol::admin::{AdminAction, Genesis};
 use moefed_protocol::api::{LOG_INDEX_HEADER, SubmissionState};
 use moefed_protocol::limits::MAX_REQUEST_BYTES;
 use moefed_protocol::{ErrorCode, ExpertIndex, Hash, Manifest, Settings, StripeIndex};
+use moefed_test_cluster::{CLUSTER_ID, ClusterOptions, TestCluster, build_request, run_with_cluster};
 
-use crate::cluster::{CLUSTER_ID, ClusterOptions, TestCluster, run_with_cluster};
-use crate::requests::{RawSubmission, assert_error, build_request};
+use crate::requests::{RawSubmission, assert_error};
 
 fn create_streamed_body(frames: Vec<Result<Bytes, std::io::Error>>) -> Body {
     Body::from_stream(futures::stream::iter(frames))
@@ -192,13 +192,14 @@ fn manifest_for_every_expert_is_read_although_it_exceeds_the_limit_of_other_requ
         let mut cluster = TestCluster::start_empty(simulation, options).await;
         let mut layout = cluster.layout.get_spec().clone();
         layout.striping.max_stripe_bytes = 4;
-        (cluster.layout, cluster.options.parameter_count) = (layout.try_into().unwrap(), 1);
+        (cluster.layout, cluster.options.parameter_count) =
+            (moefed_protocol::ModelLayout::try_from(layout).unwrap().into(), 1);
         let moefed_client::ClusterSpec { layout, nodes, accounts, settings } = cluster.create_spec();
         let stripe_hashes = vec![Hash::default(); layout.get_stripe_count()];
         let genesis = Genesis { cluster_id: CLUSTER_ID.into(), layout, stripe_hashes, nodes, accounts, settings };
         let node = cluster.get_node(0);
         node.call("operator", "POST /v1/cluster", serde_json::to_vec(&genesis).unwrap()).await.unwrap();
-        let submission = RawSubmission::new(&cluster, 0, 0, &Vec::from_iter(0..crate::cluster::EXPERT_COUNT));
+        let submission = RawSubmission::new(&cluster, 0, 0, &Vec::from_iter(0..moefed_test_cluster::EXPERT_COUNT));
         assert!(serde_json::to_vec(&submission.manifest).unwrap().len() > MAX_REQUEST_BYTES);
         // The ledger refuses the begin, so the node has read and validated the manifest.
         assert_error(submission.begin(&node).await, ErrorCode::Unavailable, "not imported");

@@ -11,11 +11,11 @@ use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::{ErrorCode, Version};
+use moefed_test_cluster::{ClusterOptions, SITE_COUNT, TestCluster, TestNode, build_request, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, SITE_COUNT, TestCluster, TestNode, run_with_cluster};
 use crate::monitoring::read_metric;
-use crate::requests::{RawSubmission, assert_error, build_request, unwrap_receipt};
+use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 const STRIPE_BYTES: u64 = 1 << 20;
 /// What uploads, and downloads, may use even if the buffer memory is full.

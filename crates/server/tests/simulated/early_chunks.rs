@@ -6,11 +6,11 @@ use bytes::Bytes;
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::{ErrorCode, StripeIndex};
+use moefed_test_cluster::{ClusterOptions, Reply, SITE_COUNT, TestNode, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, SITE_COUNT, TestNode, run_with_cluster};
 use crate::monitoring::read_metric;
-use crate::requests::{RawSubmission, Reply, assert_error, unwrap_receipt};
+use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 /// Longer than the replication of a chunk.
 const REPLICATION_DELAY: Duration = Duration::from_secs(1);

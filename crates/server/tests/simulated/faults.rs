@@ -6,9 +6,9 @@ use std::time::Duration;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{Liveness, SubmissionState};
 use moefed_protocol::{ErrorCode, NodeId, Version};
+use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 /// On nine nodes the gate is on nodes 0 to 2, expert 0 on 3 to 5, and expert 1 on 6 to 8. Nodes 0 to 4 vote.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, Verdict, Version};
+use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{ClusterOptions, TestCluster, create_input, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error};
 
 const ALL_EXPERTS: [u32; 8] = [0, 1, 2, 3, 4, 5, 6, 7];

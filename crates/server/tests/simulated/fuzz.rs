@@ -8,10 +8,10 @@ use moefed_platform::simulation::{Simulation, run_simulation};
 use moefed_protocol::admin::{AccountSpec, AccountState, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::backup::Restore;
 use moefed_protocol::{Hash, Version};
+use moefed_test_cluster::{CLUSTER_ID, ClusterOptions, SITE_COUNT, TestCluster, create_source};
 use serde_json::{Value, json};
 
 use crate::access::{fill_parameters, list_endpoints};
-use crate::cluster::{CLUSTER_ID, ClusterOptions, SITE_COUNT, TestCluster, create_source};
 use crate::requests::RawSubmission;
 
 const ITERATION_COUNT: usize = 1500;
@@ -113,7 +113,7 @@ fn mutated_manifests_and_chunks_are_refused_or_stay_pending() {
                 node.call(&submission.manifest.site, "POST /v1/submissions", body).await
             } else {
                 let encoding = ["raw", "lossless", "bf16", "int8"][simulation.choose_index(4)].parse().unwrap();
-                let deltas = crate::cluster::create_values(1, Default::default(), 256);
+                let deltas = moefed_test_cluster::create_values(1, Default::default(), 256);
                 let mut chunk = moefed_codec::encode_delta(&deltas, Some(&deltas), encoding);
                 mutate_bytes(simulation, &mut chunk);
                 submission.set_chunk(1, chunk.into());

@@ -9,9 +9,9 @@ use moefed_platform::simulation::SimulatedDisk;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::{AdminAction, ReceiptPage};
 use moefed_protocol::{ErrorCode, Version};
+use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use crate::requests::RawSubmission;
 
 const ARCHIVE_PATH: &str = "/data/ledger/archive";
@@ -153,7 +153,7 @@ fn lost_record_is_named_blocks_no_backup_and_is_repaired_from_an_earlier_one() {
         assert_eq!(admin.get_round_record(Version(1)).await.unwrap(), record);
 
         wipe_nodes(&cluster, &[0, 1, 2]).await;
-        moefed_test_cluster::restore_backup(admin, &partial, cluster.options.list_node_specs(), None).await.unwrap();
+        cluster.restore_backup(&partial, None).await.unwrap();
         assert_eq!(admin.get_round_record(Version(1)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
         cluster.run_round().await;
     });

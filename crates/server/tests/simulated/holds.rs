@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_protocol::{Hash, Version};
+use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::{sleep, timeout};
-
-use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
 
 const LINK_BYTES_PER_SECOND: f64 = 20e3;
 /// A download of the whole model takes about 12 s.

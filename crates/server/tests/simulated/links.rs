@@ -2,15 +2,10 @@
 
 use std::time::Duration;
 
+use moefed_test_cluster::{ClusterOptions, TestCluster, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{ClusterOptions, TestCluster, run_with_cluster};
-
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
-
-fn format_host(index: u32) -> String {
-    format!("node-{index}")
-}
 
 /// Checks that a round is published within `PROGRESS_TIMEOUT`, and that its leader then stays. Returns that leader.
 async fn verify_progress(cluster: &TestCluster) -> u32 {

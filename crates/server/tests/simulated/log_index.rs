@@ -2,9 +2,9 @@
 
 use axum::body::Body;
 use moefed_protocol::api::LOG_INDEX_HEADER;
+use moefed_test_cluster::{ClusterOptions, TestNode, build_request, run_with_cluster};
 
-use crate::cluster::{ClusterOptions, TestNode, run_with_cluster};
-use crate::requests::{RawSubmission, build_request};
+use crate::requests::RawSubmission;
 
 /// Returns the response's status and log index.
 async fn send_with_index(node: &TestNode, endpoint: &str, body: impl Into<Body>, log_index: u64) -> (u16, u64) {

@@ -6,7 +6,6 @@ mod access;
 mod backup;
 mod bad_input;
 mod buffer_memory;
-mod cluster;
 mod early_chunks;
 mod faults;
 mod full_disks;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use moefed_protocol::admin::{ActionRequest, AdminAction};
 use moefed_protocol::api::RoundInfo;
 use moefed_protocol::status::ClusterStatus;
+use moefed_test_cluster::{ClusterOptions, TestCluster, parse_node_index, run_with_cluster};
 
-use crate::cluster::{ClusterOptions, TestCluster, parse_node_index, run_with_cluster};
 use crate::requests::RawSubmission;
 
 /// Runs rounds from before `change` starts until one has begun after it ended.

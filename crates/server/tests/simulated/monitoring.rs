@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use moefed_platform::FileSystem;
 use moefed_platform::process::get_unix_millis;
+use moefed_test_cluster::{ClusterOptions, TestNode, run_with_cluster};
 
-use crate::cluster::{ClusterOptions, TestNode, run_with_cluster};
 use crate::requests::RawSubmission;
 
 const DAY: Duration = Duration::from_secs(86_400);

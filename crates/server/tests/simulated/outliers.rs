@@ -1,8 +1,8 @@
 //! The measurement of submissions by their replicas, and the report of an outlier.
 
 use moefed_protocol::{OutlierMeasure, Verdict, Version};
+use moefed_test_cluster::{ClusterOptions, run_with_cluster};
 
-use crate::cluster::{ClusterOptions, run_with_cluster};
 use crate::monitoring::read_metric;
 use crate::requests::{RawSubmission, unwrap_receipt};
 

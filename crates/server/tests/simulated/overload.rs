@@ -9,11 +9,11 @@ use futures::{StreamExt, stream};
 use moefed_platform::process::spawn;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::{ErrorCode, Verdict, Version};
+use moefed_test_cluster::{ClusterOptions, SITE_COUNT, build_request, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, SITE_COUNT, run_with_cluster};
 use crate::monitoring::read_metric;
-use crate::requests::{RawSubmission, assert_error, build_request};
+use crate::requests::{RawSubmission, assert_error};
 
 const BUDGET_BYTES: u64 = 8 << 20;
 

@@ -9,10 +9,9 @@ use moefed_platform::FileSystem;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, NodeId, Settings, Version};
 use moefed_server::Node;
-use moefed_test_cluster::build_node_config;
+use moefed_test_cluster::{ClusterOptions, build_node_config, run_with_cluster};
 use serde_json::{Value, json};
 
-use crate::cluster::{ClusterOptions, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error};
 
 /// Changes `retained_rounds` from 2 to 3 and corrects the checksum, as if the node had misapplied an entry.

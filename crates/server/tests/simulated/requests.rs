@@ -1,45 +1,9 @@
 //! Single requests to one node's API, without the client's checks and retries.
 
-use axum::body::Body;
 use bytes::Bytes;
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::*;
-use serde::de::DeserializeOwned;
-use tower_service::Service;
-
-use crate::cluster::{CLUSTER_ID, TestCluster, TestNode, create_values};
-
-pub type Reply<T = Bytes> = Result<T, ApiError>;
-
-impl TestNode {
-    pub async fn send_request(&self, request: http::Request<Body>) -> http::Response<Body> {
-        let Ok(response) = self.process.run(self.router.clone().call(request)).await.expect("the node is running");
-        response
-    }
-
-    /// `endpoint` is a method and a path. An empty `token` is omitted. Every error must be an [`ApiError`].
-    pub async fn call(&self, token: &str, endpoint: &str, body: impl Into<Body>) -> Reply {
-        let (head, body) = self.send_request(build_request(token, endpoint, body.into())).await.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-        if head.status.is_success() {
-            return Ok(body);
-        }
-        let error: ApiError = serde_json::from_slice(&body).unwrap_or_else(|_| panic!("{endpoint}: {head:?} {body:?}"));
-        assert_eq!(head.status, error.code.get_http_status());
-        Err(error)
-    }
-
-    pub async fn call_json<T: DeserializeOwned>(&self, token: &str, endpoint: &str, body: impl Into<Body>) -> Reply<T> {
-        Ok(serde_json::from_slice(&self.call(token, endpoint, body).await?).unwrap())
-    }
-}
-
-pub fn build_request(token: &str, endpoint: &str, body: Body) -> http::Request<Body> {
-    let (method, path) = endpoint.split_once(' ').unwrap();
-    let builder = http::Request::builder().method(method).uri(path);
-    let builder = if token.is_empty() { builder } else { builder.header("authorization", format!("Bearer {token}")) };
-    builder.body(body).unwrap()
-}
+use moefed_test_cluster::{CLUSTER_ID, Reply, TestCluster, TestNode, create_values};
 
 #[track_caller]
 pub fn assert_error<T: std::fmt::Debug>(reply: Reply<T>, code: ErrorCode, expected_text: &str) {

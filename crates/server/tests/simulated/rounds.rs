@@ -5,9 +5,9 @@ use std::time::Duration;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{RoundInfo, SubmissionState, VersionManifest};
 use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
+use moefed_test_cluster::{ClusterOptions, run_with_cluster};
 use tokio::time::sleep;
 
-use crate::cluster::{ClusterOptions, run_with_cluster};
 use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 #[test]

@@ -15,12 +15,12 @@ pub use event::*;
 pub use file::HistoryWriter;
 
 use crate::synthetic::build_layout;
-use crate::workload::SubmissionPlan;
+use crate::workload::WorkloadSubmission;
 
 /// A submission of the workload, with what its site recorded about it.
 #[derive(Debug)]
 pub struct SubmissionHistory {
-    pub plan: SubmissionPlan,
+    pub plan: WorkloadSubmission,
     pub events: Vec<SiteEvent>,
 }
 

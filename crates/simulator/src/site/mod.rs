@@ -21,7 +21,7 @@ pub(crate) use supervisor::SiteGroup;
 pub use supervisor::SiteOptions;
 
 use crate::history::{Event, SiteEvent, SubmissionKey};
-use crate::workload::{SiteLink, SubmissionPlan};
+use crate::workload::{SiteLink, WorkloadSubmission};
 
 #[derive(Serialize, Deserialize)]
 struct SitePlan {
@@ -32,7 +32,7 @@ struct SitePlan {
     encoding: Encoding,
     timeout: Duration,
     /// The remaining submissions, each with its round.
-    submissions: Vec<(Version, SubmissionPlan)>,
+    submissions: Vec<(Version, WorkloadSubmission)>,
     /// The first submission is already in the spool, because the previous process crashed during its upload.
     is_resuming: bool,
 }

@@ -17,7 +17,7 @@ use super::transport::{Exchange, PendingCrash, RecordingTransport};
 use super::{SitePlan, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
 use crate::synthetic::SyntheticGenerator;
-use crate::workload::SubmissionPlan;
+use crate::workload::WorkloadSubmission;
 
 /// Bounds the threads of a site, so that hundreds of sites fit one machine.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -126,7 +126,7 @@ impl<'a> SimulatedSite<'a> {
         Ok(self.create_decision(receipt.context("the spool holds no submission to resume")?, started_at, started_at))
     }
 
-    async fn run_round(&self, key: SubmissionKey, submission: &SubmissionPlan) -> anyhow::Result<Decision> {
+    async fn run_round(&self, key: SubmissionKey, submission: &WorkloadSubmission) -> anyhow::Result<Decision> {
         let mut sync = self.sync_weights(key.round, submission).await?;
         let training_started_at = Instant::now();
         let base_version = sync.version;
@@ -152,7 +152,7 @@ impl<'a> SimulatedSite<'a> {
     }
 
     /// Leaves `weights_digest` and `generation_seconds` unset.
-    async fn sync_weights(&self, round: Version, submission: &SubmissionPlan) -> anyhow::Result<SyncRecord> {
+    async fn sync_weights(&self, round: Version, submission: &WorkloadSubmission) -> anyhow::Result<SyncRecord> {
         let min_version = Version(round.0 - 1);
         *self.observer.version_seen_at.lock() = (min_version, None);
         let requested_at = get_unix_seconds();
@@ -192,7 +192,7 @@ impl<'a> SimulatedSite<'a> {
     async fn submit_deltas(
         &self,
         key: SubmissionKey,
-        submission: &SubmissionPlan,
+        submission: &WorkloadSubmission,
         input: SubmissionInput,
         delta_bytes: u64,
     ) -> anyhow::Result<Decision> {

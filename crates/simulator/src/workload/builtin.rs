@@ -8,7 +8,8 @@ use moefed_protocol::{ExpertIndex, TokenCounts};
 
 use super::validation::{MAX_SITE_COUNT, check_range, validate_model};
 use super::{
-    Crash, Fault, FaultAction, FaultTarget, ModelShape, RoundPlan, SiteLink, SubmissionPlan, WORKLOAD_FORMAT, Workload,
+    Crash, Fault, FaultAction, FaultTarget, ModelShape, SiteLink, WORKLOAD_FORMAT, Workload, WorkloadRound,
+    WorkloadSubmission,
 };
 use crate::random::RandomStream;
 
@@ -151,7 +152,7 @@ impl Generator {
         })
     }
 
-    fn generate_round(&mut self, workload: BuiltinWorkload, round_index: usize) -> RoundPlan {
+    fn generate_round(&mut self, workload: BuiltinWorkload, round_index: usize) -> WorkloadRound {
         let submissions = (0..self.sites.len()).map(|site| {
             let experts = match workload {
                 BuiltinWorkload::HotExperts => self.select_hot_experts(site, round_index),
@@ -159,7 +160,7 @@ impl Generator {
             };
             self.create_submission(site, &experts)
         });
-        let mut round = RoundPlan { submissions: submissions.collect(), faults: Vec::new() };
+        let mut round = WorkloadRound { submissions: submissions.collect(), faults: Vec::new() };
         match workload {
             BuiltinWorkload::Meridale | BuiltinWorkload::HotExperts => {}
             BuiltinWorkload::DeadlineBurst => self.align_with_deadline(&mut round),
@@ -198,7 +199,7 @@ impl Generator {
     }
 
     /// Trains for a random part of the time that uncompressed transfers leave, less a twentieth of the round.
-    fn create_submission(&mut self, site: usize, experts: &[ExpertIndex]) -> SubmissionPlan {
+    fn create_submission(&mut self, site: usize, experts: &[ExpertIndex]) -> WorkloadSubmission {
         let size = self.sites[site].size;
         let tokens = experts.iter().enumerate().map(|(index, expert)| {
             let count = size * (0.5 + self.random.draw_fraction()) / (4 * (index + 1)) as f64;
@@ -208,11 +209,11 @@ impl Generator {
         let bytes = self.model.get_submission_bytes(experts.len());
         let slack_seconds = 0.95 * self.round_seconds - HOSPITAL_LINK.get_transfer_seconds(bytes, bytes) - 0.5;
         let train_seconds = Some(self.random.draw_seconds(0.0..slack_seconds.max(0.0)));
-        SubmissionPlan { site, train_seconds, tokens, ..SubmissionPlan::default() }
+        WorkloadSubmission { site, train_seconds, tokens, ..WorkloadSubmission::default() }
     }
 
     /// Ends 95% of the uploads within twice the on-time margin before the close, and the rest just after it.
-    fn align_with_deadline(&mut self, round: &mut RoundPlan) {
+    fn align_with_deadline(&mut self, round: &mut WorkloadRound) {
         let margin = self.model.get_on_time_margin_seconds();
         for submission in &mut round.submissions {
             let range = if submission.site % 20 == 19 { -margin..0.0 } else { margin..2.0 * margin };
@@ -222,13 +223,13 @@ impl Generator {
     }
 
     /// Rounds 1, 4, ... have site faults only. The next loses a shard leader, and the one after it the ledger leader.
-    fn add_scripted_faults(&mut self, round: &mut RoundPlan, round_index: usize) {
+    fn add_scripted_faults(&mut self, round: &mut WorkloadRound, round_index: usize) {
         let restart_seconds = self.round_seconds / 22.5;
         for (index, submission) in round.submissions.iter_mut().enumerate() {
             submission.drop_ack = (index + round_index) % 20 == 1;
         }
         // The sites whose expert counts are nearest to 30 crash after three fifths of their deltas.
-        let mut candidates: Vec<&mut SubmissionPlan> = round.submissions.iter_mut().collect();
+        let mut candidates: Vec<&mut WorkloadSubmission> = round.submissions.iter_mut().collect();
         candidates.sort_by_key(|submission| submission.tokens.0.len().abs_diff(30));
         for (index, submission) in candidates.into_iter().take(self.sites.len().div_ceil(40).max(2)).enumerate() {
             let after_deltas = submission.tokens.0.len() as u32 * 3 / 5;
@@ -249,7 +250,7 @@ impl Generator {
         });
     }
 
-    fn add_random_faults(&mut self, round: &mut RoundPlan) {
+    fn add_random_faults(&mut self, round: &mut WorkloadRound) {
         use FaultAction::{Isolate, Kill, Pause, Rollback, Wipe};
 
         let random = &mut self.random;

@@ -32,7 +32,7 @@ pub struct Workload {
     pub model: ModelShape,
     pub round_seconds: f64,
     pub sites: Vec<SiteLink>,
-    pub rounds: Vec<RoundPlan>,
+    pub rounds: Vec<WorkloadRound>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,15 +54,15 @@ pub struct SiteLink {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct RoundPlan {
-    pub submissions: Vec<SubmissionPlan>,
+pub struct WorkloadRound {
+    pub submissions: Vec<WorkloadSubmission>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SubmissionPlan {
+pub struct WorkloadSubmission {
     pub site: usize,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub train_seconds: Option<f64>,
@@ -229,11 +229,11 @@ impl Workload {
         Duration::from_secs_f64(delays.fold(0.0, f64::max))
     }
 
-    pub fn iterate_rounds(&self) -> impl Iterator<Item = (Version, &RoundPlan)> {
+    pub fn iterate_rounds(&self) -> impl Iterator<Item = (Version, &WorkloadRound)> {
         (1..).map(Version).zip(&self.rounds)
     }
 
-    pub fn iterate_submissions(&self) -> impl Iterator<Item = (Version, &SubmissionPlan)> {
+    pub fn iterate_submissions(&self) -> impl Iterator<Item = (Version, &WorkloadSubmission)> {
         self.iterate_rounds().flat_map(|(round, plan)| plan.submissions.iter().map(move |entry| (round, entry)))
     }
 

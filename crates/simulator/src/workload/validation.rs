@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, ensure};
 use moefed_protocol::ModelLayout;
 
-use super::{Fault, FaultTarget, ModelShape, RoundPlan, SiteLink, SubmissionPlan, WORKLOAD_FORMAT, Workload};
+use super::{Fault, FaultTarget, ModelShape, SiteLink, WORKLOAD_FORMAT, Workload, WorkloadRound, WorkloadSubmission};
 use crate::synthetic::build_layout;
 
 pub(super) const MAX_SITE_COUNT: usize = 100_000;
@@ -50,7 +50,7 @@ impl Workload {
         Ok(())
     }
 
-    fn validate_round(&self, round: &RoundPlan, layout: &ModelLayout) -> anyhow::Result<()> {
+    fn validate_round(&self, round: &WorkloadRound, layout: &ModelLayout) -> anyhow::Result<()> {
         ensure!(!round.submissions.is_empty(), "submissions is empty, and an empty round never closes");
         let mut sites = BTreeSet::new();
         for (index, submission) in round.submissions.iter().enumerate() {
@@ -63,7 +63,7 @@ impl Workload {
         Ok(())
     }
 
-    fn validate_submission(&self, submission: &SubmissionPlan, layout: &ModelLayout) -> anyhow::Result<()> {
+    fn validate_submission(&self, submission: &WorkloadSubmission, layout: &ModelLayout) -> anyhow::Result<()> {
         check_range("site", submission.site, 0..=self.sites.len() - 1)?;
         submission.tokens.validate(layout, u32::MAX)?;
         ensure!(

@@ -15,7 +15,7 @@ const EXAMPLE: &str = r#"{"format": 1, "name": "example", "seed": 7,
                        "drop_ack": true}],
       "faults": [{"after_acks": 250, "action": "kill", "target": "shard_leader:3", "duration_seconds": 5}]}]}"#;
 
-fn count_users(round: &RoundPlan) -> BTreeMap<ExpertIndex, usize> {
+fn count_users(round: &WorkloadRound) -> BTreeMap<ExpertIndex, usize> {
     let mut counts = BTreeMap::new();
     for expert in round.submissions.iter().flat_map(|submission| submission.tokens.iterate_experts()) {
         *counts.entry(expert).or_default() += 1;

@@ -16,8 +16,8 @@ use moefed_protocol::{ErrorCode, Hash, StripeIndex, Version};
 use moefed_record::{decode_message, encode_record};
 
 use super::{
-    ARCHIVE_FILE, BACKUP_FORMAT, BackupDirectory, BackupFile, BackupIndex, CONCURRENT_PAGE_COUNT, Extent, INDEX_FILE,
-    format_weights_name, list_pages, list_stripe_extents,
+    ARCHIVE_FILE, BACKUP_FORMAT, BackupDirectory, BackupFile, BackupIndex, CONCURRENT_PAGE_COUNT, FileRange,
+    INDEX_FILE, format_weights_name, list_pages, list_stripe_file_ranges,
 };
 use crate::connection::Request;
 use crate::{Admin, ClientError, Result};
@@ -39,7 +39,7 @@ struct ArchiveWriter<'a> {
     file: BackupFile,
     end_offset: AtomicU64,
     /// The records that the file holds already, by key.
-    known_records: BTreeMap<&'a str, Extent>,
+    known_records: BTreeMap<&'a str, FileRange>,
     _file_lock: Option<Box<dyn Send + Sync>>,
 }
 
@@ -64,10 +64,10 @@ impl BackupDirectory {
         let (records, pages) = (&previous.index.records, list_pages(&previous.index.records));
         let first_page = generate_random_u64() as usize % pages.len().max(1);
         for index in first_page..first_page + pages.len().min(VERIFIED_PAGE_COUNT) {
-            file.load_extents(&records[pages[index % pages.len()].clone()]).await?;
+            file.load_file_ranges(&records[pages[index % pages.len()].clone()]).await?;
         }
         // The last record reveals a truncation.
-        file.load_extents(records.iter().copied().max_by_key(|extent| extent.offset).as_slice()).await?;
+        file.load_file_ranges(records.iter().copied().max_by_key(|file_range| file_range.offset).as_slice()).await?;
         let end_offset = AtomicU64::new(file.access_file(|file| file.get_length()).await?);
         self.link_file(&file.path, PARTIAL_ARCHIVE_FILE).await?;
         let known_records = previous.index.iterate_records().collect();
@@ -101,17 +101,17 @@ impl BackupDirectory {
 }
 
 impl ArchiveWriter<'_> {
-    async fn append_values(&self, values: Vec<Bytes>) -> Result<Vec<Extent>> {
+    async fn append_values(&self, values: Vec<Bytes>) -> Result<Vec<FileRange>> {
         let total_bytes = values.iter().map(|value| value.len() as u64).sum();
         let mut end_offset = self.end_offset.fetch_add(total_bytes, Ordering::Relaxed);
         let write = self.file.access_file(move |file| {
             file.write_all_at(&values.concat(), end_offset)?;
-            let extents = values.iter().map(|value| {
-                let extent = Extent { offset: end_offset, length: value.len(), hash: Hash::compute(value) };
+            let file_ranges = values.iter().map(|value| {
+                let file_range = FileRange { offset: end_offset, length: value.len(), hash: Hash::compute(value) };
                 end_offset += value.len() as u64;
-                extent
+                file_range
             });
-            Ok(extents.collect())
+            Ok(file_ranges.collect())
         });
         write.await
     }
@@ -180,34 +180,37 @@ impl Admin {
     /// Returns the size of the file.
     async fn save_weights(&self, backup: &BackupDirectory, version: Version, hashes: &[Hash]) -> Result<u64> {
         let file = backup.open_file(&format_weights_name(version), OpenMode::Create).await?;
-        let (extents, output) = (list_stripe_extents(&backup.index.ledger.layout, hashes), file.clone());
+        let (file_ranges, output) = (list_stripe_file_ranges(&backup.index.ledger.layout, hashes), file.clone());
         let write_stripe = move |stripe: StripeIndex, weights: &[f32]| {
-            let result = output.file.write_all_at(bytemuck::cast_slice(weights), extents[stripe.to_usize()].offset);
+            let result = output.file.write_all_at(bytemuck::cast_slice(weights), file_ranges[stripe.to_usize()].offset);
             result.map_err(|error| format!("cannot write {}: {error}", output.path.display()))
         };
         self.export_model(version, Arc::new(write_stripe)).await?;
         file.access_file(|file| file.sync().and_then(|()| file.get_length())).await
     }
 
-    /// Returns one extent for each of `keys`.
-    async fn save_records(&self, archive: &ArchiveWriter<'_>, keys: &[String]) -> Result<Vec<Extent>> {
-        let mut extents = Vec::new();
-        while let remaining_keys @ [_, ..] = &keys[extents.len()..] {
+    /// Returns one range for each of `keys`.
+    async fn save_records(&self, archive: &ArchiveWriter<'_>, keys: &[String]) -> Result<Vec<FileRange>> {
+        let mut file_ranges = Vec::new();
+        while let remaining_keys @ [_, ..] = &keys[file_ranges.len()..] {
             let page = self.download_page(archive, remaining_keys).await?;
             let mut appended = archive.append_values(page.iter().flatten().cloned().collect()).await?.into_iter();
             for (key, value) in remaining_keys.iter().zip(page) {
-                let extent = if value.is_some() { appended.next() } else { archive.known_records.get(&**key).copied() };
-                extents.push(extent.ok_or_else(|| ClientError::InvalidResponse(format!("record {key} has no value")))?);
+                let file_range =
+                    if value.is_some() { appended.next() } else { archive.known_records.get(&**key).copied() };
+                file_ranges.push(
+                    file_range.ok_or_else(|| ClientError::InvalidResponse(format!("record {key} has no value")))?,
+                );
             }
         }
-        Ok(extents)
+        Ok(file_ranges)
     }
 
     /// Returns the values of a nonempty prefix of `keys`, with `None` for one that `archive` holds already.
     async fn download_page(&self, archive: &ArchiveWriter<'_>, keys: &[String]) -> Result<Vec<Option<Bytes>>> {
         let build_query = |key: &String| RecordQuery {
             key: key.clone(),
-            known_hash: archive.known_records.get(&**key).map(|extent| extent.hash),
+            known_hash: archive.known_records.get(&**key).map(|file_range| file_range.hash),
         };
         let request = Request::post_json("/v1/archive".into(), &Vec::from_iter(keys.iter().map(build_query)));
         let connection = self.get_operator()?;

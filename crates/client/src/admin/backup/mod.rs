@@ -41,12 +41,12 @@ const CONCURRENT_PAGE_COUNT: usize = 8;
 struct BackupIndex {
     ledger: Backup,
     /// One for each of the ledger's `archive_keys`.
-    records: Vec<Extent>,
+    records: Vec<FileRange>,
 }
 
 /// A range of a file, with the hash of its bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Extent {
+struct FileRange {
     offset: u64,
     length: usize,
     hash: Hash,
@@ -69,22 +69,22 @@ fn format_weights_name(version: Version) -> String {
     format!("version-{version}")
 }
 
-fn list_stripe_extents(layout: &ModelLayout, hashes: &[Hash]) -> Vec<Extent> {
+fn list_stripe_file_ranges(layout: &ModelLayout, hashes: &[Hash]) -> Vec<FileRange> {
     let mut end = 0;
-    let extents = layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| {
+    let file_ranges = layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| {
         let (offset, length) = (end, layout.get_stripe(stripe).get_f32_bytes());
         end += length as u64;
-        Extent { offset, length, hash: *hash }
+        FileRange { offset, length, hash: *hash }
     });
-    extents.collect()
+    file_ranges.collect()
 }
 
-/// Splits the indexes of `extents` into ranges of about [`PAGE_BYTES`].
-fn list_pages(extents: &[Extent]) -> Vec<Range<usize>> {
+/// Splits the indexes of `file_ranges` into ranges of about [`PAGE_BYTES`].
+fn list_pages(file_ranges: &[FileRange]) -> Vec<Range<usize>> {
     let (mut pages, mut start, mut page_bytes) = (Vec::new(), 0, 0);
-    for (index, extent) in extents.iter().enumerate() {
-        page_bytes = extent.length.saturating_add(page_bytes);
-        if page_bytes >= PAGE_BYTES || index + 1 == extents.len() {
+    for (index, file_range) in file_ranges.iter().enumerate() {
+        page_bytes = file_range.length.saturating_add(page_bytes);
+        if page_bytes >= PAGE_BYTES || index + 1 == file_ranges.len() {
             pages.push(start..index + 1);
             (start, page_bytes) = (index + 1, 0);
         }
@@ -92,14 +92,14 @@ fn list_pages(extents: &[Extent]) -> Vec<Range<usize>> {
     pages
 }
 
-impl Extent {
+impl FileRange {
     fn is_lost_record(&self) -> bool {
         self.length == LOST_RECORD.len() && self.hash == Hash::compute(LOST_RECORD)
     }
 }
 
 impl BackupIndex {
-    fn iterate_records(&self) -> impl Iterator<Item = (&str, Extent)> {
+    fn iterate_records(&self) -> impl Iterator<Item = (&str, FileRange)> {
         self.ledger.archive_keys.iter().map(String::as_str).zip(self.records.iter().copied())
     }
 
@@ -111,19 +111,19 @@ impl BackupIndex {
 }
 
 impl BackupFile {
-    fn read_extent(&self, extent: Extent) -> Result<Bytes> {
+    fn read_file_range(&self, file_range: FileRange) -> Result<Bytes> {
         let file_bytes = self.file.get_length().map_err(ClientError::wrap_io(&self.path))?;
-        let expected_bytes = extent.offset.saturating_add(extent.length as u64);
+        let expected_bytes = file_range.offset.saturating_add(file_range.length as u64);
         if file_bytes < expected_bytes {
             let path = self.path.display();
             return Err(ClientError::InvalidInput(format!(
                 "{path} is truncated: it has {file_bytes} bytes, expected at least {expected_bytes}"
             )));
         }
-        let mut data = vec![0; extent.length];
-        self.file.read_exact_at(&mut data, extent.offset).map_err(ClientError::wrap_io(&self.path))?;
-        if Hash::compute(&data) != extent.hash {
-            let (path, Extent { offset, length, .. }) = (self.path.display(), extent);
+        let mut data = vec![0; file_range.length];
+        self.file.read_exact_at(&mut data, file_range.offset).map_err(ClientError::wrap_io(&self.path))?;
+        if Hash::compute(&data) != file_range.hash {
+            let (path, FileRange { offset, length, .. }) = (self.path.display(), file_range);
             return Err(ClientError::InvalidInput(format!(
                 "{path} is damaged within {length} bytes from offset {offset}"
             )));
@@ -131,13 +131,13 @@ impl BackupFile {
         Ok(data.into())
     }
 
-    async fn load_extent(&self, extent: Extent) -> Result<Bytes> {
-        Ok(self.load_extents(&[extent]).await?.remove(0))
+    async fn load_file_range(&self, file_range: FileRange) -> Result<Bytes> {
+        Ok(self.load_file_ranges(&[file_range]).await?.remove(0))
     }
 
-    async fn load_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let (file, extents) = (self.clone(), extents.to_vec());
-        run_blocking(move || extents.into_iter().map(|extent| file.read_extent(extent)).collect()).await
+    async fn load_file_ranges(&self, file_ranges: &[FileRange]) -> Result<Vec<Bytes>> {
+        let (file, file_ranges) = (self.clone(), file_ranges.to_vec());
+        run_blocking(move || file_ranges.into_iter().map(|file_range| file.read_file_range(file_range)).collect()).await
     }
 
     async fn access_file<T: Send + 'static>(
@@ -183,7 +183,7 @@ impl BackupDirectory {
     pub async fn verify_contents(&self) -> Result<()> {
         let archive = self.open_file(ARCHIVE_FILE, OpenMode::Existing).await?;
         for page in list_pages(&self.index.records) {
-            archive.load_extents(&self.index.records[page]).await?;
+            archive.load_file_ranges(&self.index.records[page]).await?;
         }
         for (version, hashes) in &self.index.ledger.stripe_hashes {
             self.verify_weights(*version, hashes).await?;
@@ -194,22 +194,25 @@ impl BackupDirectory {
     async fn verify_weights(&self, version: Version, hashes: &[Hash]) -> Result<()> {
         let (layout, file) =
             (&self.index.ledger.layout, &self.open_file(&format_weights_name(version), OpenMode::Existing).await?);
-        let extents = &list_stripe_extents(layout, hashes);
-        let verify = |stripe: StripeIndex| async move { file.load_extent(extents[stripe.to_usize()]).await.map(drop) };
+        let file_ranges = &list_stripe_file_ranges(layout, hashes);
+        let verify =
+            |stripe: StripeIndex| async move { file.load_file_range(file_ranges[stripe.to_usize()]).await.map(drop) };
         map_stripes(layout, layout.iterate_stripes().collect(), verify).await.map(drop)
     }
 
     /// Returns the keys of the records that the cluster had lost when the backup was taken.
     pub fn list_lost_records(&self) -> Vec<&str> {
-        self.index.iterate_records().filter(|(_, extent)| extent.is_lost_record()).map(|(key, _)| key).collect()
+        self.index.iterate_records().filter(|(_, file_range)| file_range.is_lost_record()).map(|(key, _)| key).collect()
     }
 
     /// Returns the operators' actions, oldest first.
     pub async fn read_actions(&self) -> Result<Vec<ActionRecord>> {
         let (archive, mut actions) = (self.open_file(ARCHIVE_FILE, OpenMode::Existing).await?, Vec::new());
         let records = self.index.ledger.archive_keys.iter().zip(&self.index.records);
-        for (key, extent) in records.filter(|(key, extent)| key.starts_with("action-") && !extent.is_lost_record()) {
-            let action = decode_record(BACKUP_FORMAT, &archive.load_extent(*extent).await?);
+        for (key, file_range) in
+            records.filter(|(key, file_range)| key.starts_with("action-") && !file_range.is_lost_record())
+        {
+            let action = decode_record(BACKUP_FORMAT, &archive.load_file_range(*file_range).await?);
             actions.push(action.map_err(|error| ClientError::InvalidInput(format!("record {key}: {error}")))?);
         }
         Ok(actions)
@@ -217,9 +220,9 @@ impl BackupDirectory {
 
     async fn open_weights(&self, version: Version, hashes: &[Hash]) -> Result<Arc<dyn StripeSource>> {
         let file = self.open_file(&format_weights_name(version), OpenMode::Existing).await?;
-        let extents = list_stripe_extents(&self.index.ledger.layout, hashes);
+        let file_ranges = list_stripe_file_ranges(&self.index.ledger.layout, hashes);
         Ok(Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
-            let data = file.read_extent(extents[stripe.to_usize()]).map_err(|error| error.to_string())?;
+            let data = file.read_file_range(file_ranges[stripe.to_usize()]).map_err(|error| error.to_string())?;
             bytemuck::cast_slice_mut(output).copy_from_slice(&data);
             Ok(())
         }))

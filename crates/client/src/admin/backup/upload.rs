@@ -18,7 +18,7 @@ impl Admin {
         let (connection, BackupIndex { ledger, records }) = (self.get_operator()?, &backup.index);
         let archive = &backup.open_file(ARCHIVE_FILE, OpenMode::Existing).await?;
         let import_page = |page: Range<usize>| async move {
-            let values = archive.load_extents(&records[page.clone()]).await?;
+            let values = archive.load_file_ranges(&records[page.clone()]).await?;
             let body = encode_message(&Vec::from_iter(ledger.archive_keys[page].iter().zip(values)));
             connection.send_request(&Request::put("/v1/archive".into(), body.into())).await.map(drop)
         };
@@ -37,9 +37,9 @@ impl Admin {
     /// Sends the cluster the records with `keys` from `backup`. It ignores one that differs from the record it lost.
     pub async fn repair_records(&self, backup: &BackupDirectory, keys: &BTreeSet<String>) -> Result<()> {
         let archive = backup.open_file(ARCHIVE_FILE, OpenMode::Existing).await?;
-        for (key, extent) in backup.index.iterate_records() {
+        for (key, file_range) in backup.index.iterate_records() {
             if keys.contains(key) {
-                let request = Request::put("/v1/lost-records".into(), archive.load_extent(extent).await?);
+                let request = Request::put("/v1/lost-records".into(), archive.load_file_range(file_range).await?);
                 self.get_operator()?.send_request(&request).await?;
             }
         }

@@ -1,12 +1,14 @@
-//! A simulated cluster that replicates a list of numbers.
+//! A replicated list of numbers, and the checks that no acknowledged one is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, ConsensusStatus, Member, StateMachine, Tuning};
-use moefed_platform::simulation::{SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation};
+use moefed_platform::simulation::Simulation;
+use moefed_test_cluster::{Hosts, format_host};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -73,34 +75,29 @@ pub fn create_archive_value(value: u64) -> Vec<u8> {
     format!("record {value}; ").repeat(100).into_bytes()
 }
 
-pub fn get_host(node_id: usize) -> String {
-    format!("node-{node_id}")
-}
-
 fn get_address(node_id: usize) -> String {
-    format!("{}:1", get_host(node_id))
-}
-
-#[derive(Clone)]
-pub struct RunningNode {
-    pub process: SimulatedProcess,
-    pub consensus: Consensus<NumberList>,
+    format!("{}:1", format_host(node_id))
 }
 
 pub struct Cluster {
-    pub simulation: Simulation,
-    pub network: SimulatedNetwork,
-    pub disks: Vec<Arc<SimulatedDisk>>,
+    hosts: Hosts<Consensus<NumberList>>,
     pub assume_no_disk_rollback: bool,
     pub padding_bytes: usize,
     /// The request bytes that each node has received from any peer, by operation.
     pub received_bytes: Arc<Mutex<BTreeMap<(usize, String), usize>>>,
     /// Peer operations that no node serves.
     pub refused_operations: Arc<Mutex<Vec<&'static str>>>,
-    nodes: Mutex<BTreeMap<usize, RunningNode>>,
     /// The first log index of every acknowledged value.
     acknowledged: Mutex<BTreeMap<u64, u64>>,
     last_number: Mutex<u64>,
+}
+
+impl Deref for Cluster {
+    type Target = Hosts<Consensus<NumberList>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.hosts
+    }
 }
 
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
@@ -114,14 +111,11 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
 impl Cluster {
     pub fn new(simulation: Simulation, node_count: usize) -> Self {
         Self {
-            network: simulation.create_network(),
-            disks: (0..node_count).map(|_| simulation.create_disk()).collect(),
-            simulation,
+            hosts: Hosts::new(simulation, node_count),
             assume_no_disk_rollback: false,
             padding_bytes: 100,
             received_bytes: Arc::default(),
             refused_operations: Arc::default(),
-            nodes: Mutex::default(),
             acknowledged: Mutex::default(),
             last_number: Mutex::new(0),
         }
@@ -155,26 +149,27 @@ impl Cluster {
     }
 
     pub async fn try_start_node(&self, node_id: usize, config: ConsensusConfig) -> Result<(), ConsensusError> {
-        let process = self.simulation.start_process(&get_host(node_id));
-        let transport = self.network.create_transport(&get_host(node_id));
-        let start = Consensus::<NumberList>::start(config, self.disks[node_id].clone(), transport);
-        let consensus = process.run(start).await.expect("no fault is injected during the start")?;
-        let (server, received_bytes) = (consensus.clone(), self.received_bytes.clone());
-        let refused_operations = self.refused_operations.clone();
-        self.network.serve(&get_address(node_id), &process, move |request| {
-            let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap().to_owned();
-            *received_bytes.lock().entry((node_id, operation.clone())).or_default() += request.body().len();
-            let operation = if refused_operations.lock().contains(&&*operation) { "refused".into() } else { operation };
-            let server = server.clone();
-            async move {
-                match server.handle_peer_request(&operation, request.into_body()).await {
-                    Ok(body) => http::Response::new(body),
-                    Err(error) => http::Response::builder().status(400).body(error.to_string().into()).unwrap(),
+        let start = self.start_service(node_id, async |process, disk, transport| {
+            let start = Consensus::<NumberList>::start(config, disk, transport);
+            let consensus = process.run(start).await.expect("no fault is injected during the start")?;
+            let (server, received_bytes) = (consensus.clone(), self.received_bytes.clone());
+            let refused_operations = self.refused_operations.clone();
+            self.network.serve(&get_address(node_id), process, move |request| {
+                let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap().to_owned();
+                *received_bytes.lock().entry((node_id, operation.clone())).or_default() += request.body().len();
+                let operation =
+                    if refused_operations.lock().contains(&&*operation) { "refused".into() } else { operation };
+                let server = server.clone();
+                async move {
+                    match server.handle_peer_request(&operation, request.into_body()).await {
+                        Ok(body) => http::Response::new(body),
+                        Err(error) => http::Response::builder().status(400).body(error.to_string().into()).unwrap(),
+                    }
                 }
-            }
+            });
+            Ok(consensus)
         });
-        self.nodes.lock().insert(node_id, RunningNode { process, consensus });
-        Ok(())
+        start.await
     }
 
     pub async fn start_node(&self, node_id: usize) {
@@ -184,38 +179,14 @@ impl Cluster {
 
     pub async fn start_stopped_nodes(&self) {
         for node_id in 0..self.disks.len() {
-            if self.get_node(node_id).is_none() {
+            if self.get_running_node(node_id).is_none() {
                 self.start_node(node_id).await;
             }
         }
     }
 
-    pub fn crash_node(&self, node_id: usize) {
-        let node = self.nodes.lock().remove(&node_id);
-        node.inspect(|node| node.process.crash());
-    }
-
-    pub fn cut_power(&self, node_ids: impl IntoIterator<Item = usize>) {
-        for node_id in node_ids {
-            self.crash_node(node_id);
-            self.disks[node_id].lose_power();
-        }
-    }
-
-    pub fn isolate_node(&self, node_id: usize) {
-        (0..self.disks.len()).for_each(|other| self.network.partition_hosts(&get_host(node_id), &get_host(other)));
-    }
-
-    pub fn get_node(&self, node_id: usize) -> Option<RunningNode> {
-        self.nodes.lock().get(&node_id).filter(|node| node.process.is_alive()).cloned()
-    }
-
-    pub fn list_running_nodes(&self) -> Vec<usize> {
-        (0..self.disks.len()).filter(|node_id| self.get_node(*node_id).is_some()).collect()
-    }
-
     pub fn get_status(&self, node_id: usize) -> ConsensusStatus {
-        self.get_node(node_id).map(|node| node.consensus.get_status()).unwrap_or_default()
+        self.get_running_node(node_id).map(|node| node.service.get_status()).unwrap_or_default()
     }
 
     pub fn get_leader(&self) -> usize {
@@ -228,8 +199,8 @@ impl Cluster {
         node_id: usize,
         call: impl FnOnce(Consensus<NumberList>) -> F,
     ) -> Option<F::Output> {
-        let node = self.get_node(node_id)?;
-        node.process.run(call(node.consensus)).await
+        let node = self.get_running_node(node_id)?;
+        node.process.run(call(node.service)).await
     }
 
     pub async fn wait_for_settled_roles(&self) {

@@ -12,6 +12,7 @@ use common::{Authority, build_request, build_router, start_server};
 use futures::future::{join_all, try_join_all};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use moefed_https_server::{ServerTls, serve_https};
 use moefed_platform::*;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};

@@ -1,6 +1,6 @@
 //! Throughput and CPU time of HTTPS on loopback, memory per connection, and the accuracy and cost of link shaping.
 //!
-//! Run with `cargo bench -p moefed-platform`. Client and server share the process, so its CPU time is their sum.
+//! Run with `cargo bench -p moefed-https-server`. Client and server share the process, so its CPU time is their sum.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -12,7 +12,8 @@ use bytes::Bytes;
 use common::{Authority, build_request, start_server};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, ServerTls, Transport};
+use moefed_https_server::ServerTls;
+use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, Transport};
 use rustix::time::{ClockId, clock_gettime};
 
 const BODY_BYTES: usize = 250_000;

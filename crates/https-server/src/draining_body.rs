@@ -10,8 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-
-use crate::process::spawn;
+use moefed_platform::process::spawn;
 
 /// The largest body that any endpoint accepts.
 const MAX_DRAINED_BYTES: usize = 64 << 20;

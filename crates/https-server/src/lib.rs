@@ -3,10 +3,12 @@
 //! The server buffers a request body, up to the connection's window, only while its handler does not read it. A handler
 //! that reads or refuses its body at once therefore keeps the memory of a connection near one frame.
 
+mod draining_body;
+mod tls;
+
 use std::collections::VecDeque;
 use std::error::Error;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,18 +23,20 @@ use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use moefed_platform::https::socket::Socket;
+use moefed_platform::https::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES};
+use moefed_platform::https::{HEADER_TABLE_BYTES, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
+use moefed_platform::process::spawn;
+use moefed_platform::{HttpsSetupError, MovableExecutor, raise_open_file_limit};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::draining_body::DrainingBody;
-use super::socket::Socket;
-use super::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES, load_server_config};
-use super::{HEADER_TABLE_BYTES, HttpsSetupError, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
-use crate::scheduler::{MovableExecutor, spawn_movable};
+use crate::draining_body::DrainingBody;
+pub use crate::tls::ServerTls;
+use crate::tls::{load_server_config, read_client_name};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Closes a connection that has sent no request, and an idle HTTP/1.1 connection.
@@ -58,14 +62,6 @@ pub struct ConnectionInfo {
     pub client_name: Option<Arc<str>>,
     /// The limit on connections, if this one is beyond it and will soon be closed.
     pub exceeded_limit: Option<usize>,
-}
-
-#[derive(Clone, Debug)]
-pub struct ServerTls {
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
-    /// If set, every client must present a certificate signed by an authority in this file.
-    pub client_ca_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy)]
@@ -125,7 +121,7 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
             move |error| tracing::debug!(%address, error = describe_error(&*error), "connection failed"),
         );
         if exceeded_limit.is_none() {
-            connections.push(AbortOnDropHandle::new(spawn_movable(connection)));
+            connections.push(AbortOnDropHandle::new(spawn(connection)));
             continue;
         }
         if Instant::now() >= next_warning_at {
@@ -135,24 +131,9 @@ pub async fn serve_https(listener: TcpListener, tls: ServerTls, router: Router) 
                 "the connection limit is reached: raise the limit on open files or add nodes"
             );
         }
-        excess_connections
-            .push_front(AbortOnDropHandle::new(spawn_movable(timeout(EXCESS_CONNECTION_TIMEOUT, connection))));
+        excess_connections.push_front(AbortOnDropHandle::new(spawn(timeout(EXCESS_CONNECTION_TIMEOUT, connection))));
         excess_connections.truncate(max_excess_count);
     }
-}
-
-fn read_client_name(session: &rustls::ServerConnection) -> Option<Arc<str>> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(session.peer_certificates()?.first()?).ok()?;
-    certificate.subject().iter_common_name().next()?.as_str().ok().map(Arc::from)
-}
-
-/// Raises the soft limit on open files, commonly 1,024, to the hard limit. Returns the limit in effect.
-pub fn raise_open_file_limit() -> u64 {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 async fn serve_connection(
