@@ -91,7 +91,11 @@ fn irreproducible_input_sends_nothing_before_its_spool_is_durable() {
         drop(site.prepare_and_start_upload(input).await.unwrap());
         assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
         north.disk.lose_power();
-        cluster.close_and_verify_round(&[north.reopen(site).await.resume_submissions().await.unwrap()[0]]).await;
+        cluster
+            .close_and_verify_round(std::slice::from_ref(
+                &north.reopen(site).await.resume_submissions().await.unwrap()[0],
+            ))
+            .await;
     });
 }
 

@@ -19,7 +19,7 @@ const OVERLOADED_BYTES_PER_SECOND: f64 = 2e5;
 /// Uploads from site "south" until the status names node `name` as slow, and publishes the round.
 async fn expose_slow_node(cluster: &TestCluster, name: &str) {
     cluster.network.limit_link(name, SLOW_BYTES_PER_SECOND);
-    publish_round(&cluster, 0..EXPERT_COUNT).await;
+    publish_round(cluster, 0..EXPERT_COUNT).await;
     let problems = cluster.admin.get_status().await.unwrap().problems;
     let slow_nodes: Vec<_> = problems.iter().filter_map(|problem| problem.split_once(" stores chunks later")).collect();
     assert!(matches!(slow_nodes[..], [(slow_name, _)] if slow_name == name), "{problems:?}");

@@ -110,7 +110,7 @@ fn receipt_outlives_the_spool_and_other_deltas_for_its_base_are_a_duplicate() {
         assert_eq!((duplicate.reason, duplicate.original.as_deref()), (Some(RefusalReason::Duplicate), Some(&receipt)));
         site.get_round().await.unwrap();
         assert_eq!(north.list_files("spool").len(), 2, "the spool stays until its round is published");
-        cluster.close_and_verify_round(&[receipt]).await;
+        cluster.close_and_verify_round(std::slice::from_ref(&receipt)).await;
         site.wait_for_version(Version(1)).await.unwrap();
         assert_eq!(north.list_files("spool").len(), 0);
         north.disk.lose_power();

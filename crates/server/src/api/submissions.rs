@@ -25,7 +25,7 @@ use super::extractors::{
     Binary, Path, Query, attach_reservation, get_max_manifest_bytes, read_body, read_json, reserve_ledger_wait,
 };
 use crate::node::NodeContext;
-use crate::shard::Durability;
+use crate::shard::DurabilityReport;
 
 /// Attempts at a commit while the placement keeps changing under it.
 const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
@@ -47,7 +47,7 @@ struct Submission<'a> {
 }
 
 enum Progress {
-    Pending(Durability),
+    Pending(DurabilityReport),
     Decided(Receipt),
 }
 
@@ -90,7 +90,7 @@ impl<'a> Submission<'a> {
 
     fn build_state(&self, progress: Progress) -> SubmissionState {
         match progress {
-            Progress::Pending(Durability { missing_stripes, .. }) => SubmissionState::Pending { missing_stripes },
+            Progress::Pending(DurabilityReport { missing_stripes, .. }) => SubmissionState::Pending { missing_stripes },
             Progress::Decided(receipt) => SubmissionState::Decided {
                 receipt: receipt.restrict_to(self.client_level),
                 lost_stripes: self.context.view.get_current().list_lost_stripes(self.id),
@@ -167,10 +167,11 @@ impl<'a> Submission<'a> {
             self.context.ledger.wait_for_barrier().await?;
         }
         for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
-            let Durability { placement_epoch, magnitude, .. } = match self.resolve_lookup(self.look_up_state()).await? {
-                Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability,
-                progress => return Ok(progress),
-            };
+            let DurabilityReport { placement_epoch, magnitude, .. } =
+                match self.resolve_lookup(self.look_up_state()).await? {
+                    Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability,
+                    progress => return Ok(progress),
+                };
             let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
             if let Some(lookup) = self
                 .propose_operation(Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude })

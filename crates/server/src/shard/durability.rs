@@ -29,7 +29,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const FETCH_CONCURRENCY: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Durability {
+pub struct DurabilityReport {
     pub placement_epoch: u64,
     /// The chunks that the site must upload before it can commit.
     pub missing_stripes: Vec<StripeIndex>,
@@ -62,7 +62,7 @@ pub struct DurabilityChecker {
 }
 
 impl DurabilityChecker {
-    pub async fn check_submission(&self, submission: SubmissionId) -> Result<Durability, ApiError> {
+    pub async fn check_submission(&self, submission: SubmissionId) -> Result<DurabilityReport, ApiError> {
         let snapshot = self.ledger.read(|ledger| {
             let (plan, placement) = (plan_submission(ledger, submission)?, ledger.get_placement());
             let stripes = plan.manifest.chunks.iter().map(|chunk| chunk.stripe);
@@ -84,7 +84,7 @@ impl DurabilityChecker {
         };
         let missing_stripes = confirm(BTreeSet::new()).await?;
         if plan.feature_level < FeatureLevel::V2 || !missing_stripes.is_empty() {
-            return Ok(Durability { placement_epoch, missing_stripes, magnitude: None });
+            return Ok(DurabilityReport { placement_epoch, missing_stripes, magnitude: None });
         }
         // A magnitude is absent only if the replicas that validated its chunk have restarted or did not answer.
         let mut unmeasured_stripes: BTreeSet<_> = placements.iter().map(|(stripe, _)| *stripe).collect();
@@ -97,7 +97,7 @@ impl DurabilityChecker {
             0 => Some(combine_magnitudes(&plan.layout, &magnitudes)),
             count => return Err(ApiError::unavailable(format!("the replicas have yet to measure {count} chunks"))),
         };
-        Ok(Durability { placement_epoch, missing_stripes, magnitude })
+        Ok(DurabilityReport { placement_epoch, missing_stripes, magnitude })
     }
 
     async fn request_report(&self, node: NodeId, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {

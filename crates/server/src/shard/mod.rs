@@ -27,7 +27,7 @@ use moefed_store::{BlobKey, Store};
 use serde::de::DeserializeOwned;
 
 use self::downloads::{Downloads, ENCODE_WEIGHTS};
-pub(crate) use self::durability::Durability;
+pub(crate) use self::durability::DurabilityReport;
 use self::durability::{CONFIRM_CHUNKS, DurabilityChecker, REPORT_CHUNKS};
 use self::ledger_view::LedgerReader;
 pub use self::ledger_view::LedgerView;
