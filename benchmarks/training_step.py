@@ -121,7 +121,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     options = [f"--preset={arguments.preset}", "--backbone=frozen", *["--public-data"] * arguments.public_data]
     record_ids = itertools.count()
     with (
-        LocalCluster(directory / "cluster", directory, node_count=1, round_duration="24h", options=options) as cluster,
+        LocalCluster(directory / "cluster", directory, round_duration="24h", options=options) as cluster,
         moefed.torch.Site(cluster.get_site_config(0), model) as site,
     ):
         training_round = next(rounds := site.iterate_rounds())

@@ -18,7 +18,7 @@ from transformers import AutoTokenizer, LlamaForCausalLM
 import moefed
 from moefed.testing import LocalCluster
 
-from .baselines import evaluate_domains, train_baseline
+from .baselines import evaluate_checkpoint, train_baseline
 from .corpora import TEXT_READERS, Corpus, build_corpus
 from .model import PRETRAINED_NAME, load_model, upcycle_model
 from .train_site import RoundReport, train_site
@@ -63,14 +63,13 @@ def run_federation(arguments: argparse.Namespace, directory: Path, corpora: Mapp
 def compare_models(directory: Path, corpora: Mapping[str, Corpus], reports: SiteReports, seed: int) -> Losses:
     initial = directory / "initial"
     step_counts = {domain: [report.step_count for report in reports[domain]] for domain in corpora}
-    losses = {"pretrained": evaluate_domains(load_model(initial), corpora)}
     with start_site_processes(len(corpora)) as processes:
-        baselines = {
-            domain: processes.submit(train_baseline, initial, corpus.training, step_counts[domain], corpora, seed)
-            for domain, corpus in corpora.items()
-        }
-        losses |= {f"{domain} only": baseline.result() for domain, baseline in baselines.items()}
-    losses["federated"] = evaluate_domains(load_model(directory / "federated"), corpora)
+        jobs = {"pretrained": processes.submit(evaluate_checkpoint, initial, corpora)}
+        for domain, it in corpora.items():
+            job = processes.submit(train_baseline, initial, it.training, step_counts[domain], corpora, seed)
+            jobs[f"{domain} only"] = job
+        jobs["federated"] = processes.submit(evaluate_checkpoint, directory / "federated", corpora)
+        losses = {name: job.result() for name, job in jobs.items()}
     all_passages = torch.cat([corpus.training for corpus in corpora.values()])
     total_step_counts = [sum(counts) for counts in zip(*step_counts.values(), strict=True)]
     losses["centralized"] = train_baseline(initial, all_passages, total_step_counts, corpora, seed)
@@ -100,6 +99,7 @@ def print_losses(losses: Losses) -> None:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--pretrained", default=PRETRAINED_NAME, help="the name or directory of a dense Llama model")
     parser.add_argument("--rounds", type=int, default=10, help="rounds in which each site trains")
     parser.add_argument("--round-seconds", type=float, default=30, help="a thirtieth of 15 minutes, like the experts")
     parser.add_argument("--moe-layers", type=int, default=16, choices=range(1, 31), metavar="1..30", help="of 30")
@@ -116,11 +116,11 @@ def main() -> None:
     arguments = parse_arguments()
     os.environ["HF_HUB_DISABLE_PROGRESS_BARS"] = "1"
     torch.manual_seed(arguments.seed)
-    tokenizer = AutoTokenizer.from_pretrained(PRETRAINED_NAME)
+    tokenizer = AutoTokenizer.from_pretrained(arguments.pretrained)
     corpora = {domain: build_corpus(domain, tokenizer, arguments.held_out) for domain in TEXT_READERS}
     with tempfile.TemporaryDirectory(prefix="moefed-language-model-") as directory_name:
         directory = Path(directory_name)
-        dense = LlamaForCausalLM.from_pretrained(PRETRAINED_NAME, dtype=torch.float32)
+        dense = LlamaForCausalLM.from_pretrained(arguments.pretrained, dtype=torch.float32)
         upcycle_model(dense, arguments.moe_layers, arguments.experts_per_layer).save_pretrained(directory / "initial")
         reports = run_federation(arguments, directory, corpora)
         print_rounds(reports, arguments.round_seconds)

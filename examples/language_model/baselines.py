@@ -16,6 +16,10 @@ def evaluate_domains(model: Qwen2MoeForCausalLM, corpora: Mapping[str, Corpus]) 
     return {**losses, "all": sum(losses.values()) / len(losses)}
 
 
+def evaluate_checkpoint(model_directory: Path, corpora: Mapping[str, Corpus]) -> dict[str, float]:
+    return evaluate_domains(load_model(model_directory), corpora)
+
+
 def train_baseline(
     model_directory: Path, passages: torch.Tensor, step_counts: Sequence[int], corpora: Mapping[str, Corpus], seed: int
 ) -> dict[str, float]:

@@ -61,10 +61,11 @@ def upcycle_model(dense: LlamaForCausalLM, moe_layer_count: int, experts_per_lay
 
 def load_model(model_directory: Path) -> Qwen2MoeForCausalLM:
     """Load the model with only its routed experts and routers trainable, on the GPU if there is one."""
-    model = Qwen2MoeForCausalLM.from_pretrained(model_directory, dtype=torch.float32)
+    device = "cuda" if torch.cuda.is_available() else "cpu"
+    model: Qwen2MoeForCausalLM = Qwen2MoeForCausalLM.from_pretrained(model_directory, dtype=torch.float32).to(device)
     for name, parameter in model.named_parameters():
         parameter.requires_grad_(".mlp.experts." in name or ".mlp.gate." in name)
-    return model.to("cuda" if torch.cuda.is_available() else "cpu")
+    return model
 
 
 def create_optimizer(model: Qwen2MoeForCausalLM) -> torch.optim.Optimizer:
@@ -90,5 +91,6 @@ def train_step(model: Qwen2MoeForCausalLM, optimizer: torch.optim.Optimizer, pas
 @torch.no_grad()
 def evaluate_model(model: Qwen2MoeForCausalLM, passages: torch.Tensor) -> float:
     """Return the mean loss in nats per token."""
-    model.eval()
-    return sum(compute_loss(model, batch).item() * len(batch) for batch in passages.split(BATCH_SIZE)) / len(passages)
+    model.train(False)
+    batches = torch.split(passages, BATCH_SIZE)
+    return sum(compute_loss(model, batch).item() * len(batch) for batch in batches) / len(passages)
