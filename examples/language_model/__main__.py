@@ -20,7 +20,7 @@ from moefed.testing import LocalCluster
 
 from .baselines import evaluate_checkpoint, train_baseline
 from .corpora import TEXT_READERS, Corpus, build_corpus
-from .model import PRETRAINED_NAME, load_model, upcycle_model
+from .model import PRETRAINED_NAME, upcycle_model
 from .train_site import RoundReport, train_site
 
 SiteReports = dict[str, list[RoundReport]]

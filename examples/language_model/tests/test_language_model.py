@@ -26,7 +26,9 @@ def test_small_federation_passes_the_floors_and_lowers_the_held_out_loss(tmp_pat
     # Both experts of a layer see every token, so eight steps of eight passages reach the floor of 64 records.
     options = "--moe-layers=2 --experts-per-layer=2 --rounds=1 --round-seconds=3600 --max-steps=8 --held-out=8"
     command = [sys.executable, "-m", "examples.language_model", *options.split(), f"--report={tmp_path / 'report'}"]
-    subprocess.run([*command, f"--pretrained={tmp_path / 'dense'}"], cwd=Path(__file__).parents[3], check=True, timeout=3600)
+    subprocess.run(
+        [*command, f"--pretrained={tmp_path / 'dense'}"], cwd=Path(__file__).parents[3], check=True, timeout=3600
+    )
     report = json.loads((tmp_path / "report").read_text())
     outcomes = [(it["status"], it["round"], it["uploaded_expert_count"]) for (it,) in report["rounds"].values()]
     assert outcomes == [("accepted", 1, 4)] * 4
