@@ -7,10 +7,11 @@ Invariants:
   progress is therefore merged exactly once, whenever the process ends.
 """
 
+import math
 import uuid
 import zipfile
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -21,6 +22,8 @@ from moefed._state_files import LOGGER, convert_os_errors, read_record, replace_
 from moefed.errors import InvalidInputError, StorageError
 
 FORMAT_VERSION = 1
+MAX_NORM_RATIO = 8
+"""A sum with more than this multiple of its largest round's norm repeats one update. See journal/client-trial.md."""
 
 Key: TypeAlias = int | str
 """An expert's index, or a name for a part of the gate."""
@@ -34,6 +37,8 @@ class Progress:
     token_count: int = 0
     record_sets: dict[str, NDArray[Any]] = field(default_factory=dict)
     """Named sets of what shaped the deltas, each a sorted array without duplicates."""
+    max_round_norm: float = 0.0
+    """The largest L2 norm of one round's deltas in the sum."""
 
     def __add__(self, other: "Progress") -> "Progress":
         deltas, record_sets = self.deltas | other.deltas, self.record_sets | other.record_sets
@@ -41,11 +46,20 @@ class Progress:
             deltas[name] = self.deltas[name] + other.deltas[name]
         for name in self.record_sets.keys() & other.record_sets.keys():
             record_sets[name] = np.union1d(self.record_sets[name], other.record_sets[name])
-        return Progress(deltas, self.token_count + other.token_count, record_sets)
+        max_round_norm = max(self.max_round_norm, other.max_round_norm)
+        return Progress(deltas, self.token_count + other.token_count, record_sets, max_round_norm)
+
+    def has_changes(self) -> bool:
+        return any(delta.any() for delta in self.deltas.values())
+
+    def compute_norm(self) -> float:
+        return math.sqrt(sum(float(np.square(delta).sum()) for delta in self.deltas.values()))
 
 
 class CarryStore:
     def __init__(self, state_directory: Path) -> None:
+        self.max_abs_delta = math.inf
+        """The cluster's limit. Progress beyond it would make every submission that includes it invalid."""
         self._directory = state_directory / "carry"
         self._index_path = self._directory / "index.json"
         index = read_record(self._index_path, FORMAT_VERSION)
@@ -71,7 +85,7 @@ class CarryStore:
         if key not in self._entries:
             return Progress()
         file_name, token_count = self._entries[key]
-        groups: dict[str, dict[str, NDArray[Any]]] = {"deltas": {}, "record_sets": {}}
+        groups: dict[str, dict[str, NDArray[Any]]] = {"deltas": {}, "record_sets": {}, "norms": {}}
         try:
             with np.load(self._directory / file_name) as archive:
                 for member in archive:
@@ -80,7 +94,32 @@ class CarryStore:
                         groups[group][name] = archive[member]
         except (OSError, EOFError, ValueError, zipfile.BadZipFile) as error:
             raise StorageError(f"cannot read {self._directory / file_name} ({error}); open the site again") from error
-        return Progress(groups["deltas"], token_count, groups["record_sets"])
+        max_round_norm = float(groups["norms"].get("max_round", math.inf))
+        return Progress(groups["deltas"], token_count, groups["record_sets"], max_round_norm)
+
+    def compute_total(self, key: Key, progress: Progress) -> Progress:
+        """Return the carried progress plus one round's, whose tokens and records count only if it changed something."""
+        for name, delta in progress.deltas.items():
+            if not (magnitude := _compute_magnitude(delta)) < self.max_abs_delta:
+                raise InvalidInputError(
+                    f"the delta of tensor {name} has an element of magnitude {magnitude}, expected a finite value "
+                    f"below {self.max_abs_delta}"
+                )
+        norm, carried = progress.compute_norm(), self.read_progress(key)
+        return carried + replace(progress, max_round_norm=norm) if norm else carried
+
+    def bound_deltas(self, key: Key, total: Progress) -> dict[str, NDArray[np.float32]]:
+        """Return the deltas to send.
+
+        Each round starts from the published weights, so rounds on the same few records repeat one update. A sum that
+        would overshoot is scaled as a whole, which keeps each record's share of it.
+        """
+        norm, magnitude = total.compute_norm(), max(map(_compute_magnitude, total.deltas.values()), default=0.0)
+        if norm <= MAX_NORM_RATIO * total.max_round_norm and magnitude < self.max_abs_delta:
+            return total.deltas
+        scale = min(total.max_round_norm / norm, self.max_abs_delta / magnitude / 2)
+        LOGGER.warning("scaling the carried progress of %r by %.3g, to the size of one round's update", key, scale)
+        return {name: delta * np.float32(scale) for name, delta in total.deltas.items()}
 
     def write_progress(self, updates: Iterable[tuple[Key, Progress | None]], base_version: int | None = None) -> None:
         """Replace the progress of each key, or remove it for None, atomically. `updates` is consumed one at a time.
@@ -111,10 +150,8 @@ class CarryStore:
 
     def _write_file(self, progress: Progress) -> str:
         members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}
-        for name, delta in progress.deltas.items():
-            if not np.isfinite(delta).all():
-                raise InvalidInputError(f"the delta of tensor {name} is not finite")
-            members[f"deltas/{name}"] = delta
+        members |= {f"deltas/{name}": delta for name, delta in progress.deltas.items()}
+        members["norms/max_round"] = progress.max_round_norm
         if not self._directory.exists():
             with convert_os_errors():
                 self._directory.mkdir(mode=0o700)
@@ -133,6 +170,10 @@ class CarryStore:
             for path in self._directory.iterdir():
                 if path != self._index_path and path.name not in file_names:
                     path.unlink()
+
+
+def _compute_magnitude(delta: NDArray[np.float32]) -> float:
+    return float(np.maximum(delta.max(initial=0), -delta.min(initial=0)))
 
 
 def _is_intact(path: Path) -> bool:

@@ -15,13 +15,15 @@ class RoundInfo:
     """The time until the open round's deadline when the cluster answered; None while rounds are paused."""
     max_token_count: int
     duration_seconds: float
+    max_abs_delta: float
 
     @classmethod
     def from_json(cls, text: str) -> Self:
         value = json.loads(text)
         remaining_seconds = None if value["remaining_ms"] is None else value["remaining_ms"] / 1000
-        max_token_count = value["settings"]["max_token_count"]
-        return cls(value["version"], value["open_round"], remaining_seconds, max_token_count, value["duration_seconds"])
+        settings = value["settings"]
+        limits = settings["max_token_count"], value["duration_seconds"], settings["max_abs_delta"]
+        return cls(value["version"], value["open_round"], remaining_seconds, *limits)
 
     def get_remaining_seconds(self, round_number: int) -> float:
         """Return zero if that round has closed, and infinity while rounds are paused."""

@@ -113,6 +113,7 @@ class Usage:
         self.positions = KeySets(size, position_limit)
         self.error: str | None = None
         """Why some tokens could not be assigned to records."""
+        self.has_skipped_step = False
 
     def add_usage(self, other: "Usage") -> None:
         self.token_counts += other.token_counts
@@ -167,6 +168,10 @@ class RoundUsage:
                 for expert, count in zip(subject.experts, usage.token_counts.tolist(), strict=True):
                     counts[expert] += count
         return dict(sorted((+counts).items()))
+
+    @property
+    def has_skipped_step(self) -> bool:
+        return any(usage.has_skipped_step for _, usage in self.usages)
 
     @cached_property
     def _indexes(self) -> dict[int | Subject, list[tuple[Usage, int]]]:

@@ -3,6 +3,8 @@
 import copy
 import itertools
 import json
+import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -51,10 +53,23 @@ def test_outlier_discards_the_progress_that_it_sent_and_restores_the_rest(store)
     assert store.get_token_counts() == {"gate": 1}
 
 
-def test_failed_write_changes_nothing(store, tmp_path):
-    with pytest.raises(moefed.InvalidInputError, match=r"tensor bank\[2\] is not finite"):
-        store.write_progress([(2, create_progress(3, [1])), (3, create_progress(np.nan, [1]))], 8)
+@pytest.mark.parametrize("value", [np.nan, -np.inf, -1024])
+def test_failed_write_changes_nothing(store, tmp_path, value):
+    store.max_abs_delta, rounds = 1024, {2: create_progress(3, [1]), 3: create_progress(value, [1])}
+    with pytest.raises(moefed.InvalidInputError, match=r"tensor bank\[2\] .* expected a finite value below 1024"):
+        store.write_progress(((key, store.compute_total(key, progress)) for key, progress in rounds.items()), 8)
     assert store.get_token_counts() == CarryStore(tmp_path).get_token_counts() == {2: 2, "gate": 1}
+
+
+@pytest.mark.parametrize(
+    ("round_count", "max_abs_delta", "expected"), [(8, 1024, 8), (9, 1024, 1), (40, 30, 1), (3, 2.5, 1)]
+)
+def test_sum_of_repeated_updates_is_scaled_to_one_update(tmp_path, round_count, max_abs_delta, expected):
+    for _ in range(round_count):
+        store = CarryStore(tmp_path)
+        store.max_abs_delta = max_abs_delta
+        store.write_progress([(2, store.compute_total(2, create_progress(1, [4, 7])))])
+    np.testing.assert_allclose(store.bound_deltas(2, store.read_progress(2))["bank[2]"], expected, rtol=1e-6)
 
 
 def test_damaged_progress_is_discarded_with_its_tokens_and_a_warning(store, tmp_path, caplog):
@@ -125,6 +140,21 @@ def test_carried_expert_and_router_row_are_merged_exactly_once_with_their_tokens
     torch.testing.assert_close(merged["gate.weight"][2], expected["gate.weight"][2], rtol=0, atol=1e-7)
 
 
+def test_submit_that_was_interrupted_during_the_upload_still_carries_the_withheld_experts(
+    start_cluster, model, monkeypatch
+):
+    cluster = start_cluster(create_plain_model(seed=0), has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.add_records(range(70))
+        run_training_step(model, [1] * 64 + [2] * 6)
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(CarryStore, "_write_file", Mock(side_effect=KeyboardInterrupt))
+            training_round.submit()
+        assert training_round.submit().selection.carried_tokens == {2: 6}
+        assert CarryStore(site.client.state_directory).get_token_counts() == {2: 6}
+
+
 def test_expert_that_waits_for_its_turn_carries_only_the_rounds_that_met_the_floor(start_cluster, model):
     cluster, outcomes = start_cluster(create_plain_model(seed=0), has_floors=True), []
     with moefed.torch.Site(cluster.get_site_config(0), model, moefed.torch.UploadPolicy(max_experts=1)) as site:
@@ -140,3 +170,17 @@ def test_expert_that_waits_for_its_turn_carries_only_the_rounds_that_met_the_flo
         ({1: 150}, {2: 80}, {2: 40}),
         ({2: 120}, {}, {1: 150}),
     ]
+
+
+def test_withheld_round_waits_only_for_the_deadline_that_it_trained_for(start_cluster, model, monkeypatch):
+    cluster, wait_counts = start_cluster(create_plain_model(seed=0), has_floors=True), []
+    monkeypatch.setattr("moefed.torch.session.wait_for_deadline", wait_for_deadline := Mock(return_value=False))
+    monkeypatch.setattr("moefed.torch.session.time", clock := Mock())
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        for elapsed_seconds, training_round in zip([0, 901, 0], site.iterate_rounds(3), strict=True):
+            wait_counts.append(wait_for_deadline.call_count)
+            training_round.add_records([1])
+            run_training_step(model, [0])
+            assert training_round.submit().status == "withheld"
+            clock.monotonic.return_value = time.monotonic() + elapsed_seconds
+    assert wait_counts == [0, 1, 1]

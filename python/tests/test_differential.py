@@ -105,8 +105,7 @@ def test_technique_without_a_copy_can_be_built_before_connecting(cluster, build_
 
 @pytest.mark.parametrize(
     ("build_technique", "seed"),
-    # A proximal term towards version 0 is a loss that the site chose, and writes nothing to the model.
-    [(name, seed) for name in TECHNIQUES_WITH_COPY for seed in (0, 1) if (name, seed) != ("fedprox", 0)],
+    [(name, seed) for name in TECHNIQUES_WITH_COPY for seed in (0, 1)],
     indirect=["build_technique"],
 )
 def test_copy_made_before_the_loop_is_refused_in_the_first_round_that_it_is_outdated(cluster, build_technique, seed):
@@ -137,6 +136,33 @@ def test_checkpoint_from_before_a_restart_is_refused_and_the_round_can_be_repeat
     with pytest.raises(moefed.InvalidInputError, match="restore no checkpoint from an earlier round"):
         run_process(0, checkpoint)
     run_process(0)
+
+
+@pytest.mark.parametrize("dtypes", [(torch.float32, torch.bfloat16), (torch.bfloat16, torch.float32)])
+def test_conversion_of_the_dtype_inside_the_round_is_neither_a_delta_nor_an_outdated_copy(start_cluster, dtypes):
+    model = create_model(seed=0).bfloat16().float()
+    cluster = start_cluster(model, "--backbone=shared")
+    with moefed.Site(cluster.get_site_config(1)) as site:
+        # In bfloat16, version 1 rounds to version 0.
+        deltas = {name: array / 2000 for name, array in site.sync().read_weights(range(4)).items()}
+        site.submit(0, deltas, dict.fromkeys(range(4), 1))
+    expected = export_tensors(cluster, cluster.close_round())
+    with moefed.torch.Site(cluster.get_site_config(0), model.to(dtypes[0])) as site:
+        training_round = next(site.iterate_rounds())
+        bias = model.to(dtypes[1]).experts[0][0].bias
+        loaded_bias = bias.detach().clone()
+        techniques.run_steps(model, torch.optim.SGD([bias], lr=1), create_batches(0, 0))
+        assert training_round.submit().status == "accepted"
+    expected["experts.0.0.bias"] += (bias.detach().float() - loaded_bias).cpu()
+    torch.testing.assert_close(export_tensors(cluster, cluster.close_round()), expected, rtol=0, atol=1e-7)
+
+
+def test_round_whose_only_step_a_gradient_scaler_skips_sends_nothing(cluster):
+    with moefed.torch.Site(cluster.get_site_config(0), model := create_model(seed=1)) as site:
+        training_round, scaler = next(site.iterate_rounds()), torch.amp.GradScaler(DEVICE.type)
+        scaler.scale(torch.inf * model(*create_batches(0, 0)[0])).backward()
+        scaler.step(torch.optim.AdamW(model.parameters(), fused=True))
+        assert training_round.submit().status == "withheld"
 
 
 def test_training_that_converges_back_to_the_sites_own_optimum_is_sent(start_cluster):

@@ -35,7 +35,7 @@ def run_site_command(cluster, *arguments, expected_status=0):
     return result.stderr if expected_status else result.stdout
 
 
-def train_round(cluster, patients_by_expert):
+def train_round(cluster, patients_by_expert, learning_rate=1):
     """Take one step with a new model and a new `Site`, as after a restart. Return the receipt and the local deltas."""
     pairs = [(expert, patient) for expert, patients in patients_by_expert.items() for patient in patients]
     with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel()) as site:
@@ -44,7 +44,7 @@ def train_round(cluster, patients_by_expert):
         training_round.add_records([f"patient-{patient}" for _, patient in pairs])
         output = model(torch.randn(len(pairs), WIDTH), torch.tensor([expert for expert, _ in pairs]))
         (output - 1).square().mean().backward()
-        torch.optim.SGD(model.parameters(), lr=1).step()
+        torch.optim.SGD(model.parameters(), lr=learning_rate).step()
         return training_round.submit(), {name: tensor - base[name] for name, tensor in model.state_dict().items()}
 
 
@@ -92,6 +92,65 @@ def test_shared_tensors_wait_while_a_carried_expert_is_sent(cluster):
     assert receipt.selection.tokens == {1: 64} and not published["scale"].any() and not published["stem.bias"].any()
     _, third = train_round(cluster, {0: range(64)})
     torch.testing.assert_close(publish_deltas(cluster)["scale"], second["scale"] + third["scale"])
+
+
+def test_shared_progress_above_the_floors_waits_until_an_expert_can_be_sent(cluster):
+    rounds = [train_round(cluster, it) for it in ({0: range(40)}, {1: range(40, 80)}, {0: range(80, 110)})]
+    assert [receipt.status for receipt, _ in rounds] == ["withheld", "withheld", "accepted"]
+    torch.testing.assert_close(publish_deltas(cluster)["scale"], sum(deltas["scale"] for _, deltas in rounds))
+
+
+def test_records_that_changed_nothing_do_not_release_a_carried_record(cluster):
+    train_round(cluster, {1: [0, 0]})
+    for patients in (range(64), range(1, 63)):
+        receipt, _ = train_round(cluster, {1: patients}, learning_rate=0)
+        assert (receipt.status, receipt.selection.carried_tokens) == ("withheld", {1: 2})
+    assert train_round(cluster, {1: [70, 71]})[0].withheld_experts == {1: "3 of 64 records"}
+    assert "stem: 3 of 64 records" in run_site_command(cluster, "log")
+
+
+def test_diverged_round_is_not_carried_into_later_submissions(cluster):
+    train_round(cluster, {1: range(20)})
+    with pytest.raises(moefed.InvalidInputError, match="expected a finite value below 1024"):
+        train_round(cluster, {1: range(20, 40)}, learning_rate=1e9)
+    receipt, _ = train_round(cluster, {1: range(40, 90)})
+    assert (receipt.status, receipt.selection.tokens) == ("accepted", {1: 70})
+
+
+def test_many_rounds_on_the_same_patients_are_sent_at_the_size_of_one_round(cluster):
+    rounds = [train_round(cluster, {1: range(count)}) for count in [63] * 15 + [64]]
+    assert rounds[-1][0].selection.tokens == {1: 15 * 63 + 64}
+    published = publish_deltas(cluster)["experts.1.2.bias"]
+    assert published.norm() == pytest.approx(rounds[-1][1]["experts.1.2.bias"].norm(), rel=0.5)
+
+
+class MultimodalModel(PlainModel):
+    def __init__(self):
+        super().__init__(hidden_width=16)
+        self.image_encoder = nn.Sequential(nn.Conv1d(WIDTH, WIDTH, 1), nn.BatchNorm1d(WIDTH))
+
+    def forward(self, tokens, images):
+        """The first rows have an image each."""
+        features = nn.functional.pad(self.image_encoder(images)[..., 0], (0, 0, 0, len(tokens) - len(images)))
+        return super().forward(tokens + features, torch.zeros(len(tokens)))
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_rare_branch_leaks_neither_through_momentum_nor_through_the_statistics_of_a_frozen_module(
+    start_cluster, is_frozen
+):
+    cluster = start_cluster(model := MultimodalModel(), "--backbone=shared", has_floors=True)
+    model.image_encoder.requires_grad_(not is_frozen)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1, momentum=0.9)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        for image_count, training_round in zip([1, 0], site.iterate_rounds(2), strict=True):
+            training_round.add_records(range(64))
+            optimizer.zero_grad()
+            model(torch.randn(64, WIDTH), torch.randn(image_count, WIDTH, 4)).square().mean().backward()
+            optimizer.step()
+            assert training_round.submit().status == "accepted"
+            changed_names = [name for name, delta in publish_deltas(cluster).items() if delta.any()]
+            assert changed_names and not [name for name in changed_names if name.startswith("image_encoder")]
 
 
 def test_deltas_above_the_floors_are_unchanged(cluster):

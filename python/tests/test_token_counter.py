@@ -150,6 +150,41 @@ def test_step_with_a_closure_is_counted(model, observe_model):
     assert counter.read_counts() == EXPECTED_COUNTS
 
 
+def test_identifiers_added_before_a_step_serve_its_closure_after_accumulated_batches(model, observe_model):
+    counter = observe_model(model, limit=9)
+    counter.add_records(["a", "b"])
+    run_backward(model, [0, 0])
+    counter.add_records(["c", "d"])
+    torch.optim.SGD(model.parameters(), lr=0.1).step(lambda: run_backward(model, [0, 1]))
+    assert count_records(counter) == {0: (3, 0), 1: (1, 0)}
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+def test_step_that_a_gradient_scaler_skips_is_not_counted(model, observe_model, is_fused):
+    counter, scaler = observe_model(model), torch.amp.GradScaler("cpu")
+    optimizer = torch.optim.AdamW(model.parameters(), fused=is_fused)
+    for loss_factor in (torch.inf, 1):
+        optimizer.zero_grad()
+        scaler.scale(loss_factor * model(*create_batch(CHOICES)).sum()).backward()
+        scaler.step(optimizer)
+        scaler.update()
+    assert counter.read_counts() == EXPECTED_COUNTS
+
+
+@pytest.mark.parametrize(("clears_gradients", "pass_count"), [(True, 2), (False, 4)])
+def test_pass_that_only_perturbs_the_weights_is_not_counted(model, observe_model, clears_gradients, pass_count):
+    counter = observe_model(model)
+    for _ in range(2):
+        for sign in (1, -1):
+            run_backward(model)
+            for parameter in model.parameters():
+                parameter.detach().add_(sign * 0.01)
+            if clears_gradients and sign == 1:
+                model.zero_grad()
+        take_step(model)
+    assert counter.read_counts() == {expert: pass_count * count for expert, count in EXPECTED_COUNTS.items()}
+
+
 def test_one_backward_pass_per_row_counts_each_row_once(model, observe_model):
     counter = observe_model(model)
     output = model(*create_batch(CHOICES))
@@ -266,6 +301,20 @@ def test_sequence_first_and_packed_batches_keep_their_records_apart(model, obser
     counter.add_records([["d", "e", "e"]] * 6)
     model(torch.randn(6, 3, WIDTH), choices + 2).sum().backward()
     assert count_records(counter) == {0: (1, 6), 1: (2, 12), 2: (1, 6), 3: (1, 12)}
+
+
+def test_left_padding_does_not_add_positions(observe_model):
+    class PaddedModel(FusedModel):
+        def forward(self, input_ids, attention_mask):
+            return super().forward(torch.randn(*input_ids.shape, WIDTH), input_ids)
+
+    counter = observe_model(model := PaddedModel(), limit=99)
+    for padding_length in range(4):
+        counter.add_records(["a"])
+        mask = torch.tensor([[0] * padding_length + [1] * 3])
+        model(torch.zeros_like(mask), mask).sum().backward()
+        take_step(model)
+    assert count_records(counter) == {0: (1, 3)}
 
 
 def test_saliency_pass_on_other_rows_needs_no_identifiers(model, observe_model):

@@ -80,12 +80,18 @@ class TokenLayout:
         row_count, position_count = len(keys), token_count // len(keys)
         shapes = own_shape[:-1], *self._shapes
         shape = next((shape for shape in shapes if len(shape) > 1 and shape[0] * shape[1] == token_count), None)
-        if shape and shape[1] == row_count and (shape[0] != row_count or self._prefers_sequence_first):
-            positions, rows = divmod(tokens, row_count)
-        else:
+        is_batch_first = not (
+            shape and shape[1] == row_count and (shape[0] != row_count or self._prefers_sequence_first)
+        )
+        if is_batch_first:
             rows, positions = divmod(tokens, position_count)
+        else:
+            positions, rows = divmod(tokens, row_count)
         if keys.ndim == 2:
             return keys[rows, positions], rank_duplicates(keys.reshape(-1)).reshape(keys.shape)[rows, positions]
+        if is_batch_first and (mask := self.get_mask(token_count)) is not None:
+            # Left padding shifts a record's tokens by another amount in each batch.
+            positions = mask.numpy().reshape(row_count, -1).cumsum(1)[rows, positions] - 1
         return keys[rows], positions
 
 
@@ -98,18 +104,21 @@ class BatchTracker:
         self._record_keys: Keys | None = None
         self._next_rows: Counter[str] = Counter()
         """For each outermost module, the first row of the next micro-batch."""
+        self._are_records_unused = False
         self.has_received_records = False
 
     def add_records(self, keys: Keys) -> None:
         self.reset_batch()
         self._record_keys = keys[:, 0] if keys.shape[1:] == (1,) else keys
-        self.has_received_records = True
+        self.has_received_records = self._are_records_unused = True
 
     def reset_batch(self) -> None:
         self._batch, self._record_keys, self._next_rows = None, None, Counter()
 
     def finish_step(self) -> None:
         """Expire the identifiers. Raise an error if the step's micro-batches did not have one row for each."""
+        if self._are_records_unused:
+            return  # They belong to the closure that this step is about to run.
         keys, row_count = self._record_keys, max(self._next_rows.values(), default=0)
         self._record_keys, self._next_rows = None, Counter()
         if not is_in_backward():
@@ -123,6 +132,7 @@ class BatchTracker:
         return self._batch
 
     def get_layout(self, paths: Sequence[str]) -> TokenLayout:
+        self._are_records_unused = False
         return TokenLayout(self.get_batch(), paths, self._is_sequence_first)
 
     def observe_ancestors(self, path: str) -> list[str]:

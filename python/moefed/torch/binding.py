@@ -86,6 +86,8 @@ class ModelBinding:
         self._check_tied_parts()
         self.tensors.bind_names(roles.keys(), [name for name in roles if roles[name] == {"frozen"}])
         self._read_cache: dict[Conversion, _SavedTensors] | None = None
+        self.loaded_dtypes: dict[str, torch.dtype] = {}
+        """The dtype to which each part was rounded by its last load."""
         self._absent_values: dict[str, Tensor] = {
             part.name: torch.zeros(part.shape)
             for group in (layout.gate, *layout.experts)
@@ -152,7 +154,8 @@ class ModelBinding:
             for conversion, parts in parts_by_conversion.items():
                 saved = fused.get(conversion) or _SavedTensors(conversion, self.tensors)
                 for part in parts:
-                    saved.get_part(part).copy_(torch.from_numpy(arrays[part.name]))
+                    loaded = saved.get_part(part).copy_(torch.from_numpy(arrays[part.name]))
+                    self.loaded_dtypes[part.name] = loaded.dtype
                 if self.locations[parts[0].name].row is None:
                     saved.write_to_model()
                 else:
@@ -163,6 +166,16 @@ class ModelBinding:
             saved.write_to_model()
         # An enclosing autocast region would otherwise reuse its cast of the previous values.
         torch.clear_autocast_cache()
+
+    def list_widened_parts(self) -> list[str]:
+        """Return the parts, other than statistics, that were loaded in half precision and have another dtype now."""
+        return [
+            name
+            for name, dtype in self.loaded_dtypes.items()
+            if dtype.itemsize < 4
+            and self.locations[name].get_tensor().dtype != dtype
+            and not self._parts[name].is_statistic
+        ]
 
     @contextmanager
     def cache_reads(self) -> Iterator[dict[Conversion, _SavedTensors]]:

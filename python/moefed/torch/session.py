@@ -6,6 +6,7 @@ Invariants:
 - At most one submission is undecided, and the carry store is settled before the next one is built.
 """
 
+import time
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from datetime import timedelta
@@ -39,8 +40,13 @@ class ClusterSession:
         self.carry = CarryStore(client.state_directory)
         self.history = RoutingHistory(client)
         self.detector = StaleCopyDetector(working_copy.get_merged_parameters, client.state_directory)
+        self.trained_branches: set[str] = set()
+        self.trained_experts = set(self.history.recent_tokens)
+        """An optimizer may hold momentum for these branches and experts."""
         self.snapshot: Snapshot | None = None
         self.working_set: frozenset[int] = frozenset()
+        self.due_at = 0.0
+        """The monotonic time of the deadline that the current round began with."""
         self._all_experts = range(len(client.layout.experts))
         self._fixed_working_set = None if working_set is None else set(map(client.layout.check_expert, working_set))
         self._is_frozen_loaded = False
@@ -71,8 +77,9 @@ class ClusterSession:
         snapshot = self.client.sync(self.client.list_missing_experts(), min_version=self._min_version)
         self.planner.measure_unknown_uplink()
         round_info, round_number = self.client.get_round(), snapshot.version + 1
+        self.carry.max_abs_delta = round_info.max_abs_delta
         is_ending = round_info.get_remaining_seconds(round_number) < MIN_REMAINING_SHARE * round_info.duration_seconds
-        must_wait = is_ending or snapshot.version == self._withheld_version
+        must_wait = is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)
         if must_wait and wait_for_deadline(self.client, round_number, round_info):
             snapshot = self.client.sync([], min_version=round_number)
         working_set = self._fixed_working_set
@@ -137,9 +144,9 @@ class ClusterSession:
         else:
             # If no other site submits either, no version is published, so the next round may have the same base.
             self._min_version = self._withheld_version = submission_input.base_version
-            LOGGER.warning(
-                "nothing is sent in this round; below the privacy floors: %s", upload.wait().withheld_experts
-            )
+            shortfalls = list(upload.wait().withheld_experts.items())
+            message = "nothing is sent in this round; %d experts are below the privacy floors, such as %s"
+            LOGGER.warning(message, len(shortfalls), dict(shortfalls[:3]))
         return upload
 
     def finish_upload(self) -> None:

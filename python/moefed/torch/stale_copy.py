@@ -2,6 +2,7 @@
 
 Training on a site's own data also undoes part of a load, so the delta alone proves nothing. The detector keeps a sample
 of every parameter, and looks for a return to earlier values in one write, outside the step of a torch.optim optimizer.
+It also refuses any move towards earlier values, however small, of the experts that the site has never trained.
 Sampling never synchronizes with the device.
 """
 
@@ -10,7 +11,8 @@ import math
 import threading
 import weakref
 import zipfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -39,6 +41,7 @@ MIN_CORRELATION = 0.7
 MAX_UNRELATED_CORRELATION = 0.3
 MIN_SIGN_AGREEMENT = 0.1
 MIN_SIGN_DEVIATIONS = 6.0
+MIN_IDLE_SIGN_AGREEMENT = 0.8
 
 _DETECTORS: "weakref.WeakSet[StaleCopyDetector]" = weakref.WeakSet()
 _DETECTORS_LOCK = threading.Lock()
@@ -88,12 +91,32 @@ class WeightSampler:
         for name, view in zip(self.parameters, self._views, strict=True):
             yield name, slice(start, start := start + len(view))
 
+    def select_rows(self, rows: Iterable[tuple[str, int | None]]) -> Tensor:
+        """Return a mask of a sample. Each of `rows` is a parameter's name, with an index on axis 0 or None for all."""
+        rows_by_name = defaultdict(list)
+        for name, row in rows:
+            rows_by_name[name].append(row)
+        mask = torch.zeros(sum(map(len, self._views)), dtype=torch.bool, device="cpu")
+        for (name, elements), tensor in zip(self.iterate_slices(), self._list_local_tensors(), strict=True):
+            if None in rows_by_name[name]:
+                mask[elements] = True
+            elif rows_by_name[name]:
+                offsets = torch.arange(0, tensor.numel(), _choose_stride(tensor), device="cpu")
+                indexes = offsets // tensor.stride(0) % len(tensor)
+                mask[elements] = torch.isin(indexes, indexes.new_tensor(rows_by_name[name]))
+        return mask
 
-def _create_sample_view(tensor: Tensor) -> Tensor:
+
+def _choose_stride(tensor: Tensor) -> int:
     stride = min(MAX_SAMPLE_STRIDE, max(1, tensor.numel() // MIN_SAMPLE_COUNT))
     # A stride that shares a factor with the shape would visit few columns.
     while math.gcd(stride, tensor.numel()) > 1:
         stride -= 1
+    return stride
+
+
+def _create_sample_view(tensor: Tensor) -> Tensor:
+    stride = _choose_stride(tensor)
     # In memory order, a channels-last or transposed parameter flattens without a copy.
     return tensor.permute(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis])).reshape(-1)[::stride]
 
@@ -181,19 +204,21 @@ class StaleCopyDetector:
         is_builtin = type(optimizer).__module__.startswith("torch.optim.")
         return is_builtin and any(id(parameter) in self._sampler.parameter_ids for parameter in parameters)
 
-    def check_weights(self) -> None:
+    def check_weights(self, idle_rows: Iterable[tuple[str, int | None]] = ()) -> None:
+        """`idle_rows` are those of the experts that the site has never trained, as for `select_rows`."""
         # `load_state_dict(assign=True)` replaces the parameters themselves.
         self._sampler = WeightSampler(self._get_parameters())
         trained = self._sampler.read_sample().cpu()
         # The length changes if the model was sharded during the round.
         if len(trained) != len(self._last_sample):
             return
-        if name := self._find_stale_write(trained) or self._find_initial_weights(trained):
+        name = self._find_stale_write(trained) or self._find_initial_weights(trained)
+        if name := name or self._find_idle_reversal(trained, self._sampler.select_rows(idle_rows)):
             raise InvalidInputError(
                 f"parameter {name} moved back to values from before this round's version was loaded, so its delta "
                 "would undo other sites' training; nothing was sent. Create everything that copies the weights inside "
                 "the round (a master-weight optimizer, a DeepSpeed engine, a weight average, a proximal anchor, an "
-                "adapter), and restore no checkpoint from an earlier round"
+                "adapter, a schedule-free optimizer), and restore no checkpoint from an earlier round"
             )
         if not torch.equal(trained, self._history[-1]):
             self._save_history(trained - self._history[-1])
@@ -201,7 +226,13 @@ class StaleCopyDetector:
     def _find_stale_write(self, trained: Tensor) -> str | None:
         last_write = torch.stack([self._last_sample.cpu(), trained])
         for before, after in (write.cpu() for write in [*self._first_writes, *self._extreme_writes, last_write]):
-            slices = {name: it for name, it in self._sampler.iterate_slices() if not torch.equal(before[it], after[it])}
+            # A conversion to half precision is no write, although it rounds small changes back to earlier values.
+            slices = {
+                name: elements
+                for name, elements in self._sampler.iterate_slices()
+                if not torch.equal(before[elements], after[elements])
+                and not torch.equal(before[elements].to(self._sampler.parameters[name].dtype).float(), after[elements])
+            }
             for earlier in [self._initial, *self._history[:-1]]:
                 name = self._find_restored_parameter(slices, after, earlier)
                 if name := name or self._find_reversal(slices, before, after, earlier):
@@ -231,6 +262,21 @@ class StaleCopyDetector:
         if write @ direction / distance <= max(MIN_REVERSED_SHARE * distance, MIN_CORRELATION * _compute_norm(write)):
             return None
         return max(slices, key=lambda name: float(torch.dist(before[slices[name]], after[slices[name]])))
+
+    def _find_idle_reversal(self, trained: Tensor, is_idle: Tensor) -> str | None:
+        """Test the signs of the idle experts' deltas, apart from weight decay. No gradient of the data is in them."""
+        is_moved = is_idle & (trained != self._history[-1])
+        for earlier in [self._initial, *self._history[:-1]]:
+            is_tested = is_moved & (earlier != self._history[-1])
+            loaded = self._history[-1][is_tested].double()
+            delta, direction = _remove_components([it[is_tested] - loaded for it in (trained, earlier)], [loaded])
+            if (
+                len(loaded) >= MIN_REGRESSION_LENGTH
+                and _compute_norm(direction) > RELATIVE_TOLERANCE * _compute_norm(loaded)
+                and (delta * direction).sign().mean() >= MIN_IDLE_SIGN_AGREEMENT
+            ):
+                return next(name for name, elements in self._sampler.iterate_slices() if is_tested[elements].any())
+        return None
 
     def _find_initial_weights(self, trained: Tensor) -> str | None:
         """Test the delta's signs against the site's random initial weights, on which correct training never depends."""

@@ -38,12 +38,15 @@ class SubmissionBuilder:
         self._carry = carry
         self._token_counts = token_counts
         self._withholding = withholding
+        self._edited_names = withholding.rare_words.keys() | binding.list_widened_parts()
+        """The parts whose delta is not their value minus the base, rounded to their dtype."""
 
     def _compute_deltas(self, base: Arrays) -> Arrays:
         """Return the model's values minus those that it held when `base` was loaded into it, less rare words."""
         deltas = {name: np.zeros_like(array) for name, array in base.items()}
         for name, trained in self._binding.read_parts(base).items():
-            loaded = torch.from_numpy(base[name]).to(trained.dtype)
+            loaded_dtype = self._binding.loaded_dtypes.get(name, trained.dtype)
+            loaded = torch.from_numpy(base[name]).to(loaded_dtype).to(trained.dtype)
             # An unchanged infinity has a zero delta.
             deltas[name] = torch.where(trained == loaded, 0, trained.float() - loaded.float()).numpy()
         self._withholding.remove_rare_words(deltas)
@@ -56,10 +59,6 @@ class SubmissionBuilder:
     @cached_property
     def _router_deltas(self) -> Arrays:
         return self._compute_gate_deltas(part.name for part in self._site.layout.gate.parts if part.role == "router")
-
-    @cached_property
-    def _shared_split(self) -> tuple[Arrays, dict[Key, Progress | None]]:
-        return self._withholding.split_shared_deltas(self._compute_gate_deltas)
 
     def _compute_gate_deltas(self, names: Iterable[str]) -> Arrays:
         return self._compute_deltas({name: self._gate_base[name] for name in sorted(names)})
@@ -79,20 +78,21 @@ class SubmissionBuilder:
         return any(delta.any() for delta in self._router_deltas.values())
 
     def has_progress(self, expert: int) -> bool:
+        """Records that changed nothing must not lift carried progress over the floors."""
+        withholding = self._withholding
         is_carried = expert in self._carry.get_token_counts()
-        return is_carried or any(delta.any() for delta in self._compute_expert_deltas(expert).values())
+        if is_carried and (expert in withholding.shortfalls or not withholding.needs_records(expert)):
+            return True
+        return Progress(self._compute_expert_deltas(expert)).has_changes()
 
     def _read_progress(self, expert: int) -> Progress:
         """Return the carried progress plus this round's, of the expert and of its row of each router."""
-        if expert not in self._token_counts:
+        deltas = self._compute_expert_deltas(expert) if expert in self._token_counts else {}
+        if not Progress(deltas).has_changes():
             return self._carry.read_progress(expert)
-        rows = {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
-        progress = Progress(
-            self._compute_expert_deltas(expert) | rows,
-            self._token_counts[expert],
-            self._withholding.record_sets[expert],
-        )
-        return self._carry.read_progress(expert) + progress
+        deltas |= {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
+        progress = Progress(deltas, self._token_counts[expert], self._withholding.record_sets[expert])
+        return self._carry.compute_total(expert, progress)
 
     def measure_encoded_fraction(self, experts: Sequence[int], encoding: Encoding) -> float:
         """Predict the encoded size of the gate and `experts`, as a fraction of their float32 size, from samples."""
@@ -114,19 +114,22 @@ class SubmissionBuilder:
         # Each sample has a header, of which a stripe of many small tensors has one.
         return min(1.0, encoded_bytes / sum(array.nbytes for array in base.values()))
 
-    def export_tensors(self, selection: Selection) -> list[TensorArgument]:
-        """Return the weights to submit. Only tensors that carried progress or the floors change are copied.
+    def export_tensors(self, selection: Selection) -> tuple[list[TensorArgument], dict[Key, Progress | None]]:
+        """Return the weights to submit, copied only where they are edited, and the updates of the carry store.
 
         They are weights rather than deltas because the lossless encoding is shortest for a difference of two weights.
         """
-        weights = {name: self._gate_base[name] + delta for name, delta in self._shared_split[0].items()}
+        deltas, updates = self._withholding.split_shared_deltas(self._compute_gate_deltas, bool(selection.tokens))
+        deltas |= self._compute_gate_deltas(self._edited_names & self._gate_base.keys() - deltas.keys())
+        weights = {name: self._gate_base[name] + delta for name, delta in deltas.items()}
         router_deltas = {name: delta.copy() for name, delta in self._router_deltas.items()}
         carried_keys = self._carry.get_token_counts()
         for expert in selection.tokens:
             names = (part.name for part in self._site.layout.experts[expert].parts)
-            if expert not in carried_keys and self._withholding.rare_words.keys().isdisjoint(names):
+            if expert not in carried_keys and self._edited_names.isdisjoint(names):
                 continue
-            deltas, base = self._read_progress(expert).deltas, self._snapshot.read_expert(expert)
+            deltas = self._carry.bound_deltas(expert, self._read_progress(expert))
+            base = self._snapshot.read_expert(expert)
             if self._withholding.withholds_statistics(expert):
                 weights |= base
             weights |= {name: base[name] + deltas[name] for name in base.keys() & deltas.keys()}
@@ -139,12 +142,10 @@ class SubmissionBuilder:
             if not np.array_equal(delta, self._router_deltas[name]):
                 weights[name] = self._gate_base[name] + delta
         tensors = self._binding.export_tensors(selection.tokens)
-        return [convert_delta(it.name, weights[it.name]) if it.name in weights else it for it in tensors]
-
-    def iterate_carry_updates(self, selection: Selection) -> Iterator[tuple[Key, Progress | None]]:
-        yield from self._shared_split[1].items()
-        yield from ((expert, None) for expert in selection.tokens)
+        tensors = [convert_delta(it.name, weights[it.name]) if it.name in weights else it for it in tensors]
+        return tensors, updates | dict.fromkeys(selection.tokens)
 
     def iterate_withheld_progress(self, selection: Selection) -> Iterator[tuple[Key, Progress]]:
-        for expert in selection.carried_tokens.keys() & self._token_counts.keys() - selection.omitted_tokens.keys():
+        discarded_experts = selection.omitted_tokens.keys() | selection.unchanged_tokens.keys()
+        for expert in selection.carried_tokens.keys() & self._token_counts.keys() - discarded_experts:
             yield expert, self._read_progress(expert)

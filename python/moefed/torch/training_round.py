@@ -1,15 +1,15 @@
 """One round of training: from the load of a version to the receipt of its submission."""
 
 import functools
+import itertools
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from moefed._arguments import MAX_UINT32, InputArgument
 from moefed._state_files import LOGGER
-from moefed.carry import Key, Progress
 from moefed.errors import InvalidInputError
 from moefed.privacy import RecordCount
 from moefed.receipts import Receipt
@@ -43,13 +43,15 @@ class TrainingRound:
         self._session = session
         self._planner = session.planner
         self._deadline = Deadline(session.client, snapshot.version + 1)
+        session.due_at = time.monotonic() + self._deadline.get_remaining_seconds()
         self._missing_tokens = count_missing_tokens(session.client, session.carry)
         self._window_seconds = self._get_available_seconds()
         self._is_background: bool | None = None
         self._submitted_counts: dict[int, int] | None = None
         self._selection: Selection | None = None
         self._input: InputArgument | None = None
-        self._withheld_progress: Iterable[tuple[Key, Progress]] = ()
+        self._builder: SubmissionBuilder | None = None
+        """Set until the withheld progress is in the carry store."""
         self._selected_at = 0.0
         self._checked_at: float | None = None
         self._step_seconds = 0.0
@@ -90,7 +92,8 @@ class TrainingRound:
 
     def _apply_floors(self) -> Withholding:
         self._check_is_current()
-        return Withholding(self._session.client, self._session.working_copy.counter.read_usage(), self._session.carry)
+        session, usage = self._session, self._session.working_copy.counter.read_usage()
+        return Withholding(session.client, usage, session.carry, session.trained_branches)
 
     def _rank_experts(self, token_counts: Mapping[int, int], is_background: bool) -> tuple[list[int], float]:
         """Return the experts that can be uploaded, by their tokens since their last upload, and the planned bytes."""
@@ -122,14 +125,14 @@ class TrainingRound:
         withheld_experts = set(candidates) - set(eligible_experts)
         withheld_experts |= {it for it in candidates if carried_tokens[it] and self._missing_tokens[it] > 0}
         omitted_experts = token_counts.keys() - outside_experts - examined_experts - withheld_experts
-        kept_tokens = dict(carried_tokens) | {expert: total_tokens[expert] for expert in withheld_experts}
+        kept_tokens = dict(carried_tokens) | {it: total_tokens[it] for it in withheld_experts - examined_experts}
 
         def select_counts(selected_experts: Iterable[int]) -> dict[int, int]:
             return {expert: token_counts[expert] for expert in sorted(selected_experts)}
 
         return Selection(
             tokens={expert: min(total_tokens[expert], self._deadline.round_info.max_token_count) for expert in experts},
-            carried_tokens={expert: kept_tokens[expert] for expert in sorted(kept_tokens.keys() - examined_experts)},
+            carried_tokens={expert: kept_tokens[expert] for expert in sorted(kept_tokens.keys() - experts)},
             omitted_tokens=select_counts(omitted_experts),
             outside_tokens=select_counts(outside_experts),
             unchanged_tokens=select_counts(examined_experts - set(experts)),
@@ -174,27 +177,24 @@ class TrainingRound:
         return self._start_upload(self._is_background is not False)
 
     def _start_upload(self, is_background: bool) -> Upload:
-        if self.upload is not None:
+        session = self._session
+        if self.upload is not None and (self._builder is None or session.snapshot is not self.snapshot):
             return self.upload
         self._check_is_current()
-        session = self._session
         # An interrupted call may have spooled its input, so the next call repeats that input.
-        if self._input is None:
+        if self._input is None and self.upload is None:
             session.finish_upload()
         with session.working_copy.binding.cache_reads():
-            self._input = self._input or self._build_input(is_background)
-            try:
-                self.upload = session.start_upload(self._input)
-            except InvalidInputError:
-                self._input = self._selection = self._submitted_counts = None
-                raise
-            self._input, selection = None, self.get_selection()
-            self._planner.record_preparation(selection, self.upload.encoded_bytes, time.monotonic() - self._selected_at)
-            # The withheld experts can far outnumber the sent ones, so they are written while the link is busy.
-            try:
-                session.carry.write_progress(self._withheld_progress, self.base_version if selection.tokens else None)
-            except InvalidInputError as error:
-                LOGGER.warning("discarding this round's training of the withheld experts: %s", error)
+            if self.upload is None:
+                self._input = self._input or self._build_input(is_background)
+                try:
+                    self.upload = session.start_upload(self._input)
+                except InvalidInputError:
+                    self._input = self._selection = self._submitted_counts = None
+                    raise
+                self._input, elapsed_seconds = None, time.monotonic() - self._selected_at
+                self._planner.record_preparation(self.get_selection(), self.upload.encoded_bytes, elapsed_seconds)
+            selection = self._selection = self._carry_withheld_experts(self.get_selection())
         served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._planner.excluded_experts}
         session.history.record_round(self.get_token_counts(), self.working_set, served_experts)
         if selection.omitted_tokens:
@@ -208,21 +208,39 @@ class TrainingRound:
             )
         return self.upload
 
+    def _carry_withheld_experts(self, selection: Selection) -> Selection:
+        """The withheld experts can far outnumber the sent ones, so they are written while the link is busy."""
+        try:
+            if self._builder is not None and selection.tokens:
+                self._session.carry.write_progress(
+                    self._builder.iterate_withheld_progress(selection), self.base_version
+                )
+        except InvalidInputError as error:
+            LOGGER.warning("discarding this round's training of the withheld experts: %s", error)
+        self._builder, stored_tokens, token_counts = None, self._session.get_carried_tokens(), self.get_token_counts()
+        lost_experts = (expert for expert, count in selection.carried_tokens.items() if stored_tokens[expert] < count)
+        omitted_tokens = selection.omitted_tokens | {expert: token_counts[expert] for expert in lost_experts}
+        return replace(selection, carried_tokens=dict(sorted(stored_tokens.items())), omitted_tokens=omitted_tokens)
+
     def _build_input(self, is_background: bool) -> InputArgument:
         """Select the experts, and take their progress from the carry store. The input may have no expert."""
         started_at = time.monotonic()
         session, policy, withholding = self._session, self._planner.policy, self._apply_floors()
         token_counts = withholding.token_counts
-        if not token_counts:
+        if not (token_counts or withholding.has_skipped_step):
             raise InvalidInputError(
                 "no expert has tokens: no gradient of an expert was applied in this round; check that the experts are "
                 "not frozen"
             )
-        if token_counts.keys() <= self._planner.excluded_experts:
+        if token_counts and token_counts.keys() <= self._planner.excluded_experts:
             raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
-        session.detector.check_weights()
-        current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
         binding = session.working_copy.binding
+        session.trained_experts.update(token_counts)
+        idle_experts = self.working_set - session.trained_experts
+        session.detector.check_weights(
+            (location.path, location.row) for it in idle_experts for location in binding.list_expert_locations(it)
+        )
+        current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
         builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts, withholding)
         has_progress = functools.cache(builder.has_progress)
         selection = self._select_experts(withholding, is_background, has_progress)
@@ -244,11 +262,12 @@ class TrainingRound:
             selection = self._select_experts(withholding, is_background, has_progress)
         self._selected_at = time.monotonic()
         self._planner.selection_seconds = self._selected_at - started_at
-        self._withheld_progress = builder.iterate_withheld_progress(selection)
-        tensors = builder.export_tensors(selection)
-        base_version = self.base_version if selection.tokens else None
-        session.carry.write_progress(builder.iterate_carry_updates(selection), base_version)
-        self._selection, self._submitted_counts = selection, token_counts
+        tensors, updates = builder.export_tensors(selection)
+        if selection.tokens:
+            session.carry.write_progress(updates.items(), self.base_version)
+        else:
+            session.carry.write_progress(itertools.chain(updates.items(), builder.iterate_withheld_progress(selection)))
+        self._selection, self._submitted_counts, self._builder = selection, token_counts, builder
         return InputArgument(
             self.base_version,
             tensors,

@@ -1,7 +1,8 @@
 """Decides which forward passes trained a module: those whose gradient reached its parameters and was then applied.
 
 - A pass that gives the parameters no gradient never counts: evaluation, a frozen module, `autograd.grad` of an input.
-- If a torch.optim optimizer steps on the `.grad` that autograd left, the passes accumulated in it count.
+- If a torch.optim optimizer steps on the `.grad` that autograd left, the passes accumulated in it count. A manual write
+  just before, whose gradient was cleared, is then a perturbation, as in sharpness-aware minimization.
 - Otherwise the gradients are applied out of sight, as with master weights or a manual sum. Every pass then counts,
   except those in evaluation mode or with a differentiable input, in a round that also has passes without.
 
@@ -152,8 +153,12 @@ class UpdateTracker:
             self.batches.finish_step()
         parameter_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
         self.optimized_ids |= parameter_ids
+        # A gradient scaler calls the step of a fused optimizer even after an overflow, and the kernel skips it.
+        if isinstance(found_inf := getattr(optimizer, "found_inf", None), Tensor):
+            self.queue.add_task(lambda: None, found_inf.device)
+            found_inf = copy_to_host(found_inf)
         for meter in list(self.active_meters):
-            meter.observe_step(parameter_ids)
+            meter.observe_step(parameter_ids, found_inf)
         self.poll_tasks()
 
     def _observe_finished_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
@@ -197,6 +202,8 @@ class UsageMeter:
         """The passes whose gradients are in `.grad`."""
         self._unapplied = self._create_usage()
         """The passes of `_priority` since the last update, whether or not `.grad` was cleared."""
+        self._provisional: Usage | None = None
+        """The passes of the last manual update, which an optimizer's step may show to be a perturbation."""
         self._priority = (False, False)
         self._backward_id = -1
         self._reached_passes: list[tuple[ForwardPass, Tensor | None]] = []
@@ -288,25 +295,30 @@ class UsageMeter:
 
         self._tracker.queue.add_task(forget_passes, gradients[0][0].device if gradients else None)
 
-    def observe_step(self, parameter_ids: set[int]) -> None:
+    def observe_step(self, parameter_ids: set[int], is_skipped: Tensor | None) -> None:
         states = [state for key, state in self._states.items() if key in parameter_ids]
         if states:
             if self._backward_id != self._tracker.last_backward_id or all(it.parameter.grad is None for it in states):
                 self._detect_cleared_gradients()
-            self._finish_update(all(it.parameter.grad is None or it.parameter.grad is it.gradient() for it in states))
+            is_direct = all(it.parameter.grad is None or it.parameter.grad is it.gradient() for it in states)
+            self._finish_update(is_direct, is_skipped)
 
     def detect_update(self) -> None:
         """Notice an update that no torch.optim optimizer made."""
         is_active = self in self._tracker.active_meters
         if is_active and any(state.parameter._version != state.version for state in self._states.values()):
-            self._finish_update(is_direct=False)
+            gradients = ((state.parameter.grad, state.gradient_version) for state in self._states.values())
+            is_cleared = all(grad is None or grad._version != version for grad, version in gradients)
+            self._finish_update(is_direct=False, is_provisional=is_cleared)
         elif not is_active:
             self._states = {}
 
-    def _finish_update(self, is_direct: bool) -> None:
+    def _finish_update(self, is_direct: bool, is_skipped: Tensor | None = None, is_provisional: bool = False) -> None:
         tracker = self._tracker
         tracker.active_meters.pop(self, None)
-        tracker.queue.add_task(partial(self._apply_passes, is_direct, tracker.highest_priority))
+        tracker.queue.add_task(
+            partial(self._apply_passes, is_direct, tracker.highest_priority, is_skipped, is_provisional)
+        )
         self._states = {}
 
     def _count_pass(self, forward_pass: ForwardPass, gradient_flags: Tensor | None) -> None:
@@ -326,19 +338,29 @@ class UsageMeter:
                 usage.add_usage(forward_pass.measure_usage(is_new, has_gradient, self._applied, self._create_usage()))
                 forward_pass.counted_tokens[usage] = is_real | is_counted
 
-    def _apply_passes(self, is_direct: bool, priority: tuple[bool, bool]) -> None:
-        if is_direct or self._priority == priority:
+    def _apply_passes(
+        self, is_direct: bool, priority: tuple[bool, bool], is_skipped: Tensor | None, is_provisional: bool
+    ) -> None:
+        if self._provisional is not None and not is_direct:
+            self._applied.add_usage(self._provisional)
+        self._provisional = None
+        if is_skipped:
+            self._applied.has_skipped_step = True
+        elif is_direct or self._priority == priority:
             usage = self._accumulated if is_direct else self._unapplied
             self._tracker.error = self._tracker.error or usage.error
-            if usage.error is None:
+            if usage.error is None and is_provisional:
+                self._provisional = usage
+            elif usage.error is None:
                 self._applied.add_usage(usage)
         self._accumulated, self._unapplied = self._create_usage(), self._create_usage()
 
     def list_usages(self) -> list[Usage]:
         """Return what the finished tasks have counted. Without an optimizer, an update may have gone unnoticed."""
+        usages = [self._applied] if self._provisional is None else [self._applied, self._provisional]
         has_optimizer = not self._tracker.optimized_ids.isdisjoint(self._states)
         if has_optimizer or self._priority < self._tracker.highest_priority:
-            return [self._applied]
+            return usages
         if self._unapplied.error is not None:
             raise InvalidInputError(self._unapplied.error)
-        return [self._applied, self._unapplied]
+        return [*usages, self._unapplied]

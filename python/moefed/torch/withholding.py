@@ -17,18 +17,26 @@ SHARED_KEY = "shared tensors"
 
 
 class Withholding:
-    def __init__(self, site: Site, usage: RoundUsage, carry: CarryStore) -> None:
+    """Adds to `trained_branches` the paths of the branches that records reach in this round."""
+
+    def __init__(self, site: Site, usage: RoundUsage, carry: CarryStore, trained_branches: set[str]) -> None:
         self._site, self._carry = site, carry
         self._carried_keys = carry.get_token_counts().keys()
-        self.token_counts = usage.token_counts
+        self.token_counts, self.has_skipped_step = usage.token_counts, usage.has_skipped_step
         self.record_sets: dict[Key, RecordSets] = {it: usage.get_record_sets(it) for it in self.token_counts}
         """This round's records, of each expert and of each group of shared tensors."""
         self.record_sets[SHARED_KEY] = usage.get_record_sets(*self.token_counts)
         self._shared_keys = {part.name: SHARED_KEY for part in site.layout.gate.parts if part.role == "shared"}
+        self._statistics = {part.name for part in site.layout.gate.parts if part.is_statistic}
         for branch in {subject for subject, _ in usage.usages if isinstance(subject, Branch)}:
             if len((record_sets := usage.get_record_sets(branch))["records"]):
+                trained_branches.add(branch.path)
+            # Without a counted record, momentum still moves a branch that was trained earlier, and a pass without
+            # gradients changes its statistics. Other parameters change only if the model uses them without a call.
+            is_observable = branch.path in trained_branches or branch.path in self._carried_keys
+            if names := [name for name in branch.names if is_observable or name in self._statistics]:
                 self.record_sets[branch.path] = record_sets
-                self._shared_keys |= dict.fromkeys(branch.names, branch.path)
+                self._shared_keys |= dict.fromkeys(names, branch.path)
         counts = {key: self._count_records(key) for key in self.record_sets.keys() | self._carried_keys}
         self.expert_counts = {key: count for key, count in counts.items() if isinstance(key, int)}
         self.shortfalls = {key: text for key, count in counts.items() if (text := site._find_shortfall(key, count))}
@@ -47,6 +55,11 @@ class Withholding:
         total = self._carry.read_progress(key, includes_deltas=False) + Progress(record_sets=record_sets)
         return _count_keys(total.record_sets, _count_keys(record_sets).records)
 
+    def needs_records(self, key: Key) -> bool:
+        """Return whether the carried progress alone is below the floors."""
+        record_sets = self._carry.read_progress(key, includes_deltas=False).record_sets
+        return self._site._find_shortfall(key, _count_keys(record_sets)) is not None
+
     def withholds_statistics(self, key: Key) -> bool:
         """Statistics are never carried, so this round's records alone must meet the floors."""
         return self._site._find_shortfall(key, _count_keys(self.record_sets.get(key, {}))) is not None
@@ -57,24 +70,31 @@ class Withholding:
                 np.moveaxis(deltas[name], axis, 0)[is_rare] = 0
 
     def split_shared_deltas(
-        self, compute_deltas: Callable[[Iterable[str]], Arrays]
+        self, compute_deltas: Callable[[Iterable[str]], Arrays], has_submission: bool
     ) -> tuple[Arrays, dict[Key, Progress | None]]:
         """Return the deltas to send in place of this round's own, and the updates of the carry store."""
-        statistics = {part.name for part in self._site.layout.gate.parts if part.is_statistic}
         updates: dict[Key, Progress | None] = {}
-        sent_deltas = compute_deltas(self.rare_words.keys() & self._shared_keys.keys())
-        for key in set(self._shared_keys.values()):
+        removed_deltas: Arrays = {}
+        released_deltas: list[Arrays] = []
+        for key in {*self._shared_keys.values(), *(self._carried_keys - self.expert_counts.keys())}:
+            if not (has_submission or self.needs_records(key)):
+                continue
             names = {name for name, other_key in self._shared_keys.items() if other_key == key}
-            withheld_deltas = compute_deltas(names & statistics if self.withholds_statistics(key) else ())
-            if key in self.shortfalls:
-                progress = Progress(compute_deltas(names - statistics), record_sets=self.record_sets[key])
-                updates[key] = self._carry.read_progress(key) + progress
-                withheld_deltas |= progress.deltas
-            sent_deltas |= {name: np.zeros_like(delta) for name, delta in withheld_deltas.items()}
-        for carried_key in self._carried_keys - self.shortfalls.keys() - self.expert_counts.keys():
-            carried_deltas, updates[carried_key] = self._carry.read_progress(carried_key).deltas, None
-            sent_deltas |= compute_deltas(carried_deltas.keys() - sent_deltas.keys())
-            sent_deltas |= {name: sent_deltas[name] + delta for name, delta in carried_deltas.items()}
+            removed_deltas |= compute_deltas(names & self._statistics if self.withholds_statistics(key) else ())
+            is_withheld = key in self.shortfalls or not has_submission
+            if not (is_withheld or key in self._carried_keys):
+                continue
+            progress = Progress(compute_deltas(names - self._statistics), record_sets=self.record_sets.get(key, {}))
+            removed_deltas |= progress.deltas
+            if is_withheld and progress.has_changes():
+                updates[key] = self._carry.compute_total(key, progress)
+            elif not is_withheld and (progress.has_changes() or not self.needs_records(key)):
+                updates[key] = None
+                released_deltas.append(self._carry.bound_deltas(key, self._carry.compute_total(key, progress)))
+        sent_deltas = {name: np.zeros_like(delta) for name, delta in removed_deltas.items()}
+        for deltas in released_deltas:
+            sent_deltas |= compute_deltas(deltas.keys() - sent_deltas.keys())
+            sent_deltas |= {name: sent_deltas[name] + delta for name, delta in deltas.items()}
         return sent_deltas, updates
 
     def describe_withheld_tensors(self) -> dict[str, str]:
