@@ -12,7 +12,7 @@ use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{ApiError, Hash, NodeId, StripeIndex, StripePlacement};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::publisher::{HashRequest, Publisher, REPORT_HASHES};
+use crate::publisher::{HashRequest, REPORT_HASHES};
 
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_DELAY: Duration = Duration::from_millis(50);
@@ -68,21 +68,14 @@ impl HashReports {
 
 /// Returns the next version's stripe hashes once a majority of each touched stripe's replicas in `plan.placement` has made
 /// the same weights durable. Otherwise it fails after about two seconds, naming the experts and nodes that it waits for.
-pub async fn collect_round_hashes(
-    plan: &RoundPlan,
-    publisher: &Publisher,
-    peers: &Peers,
-) -> Result<Vec<Hash>, ApiError> {
+pub async fn collect_round_hashes(plan: &RoundPlan, peers: &Peers) -> Result<Vec<Hash>, ApiError> {
     let mut reports = HashReports::new(plan);
     let poll = |node, delay: Option<Duration>, stripes_to_rebuild| async move {
         if let Some(delay) = delay {
             sleep(delay).await;
         }
         let request = HashRequest { round: plan.round, stripes_to_rebuild };
-        match node == peers.node_id {
-            true => (node, publisher.report_hashes(request).await),
-            false => (node, peers.call_node(node, REPORT_HASHES, &request).await),
-        }
+        (node, peers.call_node(node, &REPORT_HASHES, &request).await)
     };
     let nodes: BTreeSet<_> = reports.undecided.values().flat_map(StripePlacement::iterate_holders).collect();
     let mut polls: FuturesUnordered<_> = nodes.into_iter().map(|node| poll(node, None, BTreeSet::new())).collect();

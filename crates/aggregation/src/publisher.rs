@@ -12,16 +12,19 @@ use std::time::Duration;
 
 use moefed_blobs::{BlobId, Replica, Weights};
 use moefed_merge::{Aggregator, BaseGroup, ChunkSet, group_by_base, group_chunks};
+use moefed_platform::Lane;
 use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
 use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{ApiError, Hash, NodeId, StripeIndex, StripePlacement, Version};
+use moefed_rpc::Method;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use crate::reconciliation::Reconciler;
 use crate::sums::{RunningSums, SharedSum};
 
-pub const REPORT_HASHES: &str = "report-hashes";
+pub const REPORT_HASHES: Method<HashRequest, BTreeMap<StripeIndex, Hash>> =
+    Method::new("shard/report-hashes", Lane::Control);
 /// After this time a replica reports the hashes that it has, so that the controller can name what is missing.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// New weights that may be in memory, between the start of their computation and their fsync.

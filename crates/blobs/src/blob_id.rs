@@ -1,11 +1,11 @@
 //! The identity of a blob. In a peer's request it is part of the path, so that the payload is never copied into a message.
 
 use std::fmt;
-use std::str::FromStr;
 
 use bytes::Bytes;
 use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, ChunkInfo, Hash, StripeIndex, SubmissionId, quote_excerpt};
+use moefed_rpc::Payload;
 use moefed_store::BlobKey;
 
 /// A chunk of `submission` or, without one, a stripe's weights.
@@ -25,21 +25,18 @@ impl BlobId {
         Self { stripe: chunk.stripe, hash: chunk.hash, submission: Some(submission) }
     }
 
-    pub(crate) fn format_path(&self) -> String {
-        match self.submission {
-            Some(submission) => format!("{}/{}/{submission}", self.stripe, self.hash),
-            None => format!("{}/{}", self.stripe, self.hash),
-        }
+    pub(crate) fn build_payload(&self, body: Bytes) -> Payload {
+        let submission = self.submission.map(|submission| format!("/{submission}")).unwrap_or_default();
+        Payload { path_suffix: format!("{}/{}{submission}", self.stripe, self.hash), body }
     }
 
-    pub fn parse_path(stripe: &str, hash: &str, submission: &[&str]) -> Result<BlobId, ApiError> {
-        fn parse_segment<T: FromStr>(segment: &str) -> Result<T, ApiError> {
-            segment
-                .parse()
-                .map_err(|_| ApiError::invalid_input(format!("invalid path segment {}", quote_excerpt(segment))))
-        }
-        let submission = submission.first().map(|segment| parse_segment(segment)).transpose()?;
-        Ok(BlobId { stripe: parse_segment(stripe)?, hash: parse_segment(hash)?, submission })
+    pub fn parse_path(path: &str) -> Result<BlobId, ApiError> {
+        let mut segments = path.split('/');
+        let mut parse_segments = || {
+            let (stripe, hash) = (segments.next()?.parse().ok()?, segments.next()?.parse().ok()?);
+            Some(BlobId { stripe, hash, submission: segments.next().map(str::parse).transpose().ok()? })
+        };
+        parse_segments().ok_or_else(|| ApiError::invalid_input(format!("invalid blob path {}", quote_excerpt(path))))
     }
 
     pub fn get_key(&self) -> BlobKey {

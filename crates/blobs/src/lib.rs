@@ -25,7 +25,7 @@ pub use blob_id::BlobId;
 pub use cache::{Cache, CacheReservation, attach_reservation};
 pub use catalog::{Catalog, ExpectedBlobs};
 pub use confirmation::list_missing_stripes;
-pub use peers::Peers;
+pub use peers::{PeerHealth, Peers, READ_BLOB, STORE_BLOB};
 pub use release::run_release;
 pub use repair::{Repairer, WeightsSource};
 pub use replica::Replica;

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use moefed_platform::Lane;
 use moefed_protocol::{ApiError, ChunkInfo, ErrorCode, Hash, StripeIndex, SubmissionId};
 use moefed_store::{BlobKey, Store, StoreError};
 
 use crate::blob_id::BlobId;
 use crate::cache::{Cache, attach_reservation};
 use crate::memory::WorkLimit;
-use crate::peers::Peers;
+use crate::peers::{Peers, READ_BLOB};
 use crate::weights::Weights;
 
 pub struct Replica {
@@ -90,9 +89,8 @@ impl Replica {
     /// Reads `blob` from another replica.
     async fn fetch_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         let placement = self.peers.catalog.get_placement(blob.stripe);
-        let operation = &format!("read/{}", blob.format_path());
         let read = |node| async move {
-            let data = self.peers.send_request(node, operation, Bytes::new(), Lane::Bulk).await?;
+            let data = self.peers.call_node(node, &READ_BLOB, &blob.build_payload(Bytes::new())).await?;
             blob.verify_hash(&data).await?;
             Ok(data)
         };

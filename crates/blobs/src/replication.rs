@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_platform::Lane;
 use moefed_platform::process::spawn;
 use moefed_protocol::{ApiError, ErrorCode, NodeId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::blob_id::BlobId;
-use crate::peers::Peers;
+use crate::peers::{Peers, STORE_BLOB};
 use crate::replication_delays::ReplicationDelays;
 
 /// A copy that is not stored this long after the majority is late, and is left to repair if it has not been sent. Repair
@@ -108,10 +107,9 @@ impl Replicator {
             window = self.peers.reserve_send_window(node, data.len()) => window,
             () = results.closed() => return,
         };
-        let operation = format!("store/{}", blob.format_path());
         let result = match local_copy {
             Some(local_copy) => local_copy.await,
-            None => self.peers.send_request(node, &operation, data, Lane::Bulk).await.map(drop),
+            None => self.peers.call_node(node, &STORE_BLOB, &blob.build_payload(data)).await.map(drop),
         };
         let _ = results.send((node, result)).await;
     }

@@ -11,9 +11,9 @@ use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, TensorInfo, TensorRole};
 use serde::Serialize;
 
 use crate::error::{CheckpointError, Result};
-use crate::presets::Preset;
+use crate::presets::{Preset, RuleRole};
 use crate::reader::{Checkpoint, StoredTensor};
-use crate::rules::{Backbone, LayoutFile, Rule, RuleMatch, RuleRole, compile_preset};
+use crate::rules::{Backbone, LayoutFile, Rule, RuleMatch, compile_preset};
 use crate::ties::{ALIAS_KEY_PREFIX, Ties};
 
 #[derive(Clone, Debug, Default)]

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use serde::Deserialize;
 
 use crate::error::{CheckpointError, Result};
 use crate::reader::{Checkpoint, Storage, StoredTensor};
+use crate::text_file::read_text;
 use crate::ties::read_tied_vocabulary_size;
 
 /// The limit that the safetensors format sets on a header. It also applies to an index.
@@ -51,20 +51,6 @@ pub(crate) fn open_checkpoint(path: &Path) -> Result<Checkpoint> {
         tied_vocabulary_size: read_tied_vocabulary_size(&path.with_file_name("config.json")),
         ..checkpoint
     })
-}
-
-/// Reads a UTF-8 file of at most `max_bytes`, without its byte order mark.
-pub(crate) fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
-        .map_err(CheckpointError::from_read(path))?;
-    if bytes.len() as u64 > max_bytes {
-        return Err(CheckpointError::invalid_file(path, format!("the file exceeds the limit of {max_bytes} bytes")));
-    }
-    let text = str::from_utf8(&bytes)
-        .map_err(|error| CheckpointError::invalid_file(path, format!("the file is not UTF-8 text: {error}")))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn find_checkpoint_file(directory: &Path) -> Result<PathBuf> {

@@ -10,6 +10,7 @@ mod parts;
 mod presets;
 mod reader;
 mod rules;
+mod text_file;
 mod ties;
 mod writer;
 

@@ -4,7 +4,20 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::rules::RuleRole::{self, Expert, FusedExperts, Router, Shared};
+use self::RuleRole::{Expert, FusedExperts, Router, Shared};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RuleRole {
+    Expert,
+    FusedExperts,
+    Router,
+    Shared,
+    Frozen,
+    Local,
+    /// Marks a merged tensor as a statistic. Its group comes from the other rules, and is the gate if none matches.
+    Statistic,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "clap", derive(clap::ValueEnum))]

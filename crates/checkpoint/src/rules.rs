@@ -7,8 +7,8 @@ use regex::Regex;
 use serde::Deserialize;
 
 use crate::error::{CheckpointError, Result};
-use crate::files::read_text;
-use crate::presets::Preset;
+use crate::presets::{Preset, RuleRole};
+use crate::text_file::read_text;
 use crate::ties::Ties;
 
 const MAX_LAYOUT_FILE_BYTES: u64 = 1 << 20;
@@ -24,19 +24,6 @@ pub enum Backbone {
     Frozen,
     /// Uploaded with every submission and merged by total tokens
     Shared,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum RuleRole {
-    Expert,
-    FusedExperts,
-    Router,
-    Shared,
-    Frozen,
-    Local,
-    /// Marks a merged tensor as a statistic. Its group comes from the other rules, and is the gate if none matches.
-    Statistic,
 }
 
 #[derive(Deserialize)]

@@ -10,8 +10,8 @@ use moefed_protocol::ModelLayout;
 use serde_json::Value;
 
 use crate::error::{CheckpointError, Result};
-use crate::files::read_text;
 use crate::reader::{Checkpoint, StoredTensor};
+use crate::text_file::read_text;
 
 /// Followed by an alias, it is a key of the layout's metadata whose value is the source.
 pub(crate) const ALIAS_KEY_PREFIX: &str = "moefed.tied.";

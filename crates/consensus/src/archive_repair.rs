@@ -5,6 +5,7 @@
 //! node that answers has it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +15,9 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::config::PAGE_BYTES;
-use crate::node::Node;
-use crate::peer::ReadArchive;
+use crate::forwarding::Forwarder;
+use crate::local_raft::LocalRaft;
+use crate::methods::READ_ARCHIVE;
 use crate::storage::RecordHash;
 use crate::{ConsensusError, StateMachine};
 
@@ -31,23 +33,36 @@ const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 const SCRUB_RECORD_INTERVAL: Duration = Duration::from_millis(20);
 const SCRUB_READ_BYTES: usize = 8 << 20;
 
-/// The addresses of the peers that have failed to answer during one fetch. They are not asked again in it.
-type FailedPeers = Mutex<BTreeSet<String>>;
+/// The peers that have failed to answer during one fetch. They are not asked again in it.
+type FailedPeers = Mutex<BTreeSet<u32>>;
 
-impl<M: StateMachine> Node<M> {
+pub(crate) struct ArchiveRepairer<M: StateMachine> {
+    local: Arc<LocalRaft<M>>,
+    forwarder: Arc<Forwarder<M>>,
+}
+
+impl<M: StateMachine> ArchiveRepairer<M> {
+    pub fn new(local: &Arc<LocalRaft<M>>, forwarder: Arc<Forwarder<M>>) -> Arc<Self> {
+        let repairer = Arc::new(Self { local: local.clone(), forwarder });
+        local.register_handler(READ_ARCHIVE, &repairer, async |repairer, hashes, _| {
+            Ok(repairer.read_archive_page(hashes).await)
+        });
+        repairer
+    }
+
     pub async fn read_archive_record(&self, key: &str) -> Result<Option<Bytes>, ConsensusError> {
-        let Some(hash) = self.storage.state.get_archive_hash(key) else { return Ok(None) };
+        let Some(hash) = self.local.storage.state.get_archive_hash(key) else { return Ok(None) };
         let read_local_value = async || self.read_archive_page(vec![hash]).await.pop().flatten();
         if let Some(value) = read_local_value().await {
             return Ok(Some(value));
         }
         let failed_peers = FailedPeers::default();
         let fetch = self.fetch_archive_records(vec![hash], &failed_peers);
-        let absent_hashes = timeout(self.config.tuning.request_timeout, fetch).await.unwrap_or_default();
+        let absent_hashes = timeout(self.local.config.tuning.request_timeout, fetch).await.unwrap_or_default();
         // The value is readable before it is durable, so a full disk does not fail the read.
         match read_local_value().await {
             Some(value) => Ok(Some(value)),
-            None if self.storage.state.get_archive_hash(key).is_none() => Ok(None),
+            None if self.local.storage.state.get_archive_hash(key).is_none() => Ok(None),
             None if !absent_hashes.is_empty() && self.has_majority_answered(&failed_peers) => {
                 Err(ConsensusError::RecordLost(key.to_owned()))
             }
@@ -55,22 +70,22 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    pub async fn read_archive_page(&self, mut hashes: Vec<RecordHash>) -> Vec<Option<Bytes>> {
+    async fn read_archive_page(&self, mut hashes: Vec<RecordHash>) -> Vec<Option<Bytes>> {
         hashes.truncate(PAGE_RECORD_COUNT);
-        self.storage.archive.read_values(hashes, PAGE_BYTES).await
+        self.local.storage.archive.read_values(hashes, PAGE_BYTES).await
     }
 
     /// Returns those of `hashes` that no member has sent. The leader is asked first, because it is known to be up.
     async fn fetch_archive_records(&self, mut hashes: Vec<RecordHash>, failed_peers: &FailedPeers) -> Vec<RecordHash> {
-        let leader_address = self.leader.get_contact().map(|contact| contact.address);
-        let mut addresses = self.list_member_addresses();
-        addresses.sort_by_key(|address| Some(address) != leader_address.as_ref());
+        let leader_id = self.local.leader.get_contact().map(|contact| contact.ballot.node_id);
+        let mut peers = self.local.list_peers();
+        peers.sort_by_key(|(node_id, _)| Some(*node_id) != leader_id);
         let (mut records, mut record_bytes) = (Vec::new(), 0);
-        for address in addresses {
+        for (node_id, address) in peers {
             let mut unrequested = std::mem::take(&mut hashes);
-            while !unrequested.is_empty() && !failed_peers.lock().contains(&address) {
-                let Some(page) = self.request_archive_page(&address, &unrequested).await else {
-                    failed_peers.lock().insert(address);
+            while !unrequested.is_empty() && !failed_peers.lock().contains(&node_id) {
+                let Some(page) = self.request_archive_page(&address, node_id, &unrequested).await else {
+                    failed_peers.lock().insert(node_id);
                     break;
                 };
                 for (hash, value) in unrequested.drain(..page.len()).zip(page) {
@@ -82,34 +97,38 @@ impl<M: StateMachine> Node<M> {
                 }
                 if record_bytes >= FLUSH_BYTES {
                     record_bytes = 0;
-                    self.storage.archive.supply_values(std::mem::take(&mut records));
-                    self.storage.archive.flush_values().await;
+                    self.local.storage.archive.supply_values(std::mem::take(&mut records));
+                    self.local.storage.archive.flush_values().await;
                 }
             }
             hashes.append(&mut unrequested);
         }
-        self.storage.archive.supply_values(records);
+        self.local.storage.archive.supply_values(records);
         hashes
     }
 
     /// Returns the peer's answers for a nonempty prefix of `hashes`.
-    async fn request_archive_page(&self, address: &str, hashes: &[RecordHash]) -> Option<Vec<Option<Bytes>>> {
-        let request = ReadArchive(hashes.iter().take(PAGE_RECORD_COUNT).copied().collect());
-        let page = self.network.client.send_request(address, None, &request, PAGE_TIMEOUT).await.ok()?;
-        (1..=request.0.len()).contains(&page.len()).then_some(page)
+    async fn request_archive_page(
+        &self,
+        address: &str,
+        node_id: u32,
+        hashes: &[RecordHash],
+    ) -> Option<Vec<Option<Bytes>>> {
+        let request = Vec::from_iter(hashes.iter().take(PAGE_RECORD_COUNT).copied());
+        let page = self.local.call_peer(address, Some(node_id), &READ_ARCHIVE, &request, PAGE_TIMEOUT).await.ok()?;
+        (1..=request.len()).contains(&page.len()).then_some(page)
     }
 
     fn has_majority_answered(&self, failed_peers: &FailedPeers) -> bool {
-        self.raft.get().is_some_and(|raft| {
+        self.local.raft.get().is_some_and(|raft| {
             let stored = raft.server_metrics().borrow_watched().membership_config.clone();
-            let voters: Vec<_> = stored.voter_ids().filter_map(|id| stored.membership().get_node(&id)).collect();
-            2 * voters.iter().filter(|voter| failed_peers.lock().contains(&voter.address)).count() < voters.len()
+            2 * stored.voter_ids().filter(|id| failed_peers.lock().contains(id)).count() < stored.voter_ids().count()
         })
     }
 
     pub async fn repair_archive(&self) {
         loop {
-            let (archive, failed_peers) = (&self.storage.archive, FailedPeers::default());
+            let (archive, failed_peers) = (&self.local.storage.archive, FailedPeers::default());
             let batches: Vec<_> = archive.list_missing().chunks(BATCH_RECORD_COUNT).map(<[_]>::to_vec).collect();
             let repairs = stream::iter(batches).map(|hashes| self.repair_batch(hashes, &failed_peers));
             let absent_hashes = repairs.buffer_unordered(CONCURRENT_BATCH_COUNT).concat().await;
@@ -117,9 +136,9 @@ impl<M: StateMachine> Node<M> {
             // A state that lags may list a record that the peers have deleted.
             if !lost_hashes.is_empty()
                 && self.has_majority_answered(&failed_peers)
-                && self.wait_for_read_barrier().await.is_ok()
+                && self.forwarder.wait_for_read_barrier().await.is_ok()
             {
-                for (key, hash) in self.storage.state.find_archive_keys(&lost_hashes) {
+                for (key, hash) in self.local.storage.state.find_archive_keys(&lost_hashes) {
                     tracing::error!(key = &*key, "an archive record is lost on every reachable node");
                     archive.mark_lost(hash, key);
                 }
@@ -131,7 +150,7 @@ impl<M: StateMachine> Node<M> {
     /// Returns those of `hashes` that no member has sent.
     async fn repair_batch(&self, hashes: Vec<RecordHash>, failed_peers: &FailedPeers) -> Vec<RecordHash> {
         let absent_hashes = self.fetch_archive_records(hashes, failed_peers).await;
-        self.storage.archive.flush_values().await;
+        self.local.storage.archive.flush_values().await;
         // The local read may have failed for a transient cause, such as the limit on open files.
         self.verify_records(&absent_hashes, drop).await;
         absent_hashes
@@ -141,18 +160,18 @@ impl<M: StateMachine> Node<M> {
     async fn verify_records(&self, mut hashes: &[RecordHash], report_remaining_count: impl Fn(usize)) {
         while !hashes.is_empty() {
             let batch = hashes.iter().take(BATCH_RECORD_COUNT).copied().collect();
-            hashes = &hashes[self.storage.archive.read_values(batch, SCRUB_READ_BYTES).await.len()..];
+            hashes = &hashes[self.local.storage.archive.read_values(batch, SCRUB_READ_BYTES).await.len()..];
             report_remaining_count(hashes.len());
         }
     }
 
     /// The first pass runs at full speed, because the node is not ready before it ends.
     pub async fn scrub_archive(&self) {
-        let archive = &self.storage.archive;
+        let archive = &self.local.storage.archive;
         self.verify_records(&archive.list_stored().await, |count| archive.set_unchecked_count(count)).await;
         archive.set_unchecked_count(0);
         loop {
-            sleep(self.config.tuning.archive_scrub_interval).await;
+            sleep(self.local.config.tuning.archive_scrub_interval).await;
             for hash in archive.list_stored().await {
                 self.verify_records(&[hash], drop).await;
                 sleep(SCRUB_RECORD_INTERVAL).await;

@@ -1,7 +1,12 @@
 //! The configuration of one node, and size limits.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+
+use moefed_platform::Transport;
+use moefed_protocol::NodeId;
+use moefed_rpc::Rpc;
 
 /// The largest encoded command.
 pub const MAX_COMMAND_BYTES: usize = 32 << 20;
@@ -25,6 +30,12 @@ pub struct ConsensusConfig {
     /// restored from snapshots or backups. See journal/returning-voters.md.
     pub assume_no_disk_rollback: bool,
     pub tuning: Tuning,
+}
+
+impl ConsensusConfig {
+    pub fn create_rpc(&self, transport: Arc<dyn Transport>) -> Arc<Rpc> {
+        Rpc::new(&self.cluster_id, NodeId(self.node_id), &self.peer_address, transport)
+    }
 }
 
 /// Settings that affect timing and resource use, never safety.

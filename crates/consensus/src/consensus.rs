@@ -2,17 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use moefed_platform::{FileSystem, Transport};
+use futures::FutureExt;
+use moefed_platform::FileSystem;
+use moefed_platform::process::spawn_essential;
+use moefed_rpc::Rpc;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::forwarding::encode_command;
-use crate::membership::MAX_LAG_ENTRY_COUNT;
-use crate::node::Node;
+use crate::archive_repair::ArchiveRepairer;
+use crate::creation::ClusterCreator;
+use crate::election::ElectionTimer;
+use crate::forwarding::{Forwarder, encode_command};
+use crate::local_raft::LocalRaft;
+use crate::membership::{MAX_LAG_ENTRY_COUNT, MembershipDriver};
+use crate::receiver::RaftReceiver;
+use crate::recovery::Recovery;
 use crate::storage::RecordHash;
 use crate::{ArchiveStatus, ConsensusConfig, ConsensusError, StateMachine};
 
@@ -46,24 +54,69 @@ pub struct ConsensusStatus {
 }
 
 /// One node of a replicated state machine. Its tasks run until the process ends.
+#[derive(Clone)]
 pub struct Consensus<M: StateMachine> {
-    node: Arc<Node<M>>,
-}
-
-impl<M: StateMachine> Clone for Consensus<M> {
-    fn clone(&self) -> Self {
-        Self { node: self.node.clone() }
-    }
+    local: Arc<LocalRaft<M>>,
+    recovery: Arc<Recovery<M>>,
+    forwarder: Arc<Forwarder<M>>,
+    membership: Arc<MembershipDriver<M>>,
+    archive_repairer: Arc<ArchiveRepairer<M>>,
+    creator: Arc<ClusterCreator<M>>,
+    _receiver: Arc<RaftReceiver<M>>,
+    /// Whether this process has reached its floor durably and has passed a read barrier.
+    has_caught_up: Arc<AtomicBool>,
 }
 
 impl<M: StateMachine> Consensus<M> {
-    /// Loads the directory and returns without waiting for any peer.
+    /// Loads the directory, registers the handlers with `rpc`, and returns without waiting for any peer.
     pub async fn start(
         config: ConsensusConfig,
         file_system: Arc<dyn FileSystem>,
-        transport: Arc<dyn Transport>,
+        rpc: Arc<Rpc>,
     ) -> Result<Self, ConsensusError> {
-        Ok(Self { node: Node::start(config, file_system, transport).await? })
+        let (local, stored_log) = LocalRaft::open(config, file_system, rpc).await?;
+        let recovery = Recovery::new(&local, stored_log);
+        let forwarder = Forwarder::new(&local, recovery.clone());
+        let membership = MembershipDriver {
+            local: local.clone(),
+            recovery: recovery.clone(),
+            excluded_parent_ids: Default::default(),
+        };
+        let consensus = Self {
+            membership: Arc::new(membership),
+            archive_repairer: ArchiveRepairer::new(&local, forwarder.clone()),
+            creator: ClusterCreator::new(&local, recovery.clone(), forwarder.clone()),
+            _receiver: RaftReceiver::new(&local, recovery.clone()),
+            has_caught_up: Arc::default(),
+            local,
+            recovery,
+            forwarder,
+        };
+        spawn_essential(consensus.clone().run_tasks());
+        Ok(consensus)
+    }
+
+    async fn run_tasks(self) {
+        self.recovery.recover_promises().await;
+        let raft = self.local.start_raft().await;
+        futures::future::join_all([
+            ElectionTimer::new(&self.local, &self.recovery).monitor_leadership(raft).boxed(),
+            self.catch_up().boxed(),
+            self.membership.converge_membership(raft).boxed(),
+            self.local.compact_log(raft).boxed(),
+            self.archive_repairer.repair_archive().boxed(),
+            self.archive_repairer.scrub_archive().boxed(),
+        ])
+        .await;
+    }
+
+    async fn catch_up(&self) {
+        self.recovery.wait_for_floor().await;
+        while self.wait_for_read_barrier().await.is_err() {}
+        self.local.storage.log.flush_changes().await;
+        self.has_caught_up.store(true, Ordering::Relaxed);
+        self.local.storage.archive.enable_compaction();
+        tracing::info!(applied_index = self.local.storage.state.get_applied_index(), "the ledger has caught up");
     }
 
     /// Creates the cluster with the members that `first_command` produces, and commits that command.
@@ -71,74 +124,74 @@ impl<M: StateMachine> Consensus<M> {
     /// Every seed and voter must answer that it has no cluster. If the command produces no voter when applied to an
     /// empty state, nothing is created, and its response is returned with index 0. A failed call can be repeated.
     pub async fn create_cluster(&self, first_command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
-        self.node.create_cluster(first_command).await
+        self.creator.create_cluster(first_command).await
     }
 
     /// Commits `command` through the leader and returns its response and log index, within the request timeout.
     /// This node may not have applied it yet. After an error the command may still commit.
     pub async fn propose(&self, command: M::Command) -> Result<(M::Response, u64), ConsensusError> {
-        self.node.propose_command(encode_command(&command)?).await
+        self.forwarder.propose_command(encode_command(&command)?).await
     }
 
     /// Returns, within the request timeout, once this node has applied every entry committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
-        self.node.wait_for_read_barrier().await
+        self.forwarder.wait_for_read_barrier().await
     }
 
     /// Calls `reader` with the local state and its log index. Without a read barrier the state can be of any age:
     /// after a restart it can be older than one that an earlier process read. No entry is applied meanwhile.
     pub fn read<T>(&self, reader: impl FnOnce(&M, u64) -> T) -> T {
-        self.node.storage.state.read_machine(reader)
+        self.local.storage.state.read_machine(reader)
     }
 
     pub fn subscribe_applied(&self) -> watch::Receiver<u64> {
-        self.node.storage.state.subscribe_applied()
+        self.local.storage.state.subscribe_applied()
     }
 
     /// Waits without a timeout.
     pub async fn wait_for_applied(&self, index: u64) {
-        self.node.wait_for_applied(index).await
+        self.forwarder.wait_for_applied(index).await
     }
 
     /// Returns the latest value that an applied entry archived under `key`. A corrupt copy is fetched from a peer.
     pub async fn read_archive(&self, key: &str) -> Result<Option<Vec<u8>>, ConsensusError> {
-        Ok(self.node.read_archive_record(key).await?.map(Vec::from))
+        Ok(self.archive_repairer.read_archive_record(key).await?.map(Vec::from))
     }
 
     /// Returns a function for the random id of the log, which a node with an empty directory lacks. The caller must
     /// discard every message between two nodes whose ids differ.
     pub fn create_incarnation_reader(&self) -> Box<dyn Fn() -> Option<u64> + Send + Sync> {
-        let log = self.node.storage.log.clone();
+        let log = self.local.storage.log.clone();
         Box::new(move || log.get_incarnation_id())
     }
 
     /// Returns the BLAKE3 hash of the value that [`Self::read_archive`] returns, without reading it.
     pub fn get_archive_hash(&self, key: &str) -> Option<[u8; 32]> {
-        self.node.storage.state.get_archive_hash(key).map(|hash| hash.0)
+        self.local.storage.state.get_archive_hash(key).map(|hash| hash.0)
     }
 
     pub fn list_lost_archive_keys(&self) -> Vec<Arc<str>> {
-        self.node.storage.archive.list_lost_keys()
+        self.local.storage.archive.list_lost_keys()
     }
 
     /// Stores `value` if it is that of a record which this node lacks. The other nodes then fetch it from here.
     pub async fn repair_archive_record(&self, value: Bytes) {
-        self.node.storage.archive.supply_values(vec![(RecordHash::compute(&value), value)]);
-        self.node.storage.archive.flush_values().await;
+        self.local.storage.archive.supply_values(vec![(RecordHash::compute(&value), value)]);
+        self.local.storage.archive.flush_values().await;
     }
 
     pub fn subscribe_leader(&self) -> watch::Receiver<Option<u32>> {
-        self.node.leader.leader_id.subscribe()
+        self.local.leader.leader_id.subscribe()
     }
 
     /// Returns the voters that can take over the leadership. It is empty unless this node leads.
     pub fn list_successors(&self) -> BTreeSet<u32> {
-        self.node.list_successors()
+        self.membership.list_successors()
     }
 
     /// Does nothing unless this node leads. If `node_id` does not take over, an election follows.
     pub async fn transfer_leadership(&self, node_id: u32) {
-        if let Some(raft) = self.node.raft.get() {
+        if let Some(raft) = self.local.raft.get() {
             // `monitor_leadership` handles a stopped Raft.
             let _ = raft.trigger().transfer_leader(node_id).await;
         }
@@ -146,17 +199,17 @@ impl<M: StateMachine> Consensus<M> {
 
     /// While this node leads, `node_ids` relay no entries to other nodes. It affects timing only.
     pub fn set_excluded_parents(&self, node_ids: BTreeSet<u32>) {
-        *self.node.excluded_parent_ids.lock() = node_ids;
+        *self.membership.excluded_parent_ids.lock() = node_ids;
     }
 
     pub fn get_status(&self) -> ConsensusStatus {
-        let (node, storage) = (&self.node, &self.node.storage);
-        let (leader, archive) = (node.leader.get_leader(), storage.archive.get_status());
+        let (local, storage) = (&self.local, &self.local.storage);
+        let (leader, archive) = (local.leader.get_leader(), storage.archive.get_status());
         let mut status = ConsensusStatus {
             leader,
-            is_leader: leader == Some(node.config.node_id),
-            is_forwarding_stalled: node.is_forwarding_stalled(),
-            waiting_for: if leader.is_none() { node.recovery.list_awaited_nodes() } else { Vec::new() },
+            is_leader: leader == Some(local.config.node_id),
+            is_forwarding_stalled: self.forwarder.is_forwarding_stalled(),
+            waiting_for: if leader.is_none() { self.recovery.list_awaited_nodes() } else { Vec::new() },
             term: storage.log.get_ballot().map_or(0, |ballot| ballot.term),
             applied_index: storage.state.get_applied_index(),
             log_bytes: storage.log.get_file_bytes(),
@@ -166,7 +219,7 @@ impl<M: StateMachine> Consensus<M> {
             is_disk_full: storage.is_disk_full(),
             ..ConsensusStatus::default()
         };
-        let Some(raft) = node.raft.get() else { return status };
+        let Some(raft) = local.raft.get() else { return status };
         let metrics = raft.server_metrics().borrow_watched().clone();
         let membership = metrics.membership_config.membership();
         status.voters = membership.voter_ids().collect();
@@ -174,11 +227,11 @@ impl<M: StateMachine> Consensus<M> {
             && metrics.membership_config == metrics.committed_membership_config;
         let members = self.read(|machine, _| machine.list_members());
         let is_in_desired_role = (members.iter()).any(|member| {
-            member.node_id == node.config.node_id && member.is_voter == status.voters.contains(&member.node_id)
+            member.node_id == local.config.node_id && member.is_voter == status.voters.contains(&member.node_id)
         });
-        let committed_index = node.leader.get_contact().and_then(|contact| contact.committed).map_or(0, |id| id.index);
+        let committed_index = local.leader.get_contact().and_then(|contact| contact.committed).map_or(0, |id| id.index);
         status.has_settled_role = leader.is_some()
-            && node.has_caught_up.load(Ordering::Relaxed)
+            && self.has_caught_up.load(Ordering::Relaxed)
             && status.applied_index + MAX_LAG_ENTRY_COUNT >= committed_index
             && status.archive.is_complete()
             && is_membership_settled
@@ -190,11 +243,6 @@ impl<M: StateMachine> Consensus<M> {
     /// from an older image. Nodes whose directory was empty or corrupt do not count toward the majority. Does nothing
     /// if there is a leader.
     pub async fn resume_on_majority(&self) -> Result<(), ConsensusError> {
-        self.node.resume_on_majority().await
-    }
-
-    /// Serves `POST /peer/consensus/<operation>`.
-    pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ConsensusError> {
-        self.node.handle_request(operation, &body).await
+        self.recovery.resume_on_majority().await
     }
 }

@@ -15,8 +15,6 @@ pub enum ConsensusError {
     AlreadyCreated,
     #[error("the command has {actual_bytes} bytes, but the limit is {limit_bytes}")]
     CommandTooLarge { actual_bytes: usize, limit_bytes: usize },
-    #[error("invalid peer request: {0}")]
-    InvalidRequest(String),
     #[error("invalid consensus configuration: {0}")]
     InvalidConfig(String),
     #[error("cannot access {}: {source}", path.display())]

@@ -2,17 +2,20 @@
 //!
 //! A request in flight is abandoned as soon as another leader is known, so a paused leader costs one election.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_record::{decode_message, encode_message};
+use moefed_record::{decode_exact, decode_message, encode_message};
+use moefed_rpc::Method;
 use openraft::ReadPolicy;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::node::Node;
-use crate::peer::{GetReadIndex, Propose, Request};
+use crate::local_raft::LocalRaft;
+use crate::methods::{EmptyRequest, GET_READ_INDEX, PROPOSE};
 use crate::raft_types::EncodedCommand;
+use crate::recovery::Recovery;
 use crate::{ConsensusError, MAX_COMMAND_BYTES, StateMachine};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -21,7 +24,7 @@ pub(crate) const MAX_UNFLUSHED_BYTES: u64 = 64 << 20;
 
 /// Shares one read-index query among all callers that arrived before it started.
 #[derive(Default)]
-pub(crate) struct ReadIndexBatcher {
+struct ReadIndexBatcher {
     started_count: AtomicU64,
     /// The sequence number and result of the latest successful query.
     latest: tokio::sync::Mutex<(u64, u64)>,
@@ -47,23 +50,41 @@ pub(crate) fn encode_command(command: &impl serde::Serialize) -> Result<EncodedC
     Ok(EncodedCommand(encoded.into()))
 }
 
-impl<M: StateMachine> Node<M> {
+pub(crate) struct Forwarder<M: StateMachine> {
+    local: Arc<LocalRaft<M>>,
+    recovery: Arc<Recovery<M>>,
+    barrier_batcher: ReadIndexBatcher,
+    quorum_check_batcher: ReadIndexBatcher,
+}
+
+impl<M: StateMachine> Forwarder<M> {
+    pub fn new(local: &Arc<LocalRaft<M>>, recovery: Arc<Recovery<M>>) -> Arc<Self> {
+        let (barrier_batcher, quorum_check_batcher) = Default::default();
+        let forwarder = Arc::new(Self { local: local.clone(), recovery, barrier_batcher, quorum_check_batcher });
+        local.register_handler(GET_READ_INDEX, &forwarder, async |forwarder, _, _| forwarder.get_read_index().await);
+        local.register_handler(PROPOSE, &forwarder, async |forwarder, command, _| {
+            // A committed command that cannot be decoded would stop every node.
+            decode_exact::<M::Command>(&command.0).map_err(ConsensusError::from_cause)?;
+            forwarder.write_command(command).await
+        });
+        forwarder
+    }
+
     pub async fn propose_command(&self, command: EncodedCommand) -> Result<(M::Response, u64), ConsensusError> {
-        let request = Propose(command);
-        let (response, index) = self.call_leader(&request, || self.write_command(request.0.clone())).await?;
+        let (response, index) = self.call_leader(&PROPOSE, &command, || self.write_command(command.clone())).await?;
         Ok((decode_message(&response).map_err(ConsensusError::from_cause)?, index))
     }
 
     pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
-        let request_timeout = self.config.tuning.request_timeout;
+        let request_timeout = self.local.config.tuning.request_timeout;
         let barrier = async {
-            let query = self.call_leader(&GetReadIndex, || self.get_read_index());
+            let query = self.call_leader(&GET_READ_INDEX, &EmptyRequest, || self.get_read_index());
             let index = self.barrier_batcher.run_query(query).await?;
             self.wait_for_applied(index).await;
             Ok(index)
         };
         timeout(request_timeout, barrier).await.unwrap_or_else(|_| {
-            Err(ConsensusError::Unavailable(match self.leader.get_leader() {
+            Err(ConsensusError::Unavailable(match self.local.leader.get_leader() {
                 Some(leader_id) => format!("no read barrier from leader {leader_id} within {request_timeout:?}"),
                 None => self.describe_missing_leader(),
             }))
@@ -71,22 +92,22 @@ impl<M: StateMachine> Node<M> {
     }
 
     pub async fn wait_for_applied(&self, index: u64) {
-        let mut applied = self.storage.state.subscribe_applied();
+        let mut applied = self.local.storage.state.subscribe_applied();
         applied.wait_for(|applied_index| *applied_index >= index).await.expect("the node owns the sender");
     }
 
     /// Commits `command` if this node is the leader.
-    pub async fn write_command(&self, command: EncodedCommand) -> Result<(Bytes, u64), ConsensusError> {
-        if self.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
+    async fn write_command(&self, command: EncodedCommand) -> Result<(Bytes, u64), ConsensusError> {
+        if self.local.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
             return Err(ConsensusError::from_cause("the leader's disk is full or stalled"));
         }
-        let response = self.get_raft()?.client_write(command).await.map_err(ConsensusError::from_cause)?;
+        let response = self.local.get_raft()?.client_write(command).await.map_err(ConsensusError::from_cause)?;
         Ok((response.data, response.log_id.index))
     }
 
     /// Returns an index that covers every entry committed before the call, if a quorum confirms this node as leader.
-    pub async fn get_read_index(&self) -> Result<u64, ConsensusError> {
-        let raft = self.get_raft()?;
+    async fn get_read_index(&self) -> Result<u64, ConsensusError> {
+        let raft = self.local.get_raft()?;
         let query = async {
             let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
             Ok(linearizer.map_err(ConsensusError::from_cause)?.read_log_id().index())
@@ -95,30 +116,30 @@ impl<M: StateMachine> Node<M> {
     }
 
     /// Sends `request` to the leader, or runs `execute_locally` on the leader, with retries until the timeout.
-    async fn call_leader<R: Request, F: Future<Output = Result<R::Response, ConsensusError>>>(
+    async fn call_leader<Request, Response, F: Future<Output = Result<Response, ConsensusError>>>(
         &self,
-        request: &R,
+        method: &Method<Request, Response>,
+        request: &Request,
         execute_locally: impl Fn() -> F,
-    ) -> Result<R::Response, ConsensusError> {
-        let request_timeout = self.config.tuning.request_timeout;
+    ) -> Result<Response, ConsensusError> {
+        let request_timeout = self.local.config.tuning.request_timeout;
         let call_once = async |leader_id| {
-            if leader_id == self.config.node_id {
+            if leader_id == self.local.config.node_id {
                 return execute_locally().await;
             }
-            let contact = self.leader.get_contact().expect("another leader is known only from its messages");
-            let (unanswered_since, lane) = (&self.leader.unanswered_since, request.get_lane());
+            let contact = self.local.leader.get_contact().expect("another leader is known only from its messages");
+            let (unanswered_since, lane) = (&self.local.leader.unanswered_since, method.lane);
             unanswered_since.lock().entry(lane).or_insert_with(Instant::now);
-            let response =
-                self.network.client.send_request(&contact.address, Some(leader_id), request, request_timeout);
+            let response = self.local.call_peer(&contact.address, Some(leader_id), method, request, request_timeout);
             let response = response.await?;
             unanswered_since.lock().remove(&lane);
             Ok(response)
         };
-        let mut leader = self.leader.leader_id.subscribe();
+        let mut leader = self.local.leader.leader_id.subscribe();
         let mut last_cause = None;
         let attempts = async {
             loop {
-                let leader_id = self.leader.wait_for_leader(&self.config.tuning).await?;
+                let leader_id = self.local.leader.wait_for_leader(&self.local.config.tuning).await?;
                 let result = tokio::select! {
                     biased;
                     result = call_once(leader_id) => result,
@@ -133,7 +154,7 @@ impl<M: StateMachine> Node<M> {
         };
         let outcome = timeout(request_timeout, attempts).await;
         outcome.ok().flatten().ok_or_else(|| {
-            ConsensusError::Unavailable(match self.leader.get_leader() {
+            ConsensusError::Unavailable(match self.local.leader.get_leader() {
                 Some(id) => last_cause.unwrap_or(format!("no response from leader {id} within {request_timeout:?}")),
                 None => self.describe_missing_leader(),
             })
@@ -142,14 +163,14 @@ impl<M: StateMachine> Node<M> {
 
     /// A node that is recovering while a leader contacts it has a stalled request too: that for its fence.
     pub fn is_forwarding_stalled(&self) -> bool {
-        let is_overdue = |sent_at: &Instant| sent_at.elapsed() >= self.config.tuning.election_timeout / 2;
-        self.raft.get().is_none() || self.leader.unanswered_since.lock().values().any(is_overdue)
+        let is_overdue = |sent_at: &Instant| sent_at.elapsed() >= self.local.config.tuning.election_timeout / 2;
+        self.local.raft.get().is_none() || self.local.leader.unanswered_since.lock().values().any(is_overdue)
     }
 
     fn describe_missing_leader(&self) -> String {
         match self.recovery.list_awaited_nodes().as_slice() {
-            [] => format!("node {} knows no leader", self.config.node_id),
-            node_ids => format!("node {} has restarted and waits for nodes {node_ids:?}", self.config.node_id),
+            [] => format!("node {} knows no leader", self.local.config.node_id),
+            node_ids => format!("node {} has restarted and waits for nodes {node_ids:?}", self.local.config.node_id),
         }
     }
 }

@@ -1,24 +1,26 @@
 //! A replicated state machine on Raft that tolerates empty, rolled-back and corrupt disks on a minority of voters.
 //!
 //! [`Consensus`] is the handle. A command travels from `forwarding` to the leader, through openraft and `network` to
-//! the `handler` of every node, and into `storage`. A process takes no part in Raft until `recovery` has bounded what
-//! its predecessor may have promised.
+//! the `receiver` of every node, and into `storage`. A process takes no part in Raft until `recovery` has bounded what
+//! its predecessor may have promised. Each of these has its own type and state, and they share only `local_raft`.
 
 mod archive_repair;
 mod config;
 mod consensus;
 mod creation;
+mod election;
 mod error;
 mod forwarding;
-mod handler;
-mod leadership;
+mod leader_tracker;
+mod local_raft;
 mod membership;
+mod methods;
 mod network;
-mod node;
-mod peer;
 mod raft_types;
+mod receiver;
 mod recovery;
 mod relay;
+mod report;
 mod runtime;
 mod state_machine;
 mod storage;

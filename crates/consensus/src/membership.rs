@@ -5,14 +5,17 @@
 //! and every possible candidate are always marked electable. Recovery depends on that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, RaftMetrics};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::forwarding::MAX_UNFLUSHED_BYTES;
-use crate::node::{MAINTENANCE_INTERVAL, Node, RaftHandle};
+use crate::local_raft::{LocalRaft, MAINTENANCE_INTERVAL, RaftHandle};
 use crate::raft_types::{Membership, Peer, Types};
+use crate::recovery::Recovery;
 use crate::relay::assign_parents;
 use crate::{Member, StateMachine};
 
@@ -55,7 +58,13 @@ fn plan_step(current: &Membership, desired: &[Member], leader_id: u32, current_i
     (can_change_voters && desired_voter_ids != voter_ids).then_some(Step::SetVoters(desired_voter_ids))
 }
 
-impl<M: StateMachine> Node<M> {
+pub(crate) struct MembershipDriver<M: StateMachine> {
+    pub local: Arc<LocalRaft<M>>,
+    pub recovery: Arc<Recovery<M>>,
+    pub excluded_parent_ids: Mutex<BTreeSet<u32>>,
+}
+
+impl<M: StateMachine> MembershipDriver<M> {
     pub async fn converge_membership(&self, raft: &RaftHandle<M>) {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
@@ -65,8 +74,8 @@ impl<M: StateMachine> Node<M> {
             let metrics = raft.metrics().borrow_watched().clone();
             let current_ids = self.list_current_nodes(&metrics);
             let candidate_ids = &current_ids - &*self.excluded_parent_ids.lock();
-            *self.network.control.parent_addresses.lock() =
-                assign_parents(metrics.membership_config.membership(), self.config.node_id, &candidate_ids);
+            *self.local.network.control.parent_addresses.lock() =
+                assign_parents(metrics.membership_config.membership(), self.local.config.node_id, &candidate_ids);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
             if let Step::SetVoters(voter_ids) = &step
                 && !self.are_new_voters_complete(metrics.membership_config.membership(), voter_ids).await
@@ -80,7 +89,7 @@ impl<M: StateMachine> Node<M> {
                 Step::TransferLeadership(node_id) => {
                     // `monitor_leadership` handles a stopped Raft.
                     let _ = raft.trigger().transfer_leader(node_id).await;
-                    sleep(self.config.tuning.election_timeout).await;
+                    sleep(self.local.config.tuning.election_timeout).await;
                     continue;
                 }
             };
@@ -90,7 +99,7 @@ impl<M: StateMachine> Node<M> {
                 Precondition::CommittedLeaderId { committed_leader_id: metrics.vote.leader_id },
             ];
             let result = raft.change_membership_if(change, true, preconditions);
-            if let Ok(Err(error)) = timeout(self.config.tuning.request_timeout, result).await {
+            if let Ok(Err(error)) = timeout(self.local.config.tuning.request_timeout, result).await {
                 tracing::info!(%error, "the membership change will be retried");
             }
         }
@@ -100,18 +109,11 @@ impl<M: StateMachine> Node<M> {
         let current_voter_ids: BTreeSet<u32> = current.voter_ids().collect();
         for node_id in voter_ids.difference(&current_voter_ids) {
             let Some(peer) = current.get_node(node_id) else { return false };
-            if !self.is_peer_complete(&peer.address).await {
+            if !self.recovery.is_peer_complete(&peer.address, *node_id).await {
                 return false;
             }
         }
         true
-    }
-
-    /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
-    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum. Voters
-    /// without the archive could replace the last nodes that have it.
-    pub async fn is_peer_complete(&self, address: &str) -> bool {
-        self.fetch_report(address).await.is_ok_and(|report| report.is_complete && !report.is_archive_partial)
     }
 
     /// Returns this node, which leads, and the nodes that respond and have caught up.
@@ -119,19 +121,19 @@ impl<M: StateMachine> Node<M> {
         let required_index = metrics.local_committed.next_index().saturating_sub(MAX_LAG_ENTRY_COUNT).max(1);
         let is_responding = |node_id| {
             let acknowledged_at = metrics.heartbeat.as_ref().and_then(|times| *times.get(node_id)?);
-            acknowledged_at.is_some_and(|time| time.elapsed() < self.config.tuning.election_timeout)
+            acknowledged_at.is_some_and(|time| time.elapsed() < self.local.config.tuning.election_timeout)
         };
         (metrics.replication.iter().flatten())
             .filter(|(node_id, matching)| matching.next_index() >= required_index && is_responding(node_id))
             .map(|(node_id, _)| *node_id)
-            .chain([self.config.node_id])
+            .chain([self.local.config.node_id])
             .collect()
     }
 
     fn choose_step(&self, metrics: &RaftMetrics<Types>, current_ids: &BTreeSet<u32>) -> Option<Step> {
         let membership = metrics.membership_config.membership();
-        if self.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
-            let (last_log_id, matching) = (self.storage.log.get_last_log_id(), metrics.replication.as_ref()?);
+        if self.local.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
+            let (last_log_id, matching) = (self.local.storage.log.get_last_log_id(), metrics.replication.as_ref()?);
             let has_whole_log = |node_id: &u32| matching.get(node_id) == Some(&last_log_id);
             return membership.voter_ids().find(has_whole_log).map(Step::TransferLeadership);
         }
@@ -139,15 +141,16 @@ impl<M: StateMachine> Node<M> {
         if !has_applied_earlier_terms || metrics.membership_config != metrics.committed_membership_config {
             return None;
         }
-        let desired = self.storage.state.read_machine(|machine, _| machine.list_members());
-        plan_step(membership, &desired, self.config.node_id, current_ids)
+        let desired = self.local.storage.state.read_machine(|machine, _| machine.list_members());
+        plan_step(membership, &desired, self.local.config.node_id, current_ids)
     }
 
     /// Returns the other voters that respond to this leader and have caught up.
     pub fn list_successors(&self) -> BTreeSet<u32> {
-        let Some(raft) = self.raft.get() else { return BTreeSet::new() };
+        let Some(raft) = self.local.raft.get() else { return BTreeSet::new() };
         let metrics = raft.metrics().borrow_watched().clone();
-        let other_voter_ids = metrics.membership_config.voter_ids().filter(|node_id| *node_id != self.config.node_id);
+        let other_voter_ids =
+            metrics.membership_config.voter_ids().filter(|node_id| *node_id != self.local.config.node_id);
         &self.list_current_nodes(&metrics) & &other_voter_ids.collect()
     }
 }

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use moefed_protocol::NodeId;
+use moefed_rpc::{Method, Recipient, Rpc};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -18,8 +20,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::ConsensusError;
 use crate::config::PAGE_BYTES;
-use crate::peer::{AppendRejection, PeerClient, PreVote, RelayedAppend, Request, SnapshotPage};
-use crate::raft_types::{LogId, Peer, Snapshot, Types, Vote, get_entry_bytes};
+use crate::methods::{
+    APPEND, AppendResponse, PRE_VOTE, RELAYED_APPEND, RelayedAppend, SEND_SNAPSHOT, SnapshotPage, TRANSFER_LEADER, VOTE,
+};
+use crate::raft_types::{Peer, Snapshot, Types, Vote, get_entry_bytes};
 
 /// Covers an fsync on a saturated disk. A request that times out is sent again and loses no progress.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,11 +52,12 @@ pub(crate) struct NetworkControl {
 
 #[derive(Clone)]
 pub(crate) struct Network {
-    pub client: PeerClient,
+    pub rpc: Arc<Rpc>,
+    pub election_timeout: Duration,
     pub control: Arc<NetworkControl>,
 }
 
-pub(crate) struct Connection {
+pub(crate) struct RaftClient {
     network: Network,
     target_id: u32,
     target: Peer,
@@ -62,10 +67,10 @@ pub(crate) struct Connection {
 }
 
 impl RaftNetworkFactory<Types> for Network {
-    type Network = Connection;
+    type Network = RaftClient;
 
-    async fn new_client(&mut self, target_id: u32, target: &Peer) -> Connection {
-        Connection {
+    async fn new_client(&mut self, target_id: u32, target: &Peer) -> RaftClient {
+        RaftClient {
             network: self.clone(),
             target_id,
             target: target.clone(),
@@ -75,8 +80,8 @@ impl RaftNetworkFactory<Types> for Network {
         }
     }
 
-    async fn new_heartbeat_client(&mut self, target_id: u32, target: &Peer) -> Connection {
-        Connection { is_for_heartbeats: true, ..self.new_client(target_id, target).await }
+    async fn new_heartbeat_client(&mut self, target_id: u32, target: &Peer) -> RaftClient {
+        RaftClient { is_for_heartbeats: true, ..self.new_client(target_id, target).await }
     }
 }
 
@@ -84,23 +89,24 @@ fn add_transfer_time(timeout: Duration, byte_count: usize) -> Duration {
     timeout + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
 }
 
-impl Connection {
-    async fn send_request<R: Request>(
+impl RaftClient {
+    async fn send_request<Request, Response>(
         &self,
-        request: &R,
+        method: &Method<Request, Response>,
+        request: &Request,
         timeout: Duration,
-    ) -> Result<R::Response, Unreachable<Types>> {
-        let response = self.network.client.send_request(&self.target.address, Some(self.target_id), request, timeout);
-        response.await.map_err(|error| Unreachable::new(&error))
+    ) -> Result<Response, Unreachable<Types>> {
+        let recipient = Recipient { address: &self.target.address, node_id: Some(NodeId(self.target_id)) };
+        self.network.rpc.call_node(recipient, method, request, timeout).await.map_err(|error| Unreachable::new(&error))
     }
 
     async fn send_append(
         &mut self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<Result<Option<LogId>, AppendRejection>, Unreachable<Types>> {
+    ) -> Result<AppendResponse, Unreachable<Types>> {
         if self.is_for_heartbeats {
             // One lost heartbeat must leave time for another before the follower campaigns.
-            return self.send_request(&request, self.network.client.config.tuning.election_timeout * 5 / 8).await;
+            return self.send_request(&APPEND, &request, self.network.election_timeout * 5 / 8).await;
         }
         let batch_bytes = request.entries.iter().map(get_entry_bytes).sum();
         let timeout = add_transfer_time(APPEND_TIMEOUT, batch_bytes);
@@ -111,12 +117,12 @@ impl Connection {
         {
             let request = AppendEntriesRequest { entries: Vec::new(), ..request };
             let relayed = RelayedAppend { request, last_log_id: last_entry.log_id, parent_address };
-            match self.send_request(&relayed, timeout).await {
+            match self.send_request(&RELAYED_APPEND, &relayed, timeout).await {
                 Ok(response) => return Ok(response),
                 Err(_) => self.next_relay_at = Instant::now() + RELAY_RETRY_INTERVAL,
             }
         }
-        self.send_request(&request, timeout).await
+        self.send_request(&APPEND, &request, timeout).await
     }
 
     async fn send_snapshot(&self, vote: Vote, encoded: Bytes) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
@@ -125,7 +131,7 @@ impl Connection {
             let is_last = end == encoded.len();
             let page = SnapshotPage { vote, offset: offset as u64, data: encoded.slice(offset..end), is_last };
             let timeout = add_transfer_time(SNAPSHOT_PAGE_TIMEOUT, if is_last { encoded.len() } else { PAGE_BYTES });
-            if let Some(vote) = self.send_request(&page, timeout).await? {
+            if let Some(vote) = self.send_request(&SEND_SNAPSHOT, &page, timeout).await? {
                 return Ok(SnapshotResponse::new(vote));
             }
         }
@@ -137,13 +143,13 @@ impl Connection {
     fn get_append_spacing(&self) -> Duration {
         match (self.target.is_electable, self.is_for_heartbeats) {
             (true, _) => Duration::ZERO,
-            (false, true) => self.network.client.config.tuning.election_timeout / 4,
+            (false, true) => self.network.election_timeout / 4,
             (false, false) => LEARNER_REQUEST_SPACING * self.network.control.learner_count.load(Ordering::Relaxed),
         }
     }
 }
 
-impl RaftNetworkV2<Types> for Connection {
+impl RaftNetworkV2<Types> for RaftClient {
     type SnapshotData = Bytes;
 
     async fn append_entries(
@@ -170,7 +176,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send_request(&request, VOTE_TIMEOUT).await?)
+        Ok(self.send_request(&VOTE, &request, VOTE_TIMEOUT).await?)
     }
 
     async fn pre_vote(
@@ -178,7 +184,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send_request(&PreVote(request), APPEND_TIMEOUT).await?)
+        Ok(self.send_request(&PRE_VOTE, &request, APPEND_TIMEOUT).await?)
     }
 
     async fn transfer_leader(
@@ -186,7 +192,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.send_request(&request, APPEND_TIMEOUT).await?)
+        Ok(self.send_request(&TRANSFER_LEADER, &request, APPEND_TIMEOUT).await?)
     }
 
     async fn full_snapshot(

@@ -10,8 +10,8 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
 
-use crate::node::Node;
-use crate::peer::{ReadEntries, RelayedAppend};
+use crate::local_raft::LocalRaft;
+use crate::methods::{READ_ENTRIES, ReadEntries, RelayedAppend};
 use crate::raft_types::{Entry, Membership, Types};
 use crate::{ConsensusError, StateMachine};
 
@@ -45,22 +45,26 @@ pub(crate) fn assign_parents(
     (0..nodes.len()).filter_map(find_parent).collect()
 }
 
-impl<M: StateMachine> Node<M> {
-    /// Fetches the entries that the leader left out.
-    pub async fn complete_append(&self, relayed: RelayedAppend) -> Result<AppendEntriesRequest<Types>, ConsensusError> {
-        let RelayedAppend { request, last_log_id, parent_address } = relayed;
-        let query = ReadEntries { first_index: request.prev_log_id.next_index(), last_log_id };
-        let entries = self.network.client.send_request(&parent_address, None, &query, RELAY_TIMEOUT).await?;
-        Ok(AppendEntriesRequest { entries, ..request })
-    }
+/// Fetches the entries that the leader left out.
+pub(crate) async fn complete_append<M: StateMachine>(
+    local: &LocalRaft<M>,
+    relayed: RelayedAppend,
+) -> Result<AppendEntriesRequest<Types>, ConsensusError> {
+    let RelayedAppend { request, last_log_id, parent_address } = relayed;
+    let query = ReadEntries { first_index: request.prev_log_id.next_index(), last_log_id };
+    let entries = local.call_peer(&parent_address, None, &READ_ENTRIES, &query, RELAY_TIMEOUT).await?;
+    Ok(AppendEntriesRequest { entries, ..request })
+}
 
-    /// Waits for the entries, because the leader's append to a child can overtake the one to its parent.
-    pub async fn read_entries(&self, query: ReadEntries) -> Result<Vec<Entry>, ConsensusError> {
-        let wait = self.get_raft()?.wait(Some(RELAY_TIMEOUT));
-        wait.log_index_at_least(Some(query.last_log_id.index), "relay").await.map_err(ConsensusError::from_cause)?;
-        let entries = self.storage.log.read_entries(query.first_index, query.last_log_id);
-        entries.ok_or_else(|| ConsensusError::Unavailable(format!("the log lacks entries up to {}", query.last_log_id)))
-    }
+/// Waits for the entries, because the leader's append to a child can overtake the one to its parent.
+pub(crate) async fn read_entries<M: StateMachine>(
+    local: &LocalRaft<M>,
+    query: ReadEntries,
+) -> Result<Vec<Entry>, ConsensusError> {
+    let wait = local.get_raft()?.wait(Some(RELAY_TIMEOUT));
+    wait.log_index_at_least(Some(query.last_log_id.index), "relay").await.map_err(ConsensusError::from_cause)?;
+    let entries = local.storage.log.read_entries(query.first_index, query.last_log_id);
+    entries.ok_or_else(|| ConsensusError::Unavailable(format!("the log lacks entries up to {}", query.last_log_id)))
 }
 
 #[cfg(test)]

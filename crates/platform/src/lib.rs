@@ -6,6 +6,7 @@
 
 mod config;
 pub mod file_system;
+mod hedging;
 pub mod https;
 mod os_file_system;
 pub mod process;
@@ -16,6 +17,7 @@ pub mod transport;
 
 pub use config::{ConfigError, load_config};
 pub use file_system::{File, FileSystem, OpenMode};
+pub use hedging::run_hedged_attempts;
 pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape};
 pub use os_file_system::{OsFileSystem, raise_open_file_limit};
 pub use scheduler::{MovableExecutor, build_worker_pool, run_with_scheduler};

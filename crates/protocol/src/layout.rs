@@ -303,6 +303,11 @@ impl ModelLayout {
         self.stripes.len()
     }
 
+    /// Returns an upper bound of the JSON manifest of a submission with every expert.
+    pub fn estimate_manifest_bytes(&self) -> usize {
+        4096 + 120 * self.get_stripe_count() + 24 * self.get_expert_count() as usize
+    }
+
     pub fn iterate_stripes(&self) -> impl ExactSizeIterator<Item = StripeIndex> + Clone + use<> {
         (0..self.stripes.len() as u32).map(StripeIndex)
     }

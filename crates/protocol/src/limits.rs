@@ -1,6 +1,6 @@
 //! Fixed limits on input. Anything beyond them is refused before it is processed.
 
-use crate::{ApiError, ModelLayout, quote_excerpt};
+use crate::{ApiError, quote_excerpt};
 
 /// A delta's magnitude must be below this value.
 pub const MAX_ABS_DELTA: f32 = 1024.0;
@@ -11,7 +11,7 @@ pub const MAX_TENSOR_COUNT: usize = 262_144;
 pub const MAX_STRIPE_COUNT: usize = 262_144;
 pub const MAX_STRIPE_BYTES: u32 = 4 << 20;
 /// Limit on a JSON request body, other than the one that creates a cluster. A manifest may also have up to
-/// [`estimate_manifest_bytes`].
+/// [`crate::ModelLayout::estimate_manifest_bytes`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_GENESIS_BYTES: usize = 64 << 20;
 pub const MAX_NAME_LENGTH: usize = 64;
@@ -23,11 +23,6 @@ pub const REPLICA_COUNT: usize = 3;
 /// Returns the largest valid encoding of a stripe with `parameter_count` parameters: raw f32 and a header.
 pub const fn get_max_chunk_bytes(parameter_count: usize) -> usize {
     4 * parameter_count + 64
-}
-
-/// Returns an upper bound of the JSON manifest of a submission with every expert.
-pub fn estimate_manifest_bytes(layout: &ModelLayout) -> usize {
-    4096 + 120 * layout.get_stripe_count() + 24 * layout.get_expert_count() as usize
 }
 
 /// Checks the name of a site, account, node or zone. Valid names are safe in paths, URLs and metric labels.

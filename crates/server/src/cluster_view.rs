@@ -1,37 +1,26 @@
 //! What the ledger leader knows of all nodes, as its heartbeats deliver it. It affects timing only, never a result.
-//!
-//! Silence is measured in this node's own ticks, not in elapsed time, so a pause of this node marks no other as down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
+use moefed_blobs::PeerHealth;
 use moefed_ledger::Ledger;
 use moefed_protocol::api::{BACKLOGGED_NODES_HEADER, SLOW_NODES_HEADER};
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
-use crate::divergence::DigestComparison;
+use crate::digest::DigestComparison;
+use crate::failure_detector::{DOWN_TICK_COUNT, FailureDetector};
 use crate::slow_nodes::SlowNodes;
 
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(150);
-/// A node that is silent for this many ticks is down.
-pub(crate) const DOWN_TICK_COUNT: u32 = 4;
-/// Replaces [`DOWN_TICK_COUNT`] for a congested node. Sites send their chunks again when a node is reported down, so a
-/// false report adds load where there is already too much; see journal/ingest-scaling.md.
-const CONGESTED_DOWN_TICK_COUNT: u32 = 12;
 /// A view that no heartbeat has renewed for this many ticks is discarded. A node that has heard no successor by then is
 /// probably cut off itself, and must stop telling sites that the leader is down.
 const VIEW_EXPIRY_TICK_COUNT: u32 = 14;
 const DISK_FULL_RETRY_AFTER_MS: u64 = 2000;
-
-/// Returns the number of silent ticks after which a node is down.
-pub(crate) fn get_down_tick_count(is_congested: bool) -> u32 {
-    if is_congested { CONGESTED_DOWN_TICK_COUNT } else { DOWN_TICK_COUNT }
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -93,46 +82,61 @@ impl ClusterView {
 }
 
 #[derive(Default)]
-pub(crate) struct ViewTracker(Mutex<TrackedView>);
+pub(crate) struct ViewTracker {
+    tracked: Mutex<TrackedView>,
+    health: watch::Sender<PeerHealth>,
+}
 
 #[derive(Default)]
 struct TrackedView {
     view: Arc<ClusterView>,
     headers: Vec<(&'static str, HeaderValue)>,
-    silent_tick_count: u32,
+    leader: FailureDetector,
 }
 
 impl ViewTracker {
     pub fn get_current(&self) -> Arc<ClusterView> {
-        self.0.lock().view.clone()
+        self.tracked.lock().view.clone()
     }
 
     /// Adds the headers that list the slow and the backlogged nodes.
     pub fn insert_headers(&self, headers: &mut HeaderMap) {
-        for (name, value) in &self.0.lock().headers {
+        for (name, value) in &self.tracked.lock().headers {
             headers.insert(*name, value.clone());
         }
     }
 
     /// Ignores the view of a deposed leader while its successor is heard.
-    pub fn record_heartbeat(&self, view: Arc<ClusterView>) {
-        let mut tracked = self.0.lock();
-        if view.term >= tracked.view.term || tracked.silent_tick_count >= DOWN_TICK_COUNT {
-            *tracked = TrackedView { headers: view.format_headers(), view, silent_tick_count: 0 };
+    pub fn record_heartbeat(&self, view: Arc<ClusterView>, own_id: NodeId) {
+        let mut tracked = self.tracked.lock();
+        if view.term >= tracked.view.term || tracked.leader.silent_tick_count >= DOWN_TICK_COUNT {
+            // This node is congested if the path between it and the leader is.
+            tracked.leader = FailureDetector::new(false, view.congested_nodes.contains(&own_id));
+            self.publish_view(&mut tracked, view);
         }
     }
 
     /// Marks a silent leader as down, because nobody else can report that.
     pub fn record_tick(&self, own_id: NodeId) {
-        let mut tracked = self.0.lock();
-        tracked.silent_tick_count = tracked.silent_tick_count.saturating_add(1);
-        // This node is congested if the path between it and the leader is.
-        if tracked.silent_tick_count == get_down_tick_count(tracked.view.congested_nodes.contains(&own_id)) {
-            let view = Arc::make_mut(&mut tracked.view);
+        let mut tracked = self.tracked.lock();
+        tracked.leader.record_tick();
+        if tracked.leader.silent_tick_count >= VIEW_EXPIRY_TICK_COUNT {
+            self.publish_view(&mut tracked, Arc::default());
+        } else if tracked.leader.is_down() {
+            let mut view = ClusterView::clone(&tracked.view);
             view.down_nodes.extend(view.leader.filter(|leader| *leader != own_id));
-        } else if tracked.silent_tick_count == VIEW_EXPIRY_TICK_COUNT {
-            (tracked.view, tracked.headers) = (Arc::default(), Vec::new());
+            self.publish_view(&mut tracked, view.into());
         }
+    }
+
+    pub fn subscribe_health(&self) -> watch::Receiver<PeerHealth> {
+        self.health.subscribe()
+    }
+
+    fn publish_view(&self, tracked: &mut TrackedView, view: Arc<ClusterView>) {
+        let health = PeerHealth { down_nodes: view.down_nodes.clone(), slow_nodes: view.slow_nodes.nodes.clone() };
+        self.health.send_if_modified(|current| std::mem::replace(current, health) != *current);
+        (tracked.headers, tracked.view) = (view.format_headers(), view);
     }
 }
 
@@ -147,14 +151,14 @@ mod tests {
     #[test]
     fn follower_marks_a_silent_leader_down_and_ignores_it_once_it_is_deposed() {
         let tracker = ViewTracker::default();
-        tracker.record_heartbeat(create_view(1, 7));
+        tracker.record_heartbeat(create_view(1, 7), NodeId(0));
         for _ in 0..DOWN_TICK_COUNT {
             assert!(tracker.get_current().down_nodes.is_empty());
             tracker.record_tick(NodeId(0));
         }
         assert_eq!(tracker.get_current().down_nodes, [NodeId(1)].into());
-        tracker.record_heartbeat(create_view(2, 8));
-        tracker.record_heartbeat(create_view(1, 7));
+        tracker.record_heartbeat(create_view(2, 8), NodeId(0));
+        tracker.record_heartbeat(create_view(1, 7), NodeId(0));
         assert_eq!(tracker.get_current().leader, Some(NodeId(2)));
     }
 }

@@ -8,7 +8,6 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
 
-use axum::extract::State;
 use bytes::Bytes;
 use futures::future::join_all;
 use moefed_ledger::Ledger;
@@ -20,7 +19,6 @@ use moefed_record::{decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::api::HttpError;
 use crate::node::NodeContext;
 use crate::peer_filter::{create_superseded_error, parse_incarnation};
 
@@ -126,7 +124,7 @@ fn list_recipients(context: &NodeContext, restored_version: Version) -> Vec<(Str
     })
 }
 
-pub(crate) async fn handle_notice(State(context): State<NodeContext>, body: Bytes) -> Result<(), HttpError> {
+pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(), ApiError> {
     let RestoreNotice { incarnation, version, member } =
         decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
     if !context.peer_filter.is_other_incarnation(incarnation) {

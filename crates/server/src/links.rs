@@ -5,18 +5,25 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use moefed_platform::Lane;
 use moefed_protocol::NodeId;
+use moefed_rpc::Method;
 
 use crate::node::NodeContext;
-use crate::peer::{NodeRequest, call_node};
 
+/// Returns the recipient's result of [`list_linked_nodes`].
+pub const LIST_LINKS: Method<(), BTreeSet<NodeId>> = Method::new("node/list-links", Lane::Control);
+/// Returns the recipient's result of [`ping_node`].
+pub const PING_NODE: Method<NodeId, bool> = Method::new("node/ping-node", Lane::Control);
+pub const PING: Method<(), ()> = Method::new("node/ping", Lane::Control);
+const CONSENSUS_PING: Method<(), ()> = Method::new(PING.path, Lane::Consensus);
 /// Covers a new connection and a request in each direction.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Includes this node. A node of release 0.1.0 does not know the request, and is never linked.
 pub(crate) async fn list_linked_nodes(context: &NodeContext) -> BTreeSet<NodeId> {
     let checks = context.list_nodes().into_iter().map(|node| async move {
-        let result = call_node(context, &node, NodeRequest::PingNode(context.config.node_id), LINK_TIMEOUT).await;
+        let result = context.rpc.call_node(&node, &PING_NODE, &context.config.node_id, LINK_TIMEOUT).await;
         result.unwrap_or(false).then_some(node.id)
     });
     join_all(checks).await.into_iter().flatten().collect()
@@ -25,7 +32,6 @@ pub(crate) async fn list_linked_nodes(context: &NodeContext) -> BTreeSet<NodeId>
 /// Returns whether `node` answers on both connections that carry requests to a leader.
 pub(crate) async fn ping_node(context: &NodeContext, node: NodeId) -> bool {
     let Some(node) = context.list_nodes().into_iter().find(|spec| spec.id == node) else { return false };
-    let ping =
-        |is_consensus_lane| call_node::<()>(context, &node, NodeRequest::Ping { is_consensus_lane }, LINK_TIMEOUT);
-    tokio::try_join!(biased; ping(false), ping(true)).is_ok()
+    let ping = |method| context.rpc.call_node(&node, method, &(), LINK_TIMEOUT);
+    tokio::try_join!(biased; ping(&PING), ping(&CONSENSUS_PING)).is_ok()
 }

@@ -1,70 +1,26 @@
-//! This node's Prometheus metrics. Counters of requests are updated as they end; the rest is read at each scrape.
-
-use std::time::Duration;
+//! This node's Prometheus metrics, as read at each scrape.
 
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
-use prometheus_client::encoding::EncodeLabelSet;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::cluster_view::ClusterView;
 use crate::node::NodeContext;
-use crate::status::{Probe, build_probe};
+use crate::probes::{Probe, build_probe};
+use crate::request_metrics::SingleLabel;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct RouteLabels {
-    route: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct ResponseLabels {
-    route: String,
-    status: u16,
-}
-
-type SingleLabel = [(&'static str, String); 1];
-
-pub(crate) struct Metrics {
-    responses: Family<ResponseLabels, Counter>,
-    durations: Family<RouteLabels, Histogram, fn() -> Histogram>,
-    verdicts: Family<SingleLabel, Counter>,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        let durations =
-            Family::<_, _, fn() -> _>::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 9)));
-        Self { responses: Family::default(), durations, verdicts: Family::default() }
-    }
-}
-
-impl Metrics {
-    /// `route` is a route's pattern, so that the number of series is bounded.
-    pub fn record_response(&self, route: &str, status: u16, duration: Duration) {
-        self.responses.get_or_create(&ResponseLabels { route: route.to_owned(), status }).inc();
-        self.durations.get_or_create(&RouteLabels { route: route.to_owned() }).observe(duration.as_secs_f64());
-    }
-
-    pub fn record_verdict(&self, verdict: moefed_protocol::Verdict) {
-        self.verdicts.get_or_create(&[("verdict", format!("{verdict:?}").to_lowercase())]).inc();
-    }
-}
 
 /// A metric's name, help text and value.
 type Sample<T> = (&'static str, &'static str, T);
 
 pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
-    let (probe, metrics, view) = (build_probe(context).await, &context.metrics, context.view.get_current());
+    let (probe, view) = (build_probe(context).await, context.view.get_current());
     let mut registry = Registry::with_prefix("moefed");
-    registry.register("http_responses", "API responses", metrics.responses.clone());
-    registry.register("http_request_duration_seconds", "Time until an API response", metrics.durations.clone());
-    registry.register("verdicts", "Verdicts on submissions that this node proposed", metrics.verdicts.clone());
+    context.metrics.register_families(&mut registry);
     let expiries = Family::<SingleLabel, Gauge>::default();
     for certificate in &probe.certificates {
         expiries.get_or_create(&[("certificate", certificate.kind.clone())]).set(certificate.expires_at_seconds);

@@ -1,64 +1,28 @@
-//! Opens a node's data directory and starts its components.
+//! The components of a node, which its handlers and background tasks share. No component imports this module.
 
-use std::ops::Deref;
 use std::sync::Arc;
 
-use axum::Router;
-use moefed_consensus::{Consensus, ConsensusConfig, ConsensusError, Tuning};
-use moefed_platform::process::{run_blocking, spawn, spawn_essential};
-use moefed_platform::{FileSystem, HttpsSetupError, Transport};
+use moefed_platform::FileSystem;
 use moefed_protocol::NodeSpec;
 use moefed_protocol::config::NodeConfig;
-use moefed_store::{Store, StoreError, StoreOptions};
+use moefed_rpc::Rpc;
 
-use crate::admission::{Admission, validate_budgets};
-use crate::api::{HoldRequests, ResponseCache};
+use crate::admission::Admission;
 use crate::cluster_view::ViewTracker;
-use crate::fencing::{move_superseded_data, send_notices};
-use crate::metrics::Metrics;
-use crate::peer_filter::{PeerFilter, track_removed_nodes};
+use crate::hold_requests::HoldRequests;
+use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
-use crate::shard::{LedgerView, Shard};
-use crate::{api, certificates, controller, divergence, peer};
+use crate::request_metrics::RequestMetrics;
+use crate::response_cache::ResponseCache;
+use crate::shard::Shard;
 
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    #[error("invalid node configuration: {0}")]
-    InvalidConfig(String),
-    #[error("cannot {action}: {source}")]
-    Io { action: String, source: std::io::Error },
-    #[error("{0}")]
-    Diverged(String),
-    #[error(transparent)]
-    Consensus(#[from] ConsensusError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Https(#[from] HttpsSetupError),
-}
-
-/// Internal sizes and intervals. Tests shrink them, so that a short run takes snapshots and fills segments.
-#[derive(Clone, Debug, Default)]
-pub struct NodeTuning {
-    pub consensus: Tuning,
-    pub store: StoreOptions,
-}
-
-/// A running node. Its background tasks run until the process ends.
-#[derive(Clone)]
-pub struct Node {
-    pub(crate) context: NodeContext,
-}
-
-/// The components that handlers and background tasks share.
-#[derive(Clone)]
-pub(crate) struct NodeContext(Arc<Components>);
+pub(crate) type NodeContext = Arc<Components>;
 
 pub(crate) struct Components {
     pub config: NodeConfig,
     pub file_system: Arc<dyn FileSystem>,
-    /// The transport of `peer_filter`.
-    pub transport: Arc<dyn Transport>,
+    /// Sends through `peer_filter`.
+    pub rpc: Arc<Rpc>,
     pub peer_filter: Arc<PeerFilter>,
     pub ledger: Arc<ReplicatedLedger>,
     pub shard: Shard,
@@ -66,106 +30,13 @@ pub(crate) struct Components {
     pub admission: Admission,
     pub responses: ResponseCache,
     pub hold_requests: HoldRequests,
-    pub metrics: Metrics,
-}
-
-impl Deref for NodeContext {
-    type Target = Components;
-
-    fn deref(&self) -> &Components {
-        &self.0
-    }
+    pub metrics: RequestMetrics,
 }
 
 impl Components {
-    /// Tells the replicas which nodes the current view has as down or slow.
-    pub fn update_shard_health(&self) {
-        let view = self.view.get_current();
-        self.shard.replica.peers.set_node_health(view.down_nodes.clone(), view.slow_nodes.nodes.clone());
-    }
-
     /// Returns the ledger's nodes or, while this node has no ledger, those of its configuration.
     pub fn list_nodes(&self) -> Vec<NodeSpec> {
         let nodes: Vec<_> = self.ledger.read(|ledger| ledger.iterate_nodes().map(|node| node.spec.clone()).collect());
         if nodes.is_empty() { self.config.nodes.clone() } else { nodes }
-    }
-}
-
-impl Node {
-    /// Returns without waiting for any other node.
-    pub async fn start(
-        config: NodeConfig,
-        file_system: Arc<dyn FileSystem>,
-        transport: Arc<dyn Transport>,
-    ) -> Result<Self, NodeError> {
-        Self::start_with_tuning(config, NodeTuning::default(), file_system, transport).await
-    }
-
-    pub async fn start_with_tuning(
-        config: NodeConfig,
-        tuning: NodeTuning,
-        file_system: Arc<dyn FileSystem>,
-        transport: Arc<dyn Transport>,
-    ) -> Result<Self, NodeError> {
-        let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
-        let own_spec = own_spec
-            .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
-        validate_budgets(&config.resources).map_err(NodeError::InvalidConfig)?;
-        let (disk, data_directory) = (file_system.clone(), config.data_directory.clone());
-        let moved = run_blocking(move || move_superseded_data(&*disk, &data_directory)).await;
-        moved.map_err(|source| NodeError::Io { action: format!("open {:?}", config.data_directory), source })?;
-        divergence::check_marker(&config, file_system.clone()).await?;
-        let peer_filter = PeerFilter::new(transport);
-        let transport: Arc<dyn Transport> = peer_filter.clone();
-        let consensus_config = ConsensusConfig {
-            node_id: config.node_id.0,
-            cluster_id: config.cluster_id.clone(),
-            peer_address: own_spec.peer_address.clone(),
-            seed_addresses: config.nodes.iter().map(|spec| spec.peer_address.clone()).collect(),
-            directory: config.data_directory.join("ledger"),
-            assume_no_disk_rollback: config.assume_no_disk_rollback,
-            tuning: tuning.consensus,
-        };
-        // The store opens first, because its lock keeps a second process out of the data directory.
-        let store_directory = config.data_directory.join("store");
-        let store = Store::open(file_system.clone(), store_directory, tuning.store).await?;
-        let ledger =
-            ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), transport.clone()).await?);
-        peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
-        let shard = Shard::start(config.node_id, &config.resources, store, ledger.clone(), transport.clone());
-        let context = NodeContext(Arc::new(Components {
-            view: ViewTracker::default(),
-            responses: ResponseCache::default(),
-            hold_requests: HoldRequests::default(),
-            metrics: Metrics::default(),
-            admission: Admission::new(&config.resources, &shard.replica.cache),
-            shard,
-            config,
-            file_system,
-            transport,
-            peer_filter,
-            ledger,
-        }));
-        controller::spawn_tasks(&context);
-        spawn_essential(divergence::monitor_digests(context.clone()));
-        spawn(send_notices(context.clone()));
-        spawn(track_removed_nodes(context.clone()));
-        spawn(certificates::log_expiry_warnings(context.clone()));
-        Ok(Self { context })
-    }
-
-    /// Returns read access to this node's copy of the ledger, for checks from within the process.
-    pub fn get_ledger_view(&self) -> Arc<dyn LedgerView> {
-        self.context.ledger.clone()
-    }
-
-    /// Returns the router for sites, operators and auditors.
-    pub fn get_api_router(&self) -> Router {
-        api::build_router(self.context.clone())
-    }
-
-    /// Returns the router for other nodes. It authenticates nobody: its listener must require a node's certificate.
-    pub fn get_peer_router(&self) -> Router {
-        peer::build_router(self.context.clone())
     }
 }

@@ -1,143 +1,92 @@
-//! The router for other nodes, `POST /peer/<component>/<operation>`, and the client of this crate's own operations.
+//! The router for other nodes. It refuses the certificate of a node that was removed, or that a restore left out.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, Path, State};
-use axum::middleware::from_fn_with_state;
-use axum::routing::post;
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use bytes::Bytes;
 use moefed_consensus::MAX_PEER_BODY_BYTES;
-use moefed_platform::{Lane, TransportError};
-use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec};
-use moefed_record::{decode_message, encode_message};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use moefed_https_server::ConnectionInfo;
+use moefed_ledger::Ledger;
+use moefed_ledger::archive::format_action_key;
+use moefed_protocol::admin::{ActionRecord, AdminAction};
+use moefed_protocol::{ApiError, ErrorCode, NodeId};
+use moefed_rpc::build_response;
 
-use crate::api::HttpError;
-use crate::cluster_view::ClusterView;
-use crate::fencing;
+use crate::links::{LIST_LINKS, PING, PING_NODE, list_linked_nodes, ping_node};
 use crate::node::NodeContext;
-use crate::peer_filter::{PeerBody, filter_request};
-use crate::replicated_ledger::convert_consensus_error;
-use crate::{links, status};
+use crate::peer_filter::parse_incarnation;
+use crate::probes::{BUILD_STATUS, HEARTBEAT, HeartbeatRequest, PROBE, build_probe, build_report};
+use crate::{fencing, status};
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum NodeRequest {
-    /// Answered at once with a [`status::NodeReport`].
-    Heartbeat(Arc<ClusterView>),
-    /// Answered with a [`status::Probe`], after an attempt at a read barrier.
-    Probe,
-    /// Answered with the cluster's status, for a node that has no quorum.
-    BuildStatus,
-    /// Answered with the result of [`links::list_linked_nodes`].
-    ListLinks,
-    /// Answered with the result of [`links::ping_node`].
-    PingNode(NodeId),
-    Ping {
-        is_consensus_lane: bool,
-    },
-}
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Serialize, Deserialize)]
-struct Envelope {
-    /// An address can pass to another node, which must not answer for the previous one.
-    recipient: NodeId,
-    request: NodeRequest,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum CallError {
-    #[error("no answer within {0:?}")]
-    Timeout(Duration),
-    #[error(transparent)]
-    Transport(#[from] TransportError),
-    #[error("invalid exchange: {0}")]
-    Protocol(String),
+pub(crate) fn register_handlers(context: &NodeContext) {
+    let rpc = &context.rpc;
+    rpc.register_handler(HEARTBEAT, context, async |context, HeartbeatRequest::Heartbeat(view), _| {
+        context.view.record_heartbeat(view, context.config.node_id);
+        Ok(build_report(&context))
+    });
+    rpc.register_handler(PROBE, context, async |context, _, _| Ok(build_probe(&context).await));
+    rpc.register_handler(BUILD_STATUS, context, async |context, _, _| Ok(status::build_local_status(&context).await));
+    rpc.register_handler(LIST_LINKS, context, async |context, (), _| Ok(list_linked_nodes(&context).await));
+    rpc.register_handler(PING_NODE, context, async |context, node, _| Ok(ping_node(&context, node).await));
+    rpc.register_handler(PING, context, async |_, (), _| Ok(()));
 }
 
 pub(crate) fn build_router(context: NodeContext) -> Router {
-    Router::new()
-        .route("/peer/consensus/{*operation}", post(handle_consensus_request))
-        .route("/peer/shard/{*operation}", post(handle_shard_request))
-        .route("/peer/node/request", post(handle_node_request))
-        .route(fencing::NOTICE_PATH, post(fencing::handle_notice))
-        .layer(from_fn_with_state(context.clone(), filter_request))
-        .layer(DefaultBodyLimit::max(MAX_PEER_BODY_BYTES))
-        .with_state(context)
-}
-
-async fn handle_consensus_request(
-    State(context): State<NodeContext>,
-    Path(operation): Path<String>,
-    PeerBody(body): PeerBody,
-) -> Result<Bytes, HttpError> {
-    Ok(context.ledger.consensus.handle_peer_request(&operation, body).await.map_err(convert_consensus_error)?)
-}
-
-async fn handle_shard_request(
-    State(context): State<NodeContext>,
-    Path(operation): Path<String>,
-    PeerBody(body): PeerBody,
-) -> Result<Bytes, HttpError> {
-    Ok(context.shard.handle_peer_request(&operation, body).await?)
-}
-
-async fn handle_node_request(
-    State(context): State<NodeContext>,
-    PeerBody(body): PeerBody,
-) -> Result<Vec<u8>, HttpError> {
-    let envelope: Envelope = decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
-    if envelope.recipient != context.config.node_id {
-        let message = format!("this is node {}, not node {}", context.config.node_id, envelope.recipient);
-        return Err(ApiError::new(ErrorCode::NotFound, message).into());
-    }
-    Ok(execute_request(&context, envelope.request).await)
-}
-
-async fn execute_request(context: &NodeContext, request: NodeRequest) -> Vec<u8> {
-    match request {
-        NodeRequest::Heartbeat(view) => {
-            context.view.record_heartbeat(view);
-            context.update_shard_health();
-            encode_message(&status::build_report(context))
-        }
-        NodeRequest::ListLinks => encode_message(&links::list_linked_nodes(context).await),
-        NodeRequest::PingNode(node) => encode_message(&links::ping_node(context, node).await),
-        NodeRequest::Ping { .. } => encode_message(&()),
-        NodeRequest::Probe => encode_message(&status::build_probe(context).await),
-        NodeRequest::BuildStatus => encode_message(&status::build_local_status(context).await),
-    }
-}
-
-/// Sends `request` to `node`, which may be this node.
-pub(crate) async fn call_node<R: DeserializeOwned>(
-    context: &NodeContext,
-    node: &NodeSpec,
-    request: NodeRequest,
-    timeout: Duration,
-) -> Result<R, CallError> {
-    let exchange = async {
-        if node.id == context.config.node_id {
-            return Ok(execute_boxed(context, request).await.into());
-        }
-        let is_consensus_lane = matches!(request, NodeRequest::Ping { is_consensus_lane: true });
-        let request = http::Request::post(format!("https://{}/peer/node/request", node.peer_address))
-            .extension(if is_consensus_lane { Lane::Consensus } else { Lane::Control })
-            .body(encode_message(&Envelope { recipient: node.id, request }).into())
-            .map_err(|error| CallError::Protocol(error.to_string()))?;
-        let response = context.transport.send(request).await?;
-        if !response.status().is_success() {
-            return Err(CallError::Protocol(String::from_utf8_lossy(response.body()).into_owned()));
-        }
-        Ok::<Bytes, _>(response.into_body())
+    let handle_request = async |State(context): State<NodeContext>, request: Request| {
+        let mut response = execute_request(&context, request).await.unwrap_or_else(|error| build_response(Err(error)));
+        context.peer_filter.insert_header(response.headers_mut());
+        response.map(Body::from)
     };
-    let reply = tokio::time::timeout(timeout, exchange).await.map_err(|_| CallError::Timeout(timeout))??;
-    decode_message(&reply).map_err(|error| CallError::Protocol(error.to_string()))
+    Router::new().fallback(handle_request).layer(DefaultBodyLimit::max(MAX_PEER_BODY_BYTES)).with_state(context)
 }
 
-/// A status request makes further calls, so the future's type would otherwise contain itself.
-fn execute_boxed(context: &NodeContext, request: NodeRequest) -> futures::future::BoxFuture<'_, Vec<u8>> {
-    Box::pin(execute_request(context, request))
+async fn execute_request(context: &NodeContext, mut request: Request) -> Result<http::Response<Bytes>, ApiError> {
+    let name = request.extensions().get::<ConnectionInfo>().and_then(|info| info.client_name.clone());
+    if let Some(name) = name.filter(|name| is_revoked(context, name)) {
+        let message = format!("node {name} has been removed, so its certificate is no longer accepted");
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    let mut buffered = http::Request::new(Bytes::new());
+    (*buffered.uri_mut(), *buffered.headers_mut()) = (request.uri().clone(), std::mem::take(request.headers_mut()));
+    let body = Bytes::from_request(request, context).await;
+    *buffered.body_mut() = body.map_err(|rejection| ApiError::unavailable(rejection.body_text()))?;
+    if buffered.uri().path() == fencing::NOTICE_PATH {
+        return fencing::handle_notice(context.clone(), buffered.into_body()).await.map(|()| Default::default());
+    }
+    // The check follows the body, because this node may join an incarnation while that arrives.
+    context.peer_filter.check_incarnation(parse_incarnation(buffered.headers()))?;
+    Ok(context.rpc.serve_request(buffered).await)
+}
+
+fn is_revoked(context: &NodeContext, name: &str) -> bool {
+    let has_left = |ledger: &Ledger| {
+        let is_former = ledger.get_former_nodes().iter().any(|node| node.name == name);
+        (is_former || context.peer_filter.removed_names.lock().contains(name))
+            && ledger.iterate_nodes().all(|node| node.spec.name != name)
+    };
+    // A node that has left the ledger remains a voter until the membership change, which may need its vote.
+    let is_in_ledger = |voter: &u32| context.ledger.read(|ledger| ledger.get_node(NodeId(*voter)).is_some());
+    context.ledger.read(has_left) && context.ledger.consensus.get_status().voters.iter().all(is_in_ledger)
+}
+
+/// Collects the names of removed nodes from the archived actions. The ledger's state has only their ids.
+pub(crate) async fn track_removed_nodes(context: NodeContext) {
+    let mut action_index = 0;
+    loop {
+        if context.ledger.read(|ledger| ledger.has_node_removals() && action_index < ledger.get_action_count())
+            && let Ok(Some(record)) =
+                context.ledger.read_archive::<ActionRecord>(&format_action_key(action_index)).await
+        {
+            if let AdminAction::RemoveNode { name } = record.action {
+                context.peer_filter.removed_names.lock().insert(name);
+            }
+            action_index += 1;
+        } else {
+            tokio::time::sleep(REMOVAL_POLL_INTERVAL).await;
+        }
+    }
 }

@@ -9,7 +9,7 @@ use moefed_protocol::{ModelLayout, NodeId, StripePlacement};
 
 use crate::cluster_view::ClusterView;
 use crate::connection_limit::describe_exceeded_limit;
-use crate::status::{NodeProbes, Probe};
+use crate::probes::{NodeProbes, Probe};
 
 const MAX_LISTED_COUNT: usize = 12;
 

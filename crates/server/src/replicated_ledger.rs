@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::divergence::{DigestInput, StateDigest, is_digest_due};
+use crate::digest::{DigestInput, StateDigest, is_digest_due};
 use crate::shard::LedgerView;
 
 /// How long a proposer waits to apply its own committed entry before it answers regardless.

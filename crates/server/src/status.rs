@@ -1,148 +1,23 @@
 //! The cluster's status, from fresh probes of all nodes. It needs no quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use futures::future::join_all;
-use moefed_consensus::ConsensusStatus;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, ShardReport, StripeStatus};
-use moefed_protocol::{Capacity, FeatureLevel, Group, NodeId, NodeSpec, StripePlacement, Version};
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus};
+use moefed_protocol::{Group, NodeId, StripePlacement};
 
-use crate::certificates::{CertificateExpiry, read_expiries};
-use crate::divergence::StateDigest;
 use crate::node::NodeContext;
-use crate::peer::{NodeRequest, call_node};
+use crate::probes::{BUILD_STATUS, NodeProbes, PROBE_TIMEOUT, Probe, StatusRequest};
 use crate::problems::list_problems;
-
-const BARRIER_TIMEOUT: Duration = Duration::from_millis(700);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct NodeReport {
-    pub shard: ShardReport,
-    pub consensus: ConsensusStatus,
-    /// The node has refused a submission for lack of disk space within the last `round_duration`.
-    #[serde(default)]
-    pub has_refused_for_space: bool,
-    /// The time since the last such refusal.
-    #[serde(default)]
-    pub space_refusal_age: Option<Duration>,
-    /// The writes that have failed for lack of disk space since the node started.
-    #[serde(default)]
-    pub disk_full_count: u64,
-    /// The versions that clients have recently asked this node to retain.
-    #[serde(default)]
-    pub requested_holds: Vec<Version>,
-    #[serde(default)]
-    pub capacity: Capacity,
-    /// The highest feature level that the node supports. Release 0.1.0 reports none.
-    #[serde(default)]
-    pub feature_level: u32,
-    pub digest: Option<StateDigest>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Probe {
-    /// A read barrier succeeded during the probe.
-    pub has_quorum: bool,
-    pub report: NodeReport,
-    pub certificates: Vec<CertificateExpiry>,
-    #[serde(default)]
-    pub exceeded_connection_limit: Option<usize>,
-}
-
-impl Probe {
-    pub fn is_ready(&self) -> bool {
-        let consensus = &self.report.consensus;
-        self.has_quorum && consensus.has_settled_role && !consensus.is_disk_full && self.report.shard.is_reconciled
-    }
-}
-
-/// The nodes that were probed, each with its answer or the reason why there is none.
-pub(crate) struct NodeProbes(pub BTreeMap<NodeId, (NodeSpec, Result<Probe, String>)>);
-
-impl NodeProbes {
-    pub async fn probe_nodes(context: &NodeContext) -> Self {
-        let probe_node = |node: NodeSpec| async move {
-            let result = call_node(context, &node, NodeRequest::Probe, PROBE_TIMEOUT).await;
-            (node.id, (node, result.map_err(|error| error.to_string())))
-        };
-        Self(join_all(context.list_nodes().into_iter().map(probe_node)).await.into_iter().collect())
-    }
-
-    pub fn find_probe(&self, node: NodeId) -> Option<&Probe> {
-        self.0.get(&node)?.1.as_ref().ok()
-    }
-
-    pub fn iterate_probes(&self) -> impl Iterator<Item = (&NodeSpec, &Probe)> {
-        self.0.values().filter_map(|(node, result)| Some((node, result.as_ref().ok()?)))
-    }
-
-    pub fn get_name(&self, node: NodeId) -> String {
-        self.0.get(&node).map_or_else(|| format!("node {node}"), |(spec, _)| spec.name.clone())
-    }
-
-    /// Returns `None` if no node has a quorum.
-    pub fn find_leader(&self) -> Option<NodeId> {
-        let statuses =
-            self.iterate_probes().filter(|(_, probe)| probe.has_quorum).map(|(_, probe)| &probe.report.consensus);
-        statuses.filter(|status| status.leader.is_some()).max_by_key(|status| status.term)?.leader.map(NodeId)
-    }
-
-    fn build_stripe_status(&self, placement: &StripePlacement) -> StripeStatus {
-        let leader = placement.replicas.iter().find(|node| self.find_probe(**node).is_some());
-        StripeStatus {
-            leader: leader.map(|node| self.get_name(*node)),
-            replicas: placement.replicas.iter().map(|node| self.get_name(*node)).collect(),
-        }
-    }
-}
-
-pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
-    let round_duration = context.ledger.read(|ledger| ledger.get_settings().round_duration);
-    let last_disk_refusal = *context.admission.last_disk_refusal.lock();
-    let (mut shard, consensus) = (context.shard.get_report(), context.ledger.consensus.get_status());
-    if consensus.archive.missing_count > 0 {
-        // The end of a drain tells the operator that the old node can go, and it may have the last copy of the archive.
-        shard.completed_moves.clear();
-    }
-    NodeReport {
-        space_refusal_age: last_disk_refusal.map(|instant| instant.elapsed()),
-        disk_full_count: context.shard.replica.store.get_usage().disk_full_count,
-        requested_holds: context.hold_requests.list_recent_versions(),
-        shard,
-        consensus,
-        has_refused_for_space: last_disk_refusal.is_some_and(|instant| instant.elapsed() < round_duration),
-        capacity: context.config.capacity.unwrap_or_default(),
-        feature_level: FeatureLevel::LATEST.into(),
-        digest: *context.ledger.latest_digest.lock(),
-    }
-}
-
-pub(crate) async fn check_quorum(context: &NodeContext) -> bool {
-    matches!(timeout(BARRIER_TIMEOUT, context.ledger.wait_for_barrier()).await, Ok(Ok(_)))
-}
-
-pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
-    let has_quorum = check_quorum(context).await;
-    Probe {
-        has_quorum,
-        exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
-        certificates: read_expiries(context).await,
-        report: build_report(context),
-    }
-}
 
 /// If this node's ledger may be out of date and another node's is not, that node builds the status.
 pub(crate) async fn build_status(context: &NodeContext) -> ClusterStatus {
     let probes = collect_current_probes(context).await;
     if !probes.find_probe(context.config.node_id).is_some_and(|probe| probe.has_quorum)
         && let Some((node, _)) = probes.iterate_probes().find(|(_, probe)| probe.has_quorum)
-        && let Ok(status) = call_node(context, node, NodeRequest::BuildStatus, 2 * PROBE_TIMEOUT).await
+        && let Ok(status) =
+            context.rpc.call_node(node, &BUILD_STATUS, &StatusRequest::BuildStatus, 2 * PROBE_TIMEOUT).await
     {
         return status;
     }

@@ -4,14 +4,13 @@
 //! a silent node and a reference node get the same small request, and the silent one is judged by the other's latency.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use moefed_platform::process::spawn;
-use moefed_platform::{Lane, TransferProgress};
+use moefed_platform::{Lane, TransferProgress, run_hedged_attempts};
 use moefed_protocol::StripeIndex;
 use moefed_protocol::api::Liveness;
 use serde::de::DeserializeOwned;
@@ -70,27 +69,20 @@ impl Connection {
     async fn compare_endpoints(&self, suspect: EndpointIndex, references: &[EndpointIndex]) {
         let started_at = Instant::now();
         let escalation_delay = ESCALATION_DELAY + self.endpoints.lock().get_round_trip();
-        let has_answer = &AtomicBool::new(false);
-        let ask_reference = |position: usize| async move {
-            if position > 0 {
-                sleep(escalation_delay).await;
-                if has_answer.load(Ordering::Relaxed) {
-                    return None;
-                }
-            }
-            let asked_at = Instant::now();
-            Some((self.request_liveness(references[position], Lane::Control).await?, asked_at.elapsed()))
-        };
-        let requests: FuturesUnordered<_> = (0..references.len()).map(ask_reference).collect();
-        let mut answers = requests.filter_map(std::future::ready);
+        let ask_reference = |endpoint| self.request_liveness(endpoint, Lane::Control).map(|answer| answer.ok_or(()));
+        let mut asked_count = 0;
+        let groups = [1, references.len()].into_iter().map(|end_index| {
+            let group = &references[std::mem::replace(&mut asked_count, end_index)..end_index];
+            group.iter().copied().map(ask_reference).collect()
+        });
         // Without any answer, the link may be down as well as the nodes.
-        let Some((liveness, latency)) = answers.next().await else { return };
-        has_answer.store(true, Ordering::Relaxed);
-        let asked_count = if started_at.elapsed() < escalation_delay { 1 } else { references.len() };
+        let Ok((liveness, latency, other_requests)) = run_hedged_attempts(groups, escalation_delay).await else {
+            return;
+        };
         self.endpoints.lock().set_reported_down(&liveness.down_nodes);
         let grace_duration = GRACE_DURATION + HANDSHAKE_ROUND_TRIPS * latency;
         // The other requests keep running meanwhile, so that their answers are recorded.
-        _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, answers.count()));
+        _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, other_requests));
         let mut endpoints = self.endpoints.lock();
         for endpoint in references[..asked_count].iter().chain([&suspect]) {
             // A congested node's late answer proves nothing, and the ledger's leader reports it if it stays silent.

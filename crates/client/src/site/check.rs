@@ -12,7 +12,7 @@ use moefed_platform::process::get_unix_millis;
 use moefed_platform::{Lane, Link, LinkShape, TransferProgress, TransportError};
 use moefed_protocol::api::{LOG_INDEX_HEADER, RoundInfo};
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::limits::{estimate_manifest_bytes, get_max_chunk_bytes};
+use moefed_protocol::limits::get_max_chunk_bytes;
 use moefed_protocol::{ErrorCode, Group, ModelLayout};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
@@ -151,7 +151,7 @@ fn generate_body(byte_count: usize) -> Bytes {
 async fn send_largest_body(connection: &Connection, layout: &ModelLayout, address: &str) -> Result<(), String> {
     let stripes = layout.list_submission_stripes(layout.iterate_experts()).into_iter();
     let chunk_sizes = stripes.map(|stripe| get_max_chunk_bytes(layout.get_stripe(stripe).parameter_count));
-    let body_bytes = chunk_sizes.fold(estimate_manifest_bytes(layout).max(TEST_BODY_BYTES), usize::max);
+    let body_bytes = chunk_sizes.fold(layout.estimate_manifest_bytes().max(TEST_BODY_BYTES), usize::max);
     let request =
         Request { lane: Lane::Bulk, ..Request::new(Method::POST, "/v1/link-test".into(), generate_body(body_bytes)) };
     let upload_timeout = ADDRESS_TIMEOUT + Duration::from_secs((body_bytes / MIN_UPLINK_BYTES_PER_SECOND) as u64);

@@ -8,11 +8,14 @@ use std::time::Duration;
 use axum::extract::{self, DefaultBodyLimit};
 use axum::routing::post;
 use bytes::Bytes;
+use futures::FutureExt;
 use moefed_consensus::{Consensus, ConsensusConfig, ConsensusStatus, MAX_PEER_BODY_BYTES, Member, StateMachine};
 use moefed_https_server::{ServerTls, serve_https};
 use moefed_platform::process::generate_random_u64;
 use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem};
+use moefed_protocol::ApiError;
 use moefed_record::{decode_message, encode_message};
+use moefed_rpc::{Rpc, build_response};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -121,10 +124,11 @@ async fn run_load(consensus: Consensus<MemberList>, load: Load) -> Latencies {
 async fn handle_request(
     consensus: Consensus<MemberList>,
     link: Arc<Link>,
+    rpc: Arc<Rpc>,
     path: HashMap<String, String>,
     body: Bytes,
-) -> Bytes {
-    match path["operation"].as_str() {
+) -> Result<Bytes, ApiError> {
+    Ok(match path["operation"].as_str() {
         "create" => {
             let create_member =
                 |node_id| Member { node_id, peer_address: get_address(node_id), is_voter: node_id < VOTER_COUNT };
@@ -142,8 +146,8 @@ async fn handle_request(
             .into()
         }
         "load" => encode_message(&run_load(consensus, decode_message(&body).unwrap()).await).into(),
-        operation => consensus.handle_peer_request(operation, body).await.unwrap(),
-    }
+        operation => rpc.dispatch_request(&format!("/peer/consensus/{operation}"), body)?.await?,
+    })
 }
 
 pub async fn run_node(directory: PathBuf, node_id: u32) {
@@ -158,8 +162,12 @@ pub async fn run_node(directory: PathBuf, node_id: u32) {
     };
     let link = Link::new(LinkShape::default());
     let transport = Arc::new(create_transport(&directory, Some(link.clone())));
-    let consensus = Consensus::start(config, Arc::new(OsFileSystem), transport).await.unwrap();
-    let handler = move |extract::Path(path), body| handle_request(consensus.clone(), link.clone(), path, body);
+    let rpc = config.create_rpc(transport);
+    let consensus = Consensus::start(config, Arc::new(OsFileSystem), rpc.clone()).await.unwrap();
+    let handler = move |extract::Path(path), body| {
+        handle_request(consensus.clone(), link.clone(), rpc.clone(), path, body)
+            .map(|result| build_response(result).map(axum::body::Body::from))
+    };
     let router = axum::Router::new().route("/peer/consensus/{operation}", post(handler));
     let (certificate_file, key_file) = get_identity_files(&directory);
     let tls = ServerTls { client_ca_file: Some(certificate_file.clone()), certificate_file, key_file };

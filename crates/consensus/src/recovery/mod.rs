@@ -11,6 +11,7 @@
 mod rule;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,11 +21,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::rule::{LogSummary, Report};
 use self::rule::{PromiseBounds, Reports};
-use crate::node::Node;
-use crate::peer::{CommitFence, GetReport, TrustDisk};
+use crate::local_raft::LocalRaft;
+use crate::methods::{COMMIT_FENCE, EmptyRequest, GET_REPORT, TRUST_DISK, TrustDisk};
 use crate::raft_types::LogId;
+use crate::report::{LogSummary, Report};
 use crate::{ConsensusError, StateMachine};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,7 +33,8 @@ const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) struct Recovery {
+pub(crate) struct Recovery<M: StateMachine> {
+    local: Arc<LocalRaft<M>>,
     process_id: u64,
     /// What the directory held at the start.
     stored_log: LogSummary,
@@ -48,9 +50,10 @@ pub(crate) struct Recovery {
     failed_addresses: Mutex<BTreeSet<String>>,
 }
 
-impl Recovery {
-    pub fn new(stored_log: LogSummary) -> Self {
-        Self {
+impl<M: StateMachine> Recovery<M> {
+    pub fn new(local: &Arc<LocalRaft<M>>, stored_log: LogSummary) -> Arc<Self> {
+        let recovery = Arc::new(Self {
+            local: local.clone(),
             process_id: process::generate_random_u64(),
             stored_log,
             floor: Mutex::default(),
@@ -59,7 +62,11 @@ impl Recovery {
             sender_address: Mutex::default(),
             failed_addresses: Mutex::default(),
             sender_arrival: Notify::new(),
-        }
+        });
+        local.register_handler(GET_REPORT, &recovery, async |recovery, _, _| recovery.build_report().await);
+        local.register_handler(COMMIT_FENCE, &recovery, async |recovery, _, _| recovery.commit_fence().await);
+        local.register_handler(TRUST_DISK, &recovery, async |recovery, request, _| recovery.trust_disk(request));
+        recovery
     }
 
     /// Fails if this node must not vote for a log that ends at `last_log_id`.
@@ -88,25 +95,23 @@ impl Recovery {
     async fn wait_for_waiver(&self) {
         self.is_waived.subscribe().wait_for(|is_waived| *is_waived).await.expect("this value owns the sender");
     }
-}
 
-impl<M: StateMachine> Node<M> {
     /// Returns when the node may start Raft.
     pub async fn recover_promises(&self) {
         tokio::select! {
             biased;
-            () = self.recovery.wait_for_waiver() => {}
+            () = self.wait_for_waiver() => {}
             bounds = self.find_bounds() => {
-                *self.recovery.floor.lock() = Some(bounds.floor);
-                self.storage.log.set_incarnation_id(bounds.incarnation_id);
-                self.storage.log.raise_ballot(bounds.ballot).await;
+                *self.floor.lock() = Some(bounds.floor);
+                self.local.storage.log.set_incarnation_id(bounds.incarnation_id);
+                self.local.storage.log.raise_ballot(bounds.ballot).await;
             }
         }
-        self.recovery.awaited_node_ids.lock().clear();
+        self.awaited_node_ids.lock().clear();
     }
 
     pub fn has_reached_floor(&self) -> bool {
-        self.recovery.check_floor(self.storage.log.get_last_log_id()).is_ok()
+        self.check_floor(self.local.storage.log.get_last_log_id()).is_ok()
     }
 
     /// Returns when the log has durably reached the floor. A polled floor can be an entry that its only holder never
@@ -119,11 +124,11 @@ impl<M: StateMachine> Node<M> {
         };
         let lower_floor = async {
             loop {
-                sleep(self.config.tuning.election_timeout).await;
-                if self.leader.get_leader().is_none()
+                sleep(self.local.config.tuning.election_timeout).await;
+                if self.local.leader.get_leader().is_none()
                     && let Some(bounds) = self.try_find_bounds().await
                 {
-                    let mut floor = self.recovery.floor.lock();
+                    let mut floor = self.floor.lock();
                     *floor = floor.min(Some(bounds.floor));
                 }
             }
@@ -131,12 +136,12 @@ impl<M: StateMachine> Node<M> {
         tokio::select! {
             biased;
             () = wait_for_log => {}
-            () = self.recovery.wait_for_waiver() => {}
+            () = self.wait_for_waiver() => {}
             () = lower_floor => {}
         }
-        *self.recovery.floor.lock() = None;
-        self.recovery.awaited_node_ids.lock().clear();
-        self.storage.log.mark_complete().await;
+        *self.floor.lock() = None;
+        self.awaited_node_ids.lock().clear();
+        self.local.storage.log.mark_complete().await;
     }
 
     async fn find_bounds(&self) -> PromiseBounds {
@@ -147,15 +152,18 @@ impl<M: StateMachine> Node<M> {
             }
             sleep(MIN_POLL_INTERVAL).await;
             let backoff = (started_at.elapsed() / 8).min(MAX_POLL_INTERVAL);
-            let _ = timeout(backoff, self.recovery.sender_arrival.notified()).await;
+            let _ = timeout(backoff, self.sender_arrival.notified()).await;
         }
     }
 
     async fn try_find_bounds(&self) -> Option<PromiseBounds> {
         let first_reports = self.collect_reports().await;
         if let Some(leader) = first_reports.values().find(|report| report.is_leader) {
-            self.recovery.awaited_node_ids.lock().clear();
-            let fence = self.network.client.send_request(&leader.address, None, &CommitFence, FENCE_TIMEOUT).await;
+            self.awaited_node_ids.lock().clear();
+            let fence = self
+                .local
+                .call_peer(&leader.address, Some(leader.node_id), &COMMIT_FENCE, &EmptyRequest, FENCE_TIMEOUT)
+                .await;
             return fence.ok().map(|floor| PromiseBounds {
                 incarnation_id: leader.incarnation_id,
                 ballot: floor.leader_id,
@@ -163,15 +171,18 @@ impl<M: StateMachine> Node<M> {
             });
         }
         if rule::compute_bounds(&first_reports).is_none() {
-            *self.recovery.awaited_node_ids.lock() = rule::list_missing_nodes(&first_reports);
-            if self.config.assume_no_disk_rollback && self.storage.log.is_complete() {
-                self.recovery.waive_promises();
+            *self.awaited_node_ids.lock() = rule::list_missing_nodes(&first_reports);
+            if self.local.config.assume_no_disk_rollback && self.local.storage.log.is_complete() {
+                self.waive_promises();
             }
             return None;
         }
         // A process that answers both polls was running between them, as the rule requires.
         let second_polls = first_reports.values().map(|first| async {
-            self.fetch_report(&first.address).await.ok().filter(|second| second.process_id == first.process_id)
+            self.fetch_report(&first.address, Some(first.node_id))
+                .await
+                .ok()
+                .filter(|second| second.process_id == first.process_id)
         });
         let second_reports = futures::future::join_all(second_polls).await.into_iter().flatten();
         rule::compute_bounds(&second_reports.map(|report| (report.node_id, report)).collect())
@@ -180,20 +191,20 @@ impl<M: StateMachine> Node<M> {
     /// Asks the seeds and every electable node that a report names. Returns as soon as a leader has answered, so
     /// that a paused node does not delay a fence.
     async fn collect_reports(&self) -> Reports {
-        let mut addresses = self.config.seed_addresses.clone();
-        addresses.push(self.config.peer_address.clone());
-        addresses.extend(self.recovery.sender_address.lock().clone());
+        let mut addresses = self.local.config.seed_addresses.clone();
+        addresses.push(self.local.config.peer_address.clone());
+        addresses.extend(self.sender_address.lock().clone());
         let mut asked_addresses = BTreeSet::new();
         let mut requests = FuturesUnordered::new();
         let mut reports = Reports::new();
         loop {
             for address in addresses.drain(..).filter(|address| asked_addresses.insert(address.clone())) {
-                requests.push(async move { self.fetch_report(&address).await.map_err(|error| (address, error)) });
+                requests.push(async move { self.fetch_report(&address, None).await.map_err(|error| (address, error)) });
             }
             match requests.next().await {
                 None => return reports,
                 Some(Err((address, error))) => {
-                    if self.recovery.failed_addresses.lock().insert(address.clone()) {
+                    if self.failed_addresses.lock().insert(address.clone()) {
                         tracing::info!(address, %error, "a peer does not answer yet");
                     }
                 }
@@ -209,41 +220,48 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    pub async fn fetch_report(&self, address: &str) -> Result<Report, ConsensusError> {
-        if address == self.config.peer_address {
-            return timeout(REPORT_TIMEOUT, self.build_report()).await.map_err(ConsensusError::from_cause)?;
-        }
-        let report = self.network.client.send_request(address, None, &GetReport, REPORT_TIMEOUT).await?;
+    /// A seed is known only by its address, and has no `node_id`.
+    pub async fn fetch_report(&self, address: &str, node_id: Option<u32>) -> Result<Report, ConsensusError> {
+        let report = self.local.call_peer(address, node_id, &GET_REPORT, &EmptyRequest, REPORT_TIMEOUT).await?;
         Ok(Report { address: address.to_owned(), ..report })
     }
 
-    pub async fn build_report(&self) -> Result<Report, ConsensusError> {
-        let node_id = self.config.node_id;
-        let log = match self.raft.get() {
+    /// A node that has only begun to acknowledge entries still regards its directory as empty. As a voter it would not
+    /// count toward an operator's resume, and the loss of one other voter would leave no way to a quorum. Voters
+    /// without the archive could replace the last nodes that have it.
+    pub async fn is_peer_complete(&self, address: &str, node_id: u32) -> bool {
+        self.fetch_report(address, Some(node_id))
+            .await
+            .is_ok_and(|report| report.is_complete && !report.is_archive_partial)
+    }
+
+    async fn build_report(&self) -> Result<Report, ConsensusError> {
+        let node_id = self.local.config.node_id;
+        let log = match self.local.raft.get() {
             Some(raft) => {
                 let log = raft.with_raft_state(move |state| LogSummary::from_raft_state(node_id, state));
                 log.await.map_err(ConsensusError::from_cause)?
             }
-            None => self.recovery.stored_log.clone(),
+            None => self.stored_log.clone(),
         };
         Ok(Report {
             node_id,
-            address: self.config.peer_address.clone(),
-            process_id: self.recovery.process_id,
-            incarnation_id: self.storage.log.get_incarnation_id().unwrap_or(0),
-            is_leader: self.leader.get_leader() == Some(node_id),
-            is_complete: self.storage.log.is_complete(),
-            is_archive_partial: !self.storage.archive.get_status().is_complete(),
+            address: self.local.config.peer_address.clone(),
+            process_id: self.process_id,
+            incarnation_id: self.local.storage.log.get_incarnation_id().unwrap_or(0),
+            is_leader: self.local.leader.get_leader() == Some(node_id),
+            is_complete: self.local.storage.log.is_complete(),
+            is_archive_partial: !self.local.storage.archive.get_status().is_complete(),
             log,
         })
     }
 
     /// Fails as soon as the quorum is lost, so that the recovering node turns to the poll.
-    pub async fn commit_fence(&self) -> Result<LogId, ConsensusError> {
-        let mut leader = self.leader.leader_id.subscribe();
+    async fn commit_fence(&self) -> Result<LogId, ConsensusError> {
+        let mut leader = self.local.leader.leader_id.subscribe();
         tokio::select! {
             biased;
-            response = self.get_raft()?.write_blank() => Ok(response.map_err(ConsensusError::from_cause)?.log_id),
+            response = self.local.get_raft()?.write_blank() => Ok(response.map_err(ConsensusError::from_cause)?.log_id),
             _ = leader.wait_for(Option::is_none) => Err(ConsensusError::from_cause("the leader has lost its quorum")),
         }
     }
@@ -263,21 +281,21 @@ impl<M: StateMachine> Node<M> {
             )));
         }
         let requests = reports.values().filter(|report| report.is_complete).map(|report| async move {
-            if report.node_id == self.config.node_id {
-                return self.trust_disk(report.process_id);
-            }
             let request = TrustDisk { process_id: report.process_id };
-            self.network.client.send_request(&report.address, Some(report.node_id), &request, REPORT_TIMEOUT).await
+            self.local.call_peer(&report.address, Some(report.node_id), &TRUST_DISK, &request, REPORT_TIMEOUT).await
         });
         futures::future::join_all(requests).await.into_iter().collect()
     }
 
-    pub fn trust_disk(&self, process_id: u64) -> Result<(), ConsensusError> {
-        if process_id != self.recovery.process_id {
-            return Err(ConsensusError::Unavailable(format!("node {} has restarted meanwhile", self.config.node_id)));
+    fn trust_disk(&self, request: TrustDisk) -> Result<(), ConsensusError> {
+        if request.process_id != self.process_id {
+            return Err(ConsensusError::Unavailable(format!(
+                "node {} has restarted meanwhile",
+                self.local.config.node_id
+            )));
         }
         tracing::warn!("an operator confirmed that no disk was rolled back; resuming without the missing voters");
-        self.recovery.waive_promises();
+        self.waive_promises();
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use super::archive_files::{RecordHash, list_file_records, read_stored_value};
-use super::archive_inventory::Inventory;
+use super::archive_inventory::ArchiveInventory;
 use super::disk::Directory;
 use crate::ConsensusError;
 
@@ -42,7 +42,7 @@ impl ArchiveStatus {
 #[derive(Clone)]
 pub(crate) struct Archive {
     pub(super) directory: Directory,
-    pub(super) inventory: Arc<Mutex<Inventory>>,
+    pub(super) inventory: Arc<Mutex<ArchiveInventory>>,
     pub(super) write_request: Arc<Notify>,
     pub(super) write_completion: watch::Sender<()>,
     pub(super) is_compaction_enabled: Arc<AtomicBool>,
@@ -50,7 +50,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub(super) fn load(directory: Directory) -> Result<Self, ConsensusError> {
-        let mut inventory = Inventory::default();
+        let mut inventory = ArchiveInventory::default();
         for name in directory.list_names()? {
             if name.ends_with(".tmp") {
                 directory.remove_file(&name).map_err(|error| directory.describe_io_error(&name, error))?;

@@ -47,13 +47,13 @@ impl<'de> Deserialize<'de> for RecordHash {
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Location {
+pub(super) struct RecordLocation {
     pub file_name: Arc<str>,
     /// The offset and the length in a pack; `None` in a loose file.
     extent: Option<(u64, u32)>,
 }
 
-pub(super) type FileRecords = Vec<(RecordHash, Location)>;
+pub(super) type FileRecords = Vec<(RecordHash, RecordLocation)>;
 
 pub(super) fn is_loose_file(name: &str) -> bool {
     !name.starts_with(PACK_PREFIX)
@@ -88,7 +88,7 @@ fn assign_locations(
     let locations = table.into_iter().map(|(hash, length)| {
         let extent = (!is_loose_file(name)).then_some((offset, length));
         offset += u64::from(length);
-        (hash, Location { file_name: name.clone(), extent })
+        (hash, RecordLocation { file_name: name.clone(), extent })
     });
     locations.collect()
 }
@@ -117,7 +117,7 @@ fn read_table(file: &dyn File) -> io::Result<Vec<u8>> {
 }
 
 /// Returns `None` unless the value at `location` is readable and has `hash`.
-pub(super) fn read_stored_value(directory: &Directory, hash: RecordHash, location: &Location) -> Option<Bytes> {
+pub(super) fn read_stored_value(directory: &Directory, hash: RecordHash, location: &RecordLocation) -> Option<Bytes> {
     let value: Bytes = match location.extent {
         None => decode_record(FILE_FORMAT, &directory.read_file(&location.file_name).ok()?).ok()?,
         Some((offset, length)) => {

@@ -8,19 +8,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::archive_files::{Location, RecordHash, is_loose_file};
+use super::archive_files::{RecordHash, RecordLocation, is_loose_file};
 
 #[derive(Default)]
 struct Entry {
     /// The number of keys that have this value.
     key_count: u32,
-    location: Option<Location>,
+    location: Option<RecordLocation>,
     /// The latest read of `location` failed.
     is_damaged: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Inventory {
+pub(super) struct ArchiveInventory {
     entries: BTreeMap<RecordHash, Entry>,
     /// Values that are not durable yet.
     pub pending: BTreeMap<RecordHash, Bytes>,
@@ -35,7 +35,7 @@ pub(super) struct Inventory {
     pub unchecked_count: u64,
 }
 
-impl Inventory {
+impl ArchiveInventory {
     /// Applies `change` to the entry of `hash`, and updates everything that is derived from it.
     fn update_entry(&mut self, hash: RecordHash, change: impl FnOnce(&mut Entry)) {
         let entry = self.entries.entry(hash).or_default();
@@ -73,11 +73,11 @@ impl Inventory {
         }
     }
 
-    pub fn get_location(&self, hash: RecordHash) -> Option<&Location> {
+    pub fn get_location(&self, hash: RecordHash) -> Option<&RecordLocation> {
         self.entries.get(&hash)?.location.as_ref()
     }
 
-    pub fn set_location(&mut self, hash: RecordHash, location: Location) {
+    pub fn set_location(&mut self, hash: RecordHash, location: RecordLocation) {
         self.files_with_garbage.extend(self.get_location(hash).map(|previous| previous.file_name.clone()));
         self.loose_files.extend(is_loose_file(&location.file_name).then(|| location.file_name.clone()));
         self.pending.remove(&hash);
@@ -85,7 +85,7 @@ impl Inventory {
     }
 
     /// Returns false, and records nothing, if the record has left `location` during the read.
-    pub fn record_read(&mut self, hash: RecordHash, location: &Location, is_damaged: bool) -> bool {
+    pub fn record_read(&mut self, hash: RecordHash, location: &RecordLocation, is_damaged: bool) -> bool {
         let is_current = self.get_location(hash) == Some(location);
         if is_current && self.entries[&hash].is_damaged != is_damaged {
             if is_damaged {
@@ -97,12 +97,12 @@ impl Inventory {
     }
 
     /// Returns whether `location` is where this node keeps a required record.
-    pub fn is_live(&self, hash: RecordHash, location: &Location) -> bool {
+    pub fn is_live(&self, hash: RecordHash, location: &RecordLocation) -> bool {
         self.get_location(hash) == Some(location) && self.entries[&hash].key_count > 0
     }
 
     /// Forgets the file `name`, which holds `records`, and returns true, unless one of them is live.
-    pub fn try_remove_file(&mut self, name: &str, records: &[(RecordHash, Location)]) -> bool {
+    pub fn try_remove_file(&mut self, name: &str, records: &[(RecordHash, RecordLocation)]) -> bool {
         if records.iter().any(|(hash, location)| self.is_live(*hash, location)) {
             return false;
         }
@@ -116,7 +116,7 @@ impl Inventory {
         true
     }
 
-    pub fn list_stored(&self) -> Vec<(Location, RecordHash)> {
+    pub fn list_stored(&self) -> Vec<(RecordLocation, RecordHash)> {
         self.entries.iter().filter_map(|(hash, entry)| Some((entry.location.clone()?, *hash))).collect()
     }
 }

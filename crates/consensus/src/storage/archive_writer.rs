@@ -9,9 +9,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use moefed_platform::process;
 
-use super::Archive;
+use super::archive::Archive;
 use super::archive_files::{
-    FileRecords, Location, RecordHash, encode_file, is_loose_file, list_file_records, locate_encoded,
+    FileRecords, RecordHash, RecordLocation, encode_file, is_loose_file, list_file_records, locate_encoded,
 };
 
 /// Fewer pending records are written as loose files, so that the packs do not become as numerous as the rounds.
@@ -108,7 +108,7 @@ impl Archive {
     }
 
     /// Returns false if the file has a live record. It blocks.
-    fn try_remove_file(&self, name: &str, records: &[(RecordHash, Location)]) -> bool {
+    fn try_remove_file(&self, name: &str, records: &[(RecordHash, RecordLocation)]) -> bool {
         let is_removable = self.inventory.lock().try_remove_file(name, records);
         if is_removable && let Err(error) = self.directory.remove_file(name) {
             tracing::warn!(%error, file = name, "cannot delete an archive file before the next restart");

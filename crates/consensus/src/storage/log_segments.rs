@@ -12,11 +12,11 @@ use moefed_record::{RecordError, decode_record, encode_record};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use super::FORMAT_VERSION;
 use super::disk::{Directory, wrap_sync_error};
 use super::log_state::{Change, HardState, LogState};
 use crate::{ConsensusConfig, ConsensusError};
 
+const FORMAT_VERSION: u32 = 1;
 const SEGMENT_PREFIX: &str = "log-";
 const HEADER_BYTES: usize = 8;
 

@@ -154,6 +154,10 @@ impl LogStore {
         self.shared.lock().state.hard_state.ballot
     }
 
+    pub fn get_term(&self) -> u64 {
+        self.get_ballot().map_or(0, |ballot| ballot.term)
+    }
+
     /// Returns the time since the ballot became durable.
     pub fn get_ballot_age(&self) -> Duration {
         self.shared.lock().ballot_saved_at.map_or(Duration::ZERO, |saved_at| saved_at.elapsed())

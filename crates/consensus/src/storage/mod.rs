@@ -32,8 +32,6 @@ use self::state_store::LoadedSnapshot;
 pub(crate) use self::state_store::{StateStore, decode_snapshot_meta};
 use crate::{ConsensusConfig, ConsensusError, StateMachine};
 
-/// The version of every record in the directory.
-const FORMAT_VERSION: u32 = 1;
 const GENERATION_PREFIX: &str = "raft-";
 
 pub(crate) struct Storage<M> {

@@ -18,8 +18,10 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::archive::Archive;
+use super::archive_files::RecordHash;
 use super::disk::Directory;
-use super::{Archive, LogStore, RecordHash};
+use super::log_store::LogStore;
 use crate::raft_types::{Entry, LogId, Snapshot, SnapshotMeta, Types, get_entry_bytes};
 use crate::{ConsensusError, StateMachine, Tuning};
 

@@ -150,8 +150,11 @@ fn oversized_commands_and_invalid_requests_are_refused() {
         let command = Command::Add { value: 0, padding: vec![0; MAX_COMMAND_BYTES].into() };
         assert!(matches!(node.propose(command).await, Err(ConsensusError::CommandTooLarge { .. })));
         for operation in ["append", "vote", "snapshot", "propose", "unknown"] {
-            let response = node.handle_peer_request(operation, "not MessagePack".into()).await;
-            assert!(matches!(response, Err(ConsensusError::InvalidRequest(_))));
+            let request = http::Request::post(format!("https://node-0:1/peer/consensus/{operation}"));
+            let request = request.body("not MessagePack".into()).unwrap();
+            let response = cluster.network.create_transport("peer").send(request).await.unwrap();
+            let expected = if operation == "unknown" { "unknown peer method" } else { "invalid peer message" };
+            assert!(!response.status().is_success() && String::from_utf8_lossy(response.body()).contains(expected));
         }
         cluster.check_running_nodes().await;
     });

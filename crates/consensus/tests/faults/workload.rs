@@ -150,22 +150,18 @@ impl Cluster {
 
     pub async fn try_start_node(&self, node_id: usize, config: ConsensusConfig) -> Result<(), ConsensusError> {
         let start = self.start_service(node_id, async |process, disk, transport| {
-            let start = Consensus::<NumberList>::start(config, disk, transport);
+            let rpc = config.create_rpc(transport);
+            let start = Consensus::<NumberList>::start(config, disk, rpc.clone());
             let consensus = process.run(start).await.expect("no fault is injected during the start")?;
-            let (server, received_bytes) = (consensus.clone(), self.received_bytes.clone());
-            let refused_operations = self.refused_operations.clone();
-            self.network.serve(&get_address(node_id), process, move |request| {
+            let (received_bytes, refused_operations) = (self.received_bytes.clone(), self.refused_operations.clone());
+            self.network.serve(&get_address(node_id), process, move |mut request| {
                 let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap().to_owned();
-                *received_bytes.lock().entry((node_id, operation.clone())).or_default() += request.body().len();
-                let operation =
-                    if refused_operations.lock().contains(&&*operation) { "refused".into() } else { operation };
-                let server = server.clone();
-                async move {
-                    match server.handle_peer_request(&operation, request.into_body()).await {
-                        Ok(body) => http::Response::new(body),
-                        Err(error) => http::Response::builder().status(400).body(error.to_string().into()).unwrap(),
-                    }
+                if refused_operations.lock().contains(&&*operation) {
+                    *request.uri_mut() = http::Uri::from_static("/peer/refused");
                 }
+                *received_bytes.lock().entry((node_id, operation)).or_default() += request.body().len();
+                let rpc = rpc.clone();
+                async move { rpc.serve_request(request).await }
             });
             Ok(consensus)
         });

@@ -18,9 +18,9 @@ use super::error::HttpResult;
 use super::extractors::{Binary, Path, get_stripe_bytes, read_body, read_json};
 use crate::fencing::check_configured_nodes;
 use crate::node::NodeContext;
+use crate::probes::NodeProbes;
 use crate::problems::describe_missing_majority;
 use crate::replicated_ledger::convert_consensus_error;
-use crate::status::NodeProbes;
 
 const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);

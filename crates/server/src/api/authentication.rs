@@ -14,7 +14,7 @@ use moefed_protocol::admin::Role;
 use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER};
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 
-use super::HttpError;
+use super::error::HttpError;
 use super::extractors::reserve_ledger_wait;
 use crate::admission::RateLimiter;
 use crate::fencing::{check_client_restore, check_configured_nodes};

@@ -13,12 +13,12 @@ use http::request::Parts;
 use moefed_blobs::CacheReservation;
 pub(super) use moefed_blobs::attach_reservation;
 use moefed_platform::process::run_compute;
-use moefed_protocol::limits::{MAX_REQUEST_BYTES, MAX_STRIPE_BYTES, estimate_manifest_bytes};
+use moefed_protocol::limits::{MAX_REQUEST_BYTES, MAX_STRIPE_BYTES};
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::HttpError;
+use super::error::HttpError;
 use crate::admission::Reservation;
 use crate::node::NodeContext;
 
@@ -137,7 +137,7 @@ pub(super) async fn read_json<T: DeserializeOwned + Send + 'static>(
 /// Returns the limit on a manifest, which admits a submission with every expert.
 pub(super) fn get_max_manifest_bytes(context: &NodeContext) -> usize {
     MAX_REQUEST_BYTES
-        .max(context.ledger.read(|ledger| ledger.get_layout().map_or(0, |layout| estimate_manifest_bytes(layout))))
+        .max(context.ledger.read(|ledger| ledger.get_layout().map_or(0, |layout| layout.estimate_manifest_bytes())))
 }
 
 /// Returns the size of a stripe as raw f32.

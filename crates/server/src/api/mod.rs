@@ -29,9 +29,7 @@ use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::error::HttpError;
-pub(crate) use self::holds::HoldRequests;
-pub(crate) use self::model::ResponseCache;
+use self::error::HttpError;
 use crate::node::NodeContext;
 
 #[derive(OpenApi)]

@@ -5,53 +5,25 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, RoundInfo, VersionManifest, WeightsFormat};
 use moefed_protocol::layout::LayoutSpec;
 use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version, quote_excerpt};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::authentication::{AnyRole, Caller, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::node::NodeContext;
+use crate::response_cache::{create_json_response, encode_json};
 
 const MAX_WAIT_MS: u64 = 60_000;
 /// A hash in a version's manifest, with its quotes and comma.
 const JSON_HASH_BYTES: usize = 2 * size_of::<Hash>() + 3;
-
-/// Responses whose size is proportional to the model, encoded once for all sites.
-#[derive(Default)]
-pub(crate) struct ResponseCache {
-    cluster: CachedJson,
-    layout: CachedJson,
-}
-
-#[derive(Default)]
-struct CachedJson(Mutex<Option<(u64, Bytes)>>);
-
-impl CachedJson {
-    fn get_or_encode<T: Serialize>(&self, revision: u64, build: impl FnOnce() -> T) -> Response {
-        let mut cached = self.0.lock();
-        cached.take_if(|(cached_revision, _)| *cached_revision != revision);
-        let (_, body) = cached.get_or_insert_with(|| (revision, encode_json(&build())));
-        create_json_response(body.clone())
-    }
-}
-
-fn encode_json(value: &impl Serialize) -> Bytes {
-    serde_json::to_vec(value).expect("wire types have a JSON form").into_boxed_slice().into()
-}
-
-fn create_json_response(body: Bytes) -> Response {
-    ([(CONTENT_TYPE, "application/json")], body).into_response()
-}
 
 fn get_layout_of(ledger: &Ledger) -> Result<&ModelLayout, ApiError> {
     Ok(ledger.get_layout().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?)

@@ -13,7 +13,7 @@ use utoipa::openapi::OpenApi;
 use super::authentication::{Caller, Operator, OperatorOrAuditor, WithoutQuorum};
 use super::error::HttpResult;
 use crate::node::NodeContext;
-use crate::{metrics, status};
+use crate::{metrics, probes, status};
 
 static DESCRIPTION: LazyLock<OpenApi> = LazyLock::new(super::build_openapi);
 
@@ -48,7 +48,7 @@ pub(super) async fn check_health() -> &'static str {
 #[utoipa::path(get, path = "/readyz", tag = "public", security(()), responses((status = 200, body = String)))]
 pub(super) async fn check_readiness(State(context): State<NodeContext>) -> HttpResult<&'static str> {
     // The cause names other nodes, which a caller without a token has no need to learn.
-    if !status::check_quorum(&context).await {
+    if !probes::check_quorum(&context).await {
         return Err(moefed_protocol::ApiError::unavailable("this node reaches no ledger quorum").into());
     }
     context.ledger.read(Ledger::check_open)?;

@@ -8,7 +8,7 @@ use moefed_ledger::Operation;
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
-use crate::cluster_view::TICK_INTERVAL;
+use crate::failure_detector::TICK_INTERVAL;
 
 /// A version is held for this long after the last request, which covers a failover or a short outage at the client.
 const HOLD_DURATION: Duration = Duration::from_secs(30);

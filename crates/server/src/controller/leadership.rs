@@ -13,9 +13,8 @@ use moefed_protocol::NodeId;
 use tokio::time::sleep;
 
 use super::Controller;
-use crate::cluster_view::TICK_INTERVAL;
-use crate::links::{LINK_TIMEOUT, list_linked_nodes};
-use crate::peer::{NodeRequest, call_node};
+use crate::failure_detector::TICK_INTERVAL;
+use crate::links::{LINK_TIMEOUT, LIST_LINKS, list_linked_nodes};
 
 /// A leader that finds itself linked with every node within this time causes no check on the other voters.
 const SEARCH_DELAY: Duration = Duration::from_millis(100);
@@ -88,7 +87,7 @@ impl Controller {
         let mut candidates = self.context.list_nodes();
         candidates.retain(|node| voter_ids.contains(&node.id.0) && !view.down_nodes.contains(&node.id));
         let checks = candidates.into_iter().map(|node| async move {
-            Some((node.id, call_node(&self.context, &node, NodeRequest::ListLinks, 2 * LINK_TIMEOUT).await.ok()?))
+            Some((node.id, self.context.rpc.call_node(&node, &LIST_LINKS, &(), 2 * LINK_TIMEOUT).await.ok()?))
         });
         join_all(checks).await.into_iter().flatten().collect()
     }

@@ -12,7 +12,7 @@ use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId};
 use tokio::time::sleep;
 
 use super::Controller;
-use crate::cluster_view::TICK_INTERVAL;
+use crate::failure_detector::TICK_INTERVAL;
 
 /// Completed moves are batched over this time, because each batch makes concurrent commits check again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
@@ -73,7 +73,8 @@ impl Controller {
         let (nodes, health_by_node) = (self.context.list_nodes(), self.health.lock());
         let mut capacities = BTreeMap::new();
         for node in nodes {
-            let health = health_by_node.get(&node.id).filter(|health| health.is_down() || health.report.is_some())?;
+            let health =
+                health_by_node.get(&node.id).filter(|health| health.detector.is_down() || health.report.is_some())?;
             capacities.extend(health.get_current_report().map(|report| (node.id, report.capacity)));
         }
         Some(capacities)
@@ -88,8 +89,8 @@ impl Controller {
             let is_failed = if node.is_failed {
                 report.is_none()
             } else {
-                health.is_down()
-                    && TICK_INTERVAL * health.silent_tick_count
+                health.detector.is_down()
+                    && TICK_INTERVAL * health.detector.silent_tick_count
                         >= ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY)
             };
             if is_failed != node.is_failed {

@@ -9,6 +9,7 @@ mod holds;
 mod leadership;
 mod manifests;
 mod membership;
+mod node_health;
 mod rounds;
 
 use std::collections::BTreeMap;
@@ -18,9 +19,9 @@ use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use parking_lot::Mutex;
 
-use self::heartbeats::NodeHealth;
+use self::node_health::NodeHealth;
 use crate::node::NodeContext;
-use crate::status::NodeReport;
+use crate::probes::NodeReport;
 
 struct Controller {
     context: NodeContext,

@@ -11,18 +11,18 @@ use moefed_aggregation::Publisher;
 use moefed_blobs::{BlobId, Catalog, Replica, attach_reservation};
 use moefed_ledger::Ledger;
 use moefed_merge::Chunk;
-use moefed_platform::Lane;
 use moefed_platform::process::{run_sized_compute, spawn};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::layout::Stripe;
 use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex, SubmissionId};
 use moefed_record::encode_message;
+use moefed_rpc::Method;
 use moefed_store::BlobKey;
 use serde::{Deserialize, Serialize};
 
 use super::ledger_view::{LedgerReader, find_retained_weights, get_layout};
 
-pub(super) const ENCODE_WEIGHTS: &str = "encode-weights";
+pub(super) const ENCODE_WEIGHTS: Method<DownloadRequest, Bytes> = Method::for_download("shard/encode-weights");
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct DownloadRequest {
@@ -84,8 +84,7 @@ impl Downloads {
         let encoded = if placement.is_held_by(self.replica.peers.node_id) && !self.is_merge_pending(stripe, hash) {
             self.load_download(request).await?
         } else {
-            let body = Bytes::from(encode_message(&request));
-            let forward = |node| self.replica.peers.send_request(node, ENCODE_WEIGHTS, body.clone(), Lane::Bulk);
+            let forward = |node| self.replica.peers.call_node(node, &ENCODE_WEIGHTS, &request);
             let reservation = self.replica.cache.reserve_bytes(layout.get_stripe(stripe).get_f32_bytes());
             attach_reservation(self.replica.peers.read_from_any(&placement, forward).await?, reservation)
         };

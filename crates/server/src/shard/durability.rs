@@ -13,8 +13,10 @@ use moefed_blobs::{BlobId, Replica, list_missing_stripes};
 use moefed_ledger::Ledger;
 use moefed_ledger::plan::plan_submission;
 use moefed_merge::combine_magnitudes;
+use moefed_platform::Lane;
 use moefed_platform::process::get_core_count;
 use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, SubmissionId};
+use moefed_rpc::Method;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -22,8 +24,9 @@ use tokio::time::{Instant, timeout_at};
 use super::ledger_view::{LedgerReader, create_released_error};
 
 /// The form of [`REPORT_CHUNKS`] at feature level 1, whose response has no magnitudes.
-pub(super) const CONFIRM_CHUNKS: &str = "confirm-chunks";
-pub(super) const REPORT_CHUNKS: &str = "report-chunks";
+pub(super) const CONFIRM_CHUNKS: Method<ConfirmRequest, BTreeSet<StripeIndex>> =
+    Method::new("shard/confirm-chunks", Lane::Control);
+pub(super) const REPORT_CHUNKS: Method<ConfirmRequest, ChunkReport> = Method::new("shard/report-chunks", Lane::Control);
 /// Shorter than the timeout of [`list_missing_stripes`], so that a replica which is still fetching reports what it has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const FETCH_CONCURRENCY: usize = 8;
@@ -102,12 +105,10 @@ impl DurabilityChecker {
 
     async fn request_report(&self, node: NodeId, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {
         let peers = &self.replica.peers;
-        if node == peers.node_id {
-            self.report_chunks(request).await
-        } else if self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2 {
-            peers.call_node(node, REPORT_CHUNKS, &request).await
+        if self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2 {
+            peers.call_node(node, &REPORT_CHUNKS, &request).await
         } else {
-            let stripes = peers.call_node(node, CONFIRM_CHUNKS, &request).await?;
+            let stripes = peers.call_node(node, &CONFIRM_CHUNKS, &request).await?;
             Ok(ChunkReport { stripes, magnitudes: ChunkMagnitudes::new() })
         }
     }

@@ -15,16 +15,15 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use moefed_aggregation::{Intake, Publisher, REPORT_HASHES, RunningSums};
 use moefed_blobs::{
-    BlobId, Cache, Peers, Repairer, Replica, Replicator, run_release, run_resident_limit, run_scrubber,
+    BlobId, Cache, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BLOB, run_release,
+    run_resident_limit, run_scrubber,
 };
-use moefed_platform::Transport;
 use moefed_platform::process::spawn_essential;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::ShardReport;
-use moefed_protocol::{ApiError, ErrorCode, NodeId, quote_excerpt};
-use moefed_record::{decode_message, encode_message};
+use moefed_rpc::Rpc;
 use moefed_store::{BlobKey, Store};
-use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use self::downloads::{Downloads, ENCODE_WEIGHTS};
 pub(crate) use self::durability::DurabilityReport;
@@ -33,10 +32,6 @@ use self::ledger_view::LedgerReader;
 pub use self::ledger_view::LedgerView;
 use self::rounds::RoundDriver;
 use self::uploads::Uploads;
-
-fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    decode_message(body).map_err(|error| ApiError::unavailable(error.to_string()))
-}
 
 #[derive(Clone)]
 pub struct Shard {
@@ -51,14 +46,14 @@ pub struct Shard {
 impl Shard {
     /// Starts the background tasks, which run until the process ends.
     pub fn start(
-        node_id: NodeId,
         resources: &NodeResources,
         store: Store,
         view: Arc<dyn LedgerView>,
-        transport: Arc<dyn Transport>,
+        rpc: Arc<Rpc>,
+        health: watch::Receiver<PeerHealth>,
     ) -> Self {
         let ledger = Arc::new(LedgerReader(view));
-        let peers = Arc::new(Peers::new(node_id, ledger.clone(), transport));
+        let peers = Arc::new(Peers::new(rpc.clone(), ledger.clone(), health));
         let cache = Cache::new(resources.buffer_memory_bytes as usize);
         let replica = Arc::new(Replica::new(store, peers.clone(), cache.clone()));
         let sums = Arc::new(RunningSums::new(resources.sum_memory_bytes.unwrap_or(u64::MAX)));
@@ -78,6 +73,7 @@ impl Shard {
         let get_sum_bytes = move || sums.get_allocated_bytes();
         spawn_essential(run_resident_limit(cache, resources.buffer_memory_bytes as usize, get_sum_bytes));
         spawn_essential(shard.clone().run_background_tasks(resources.scrub_bytes_per_second));
+        shard.register_handlers(&rpc);
         shard
     }
 
@@ -106,26 +102,25 @@ impl Shard {
         }
     }
 
-    /// Answers another node's request for `/peer/shard/{operation}`.
-    pub async fn handle_peer_request(&self, operation: &str, body: Bytes) -> Result<Bytes, ApiError> {
-        Ok(match operation.split('/').collect::<Vec<_>>()[..] {
-            ["store", stripe, hash, ref submission @ ..] => {
-                self.uploads.receive_copy(BlobId::parse_path(stripe, hash, submission)?, body).await?;
-                Bytes::new()
-            }
-            ["read", stripe, hash, ref submission @ ..] => {
-                self.replica.read_local_blob(BlobId::parse_path(stripe, hash, submission)?).await?
-            }
-            [CONFIRM_CHUNKS] => {
-                encode_message(&self.durability.report_chunks(decode_body(&body)?).await?.stripes).into()
-            }
-            [REPORT_CHUNKS] => encode_message(&self.durability.report_chunks(decode_body(&body)?).await?).into(),
-            [REPORT_HASHES] => encode_message(&self.rounds.publisher.report_hashes(decode_body(&body)?).await?).into(),
-            [ENCODE_WEIGHTS] => self.downloads.serve_forwarded_download(decode_body(&body)?).await?,
-            _ => {
-                let message = format!("unknown shard operation {}", quote_excerpt(operation));
-                return Err(ApiError::new(ErrorCode::NotFound, message));
-            }
-        })
+    fn register_handlers(&self, rpc: &Rpc) {
+        let Self { replica, uploads, durability, rounds, downloads, .. } = self;
+        rpc.register_handler(STORE_BLOB, uploads, async |uploads, payload, _| {
+            uploads.receive_copy(BlobId::parse_path(&payload.path_suffix)?, payload.body).await.map(|()| Bytes::new())
+        });
+        rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
+            replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
+        });
+        rpc.register_handler(CONFIRM_CHUNKS, durability, async |checker, request, _| {
+            Ok(checker.report_chunks(request).await?.stripes)
+        });
+        rpc.register_handler(REPORT_CHUNKS, durability, async |checker, request, _| {
+            checker.report_chunks(request).await
+        });
+        rpc.register_handler(REPORT_HASHES, &rounds.publisher, async |publisher, request, _| {
+            publisher.report_hashes(request).await
+        });
+        rpc.register_handler(ENCODE_WEIGHTS, downloads, async |downloads, request, _| {
+            downloads.serve_forwarded_download(request).await
+        });
     }
 }

@@ -86,7 +86,7 @@ impl RoundDriver {
     pub async fn prepare_publication(&self, round: Version) -> Result<Operation, ApiError> {
         let plan = self.find_plan(round, RoundPhase::Closing);
         let plan = plan.ok_or_else(|| ApiError::unavailable(format!("round {round} is not closing")))?;
-        let hashes = collect_round_hashes(&plan, &self.publisher, &self.replica.peers).await?.into();
+        let hashes = collect_round_hashes(&plan, &self.replica.peers).await?.into();
         Ok(Operation::PublishRound { round, placement_epoch: plan.placement.epoch, hashes })
     }
 }

@@ -6,17 +6,22 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use moefed_blobs::PeerHealth;
 use moefed_ledger::planner::MovePlan;
 use moefed_ledger::{Command, Ledger, Operation};
 use moefed_merge::AuditSum;
 use moefed_platform::{OsFileSystem, Transport, TransportError};
-use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
+use moefed_protocol::admin::{ActionRequest, AdminAction, Genesis};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::layout::Striping;
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::*;
+use moefed_rpc::{Rpc, build_response};
 use moefed_server::{LedgerView, Shard};
 use moefed_store::{Store, StoreOptions};
+use moefed_test_cluster::{
+    CLUSTER_ID, OPERATOR, build_cluster_spec, build_node_spec, list_node_specs, parse_node_index,
+};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -86,6 +91,7 @@ struct Network {
     rejecting_nodes: Mutex<Vec<usize>>,
     /// This node's reads of blobs from other replicas wait.
     stalled_reader: watch::Sender<Option<usize>>,
+    health: watch::Sender<PeerHealth>,
     read_operations: Mutex<Vec<String>>,
 }
 
@@ -97,7 +103,7 @@ struct Endpoint {
 #[async_trait::async_trait]
 impl Transport for Endpoint {
     async fn send(&self, request: http::Request<Bytes>) -> Result<http::Response<Bytes>, TransportError> {
-        let destination = usize::from(request.uri().port_u16().unwrap());
+        let destination = parse_node_index(request.uri().host().unwrap()) as usize;
         self.network.is_paused.subscribe().wait_for(|is_paused| !is_paused).await.unwrap();
         let is_isolated =
             [self.node_index, destination].iter().any(|node| self.network.isolated_nodes.lock().contains(node));
@@ -108,16 +114,10 @@ impl Transport for Endpoint {
             self.network.read_operations.lock().push(operation.into());
             self.network.stalled_reader.subscribe().wait_for(|node| *node != Some(self.node_index)).await.unwrap();
         }
-        let result = if operation.starts_with("store/") && self.network.rejecting_nodes.lock().contains(&destination) {
-            Err(ApiError::invalid_input("cannot decode the chunk"))
-        } else {
-            shard.handle_peer_request(operation, request.body().clone()).await
-        };
-        let (status, body) = match result {
-            Ok(body) => (200, body),
-            Err(error) => (error.code.get_http_status(), serde_json::to_vec(&error).unwrap().into()),
-        };
-        Ok(http::Response::builder().status(status).body(body).unwrap())
+        if operation.starts_with("store/") && self.network.rejecting_nodes.lock().contains(&destination) {
+            return Ok(build_response(Err(ApiError::invalid_input("cannot decode the chunk"))));
+        }
+        Ok(shard.replica.peers.rpc.serve_request(request).await)
     }
 }
 
@@ -145,29 +145,17 @@ fn hash_weights(weights: &[f32]) -> Hash {
     Hash::compute(bytemuck::cast_slice(weights))
 }
 
-fn create_node(index: u32) -> NodeSpec {
-    NodeSpec {
-        id: NodeId(index),
-        name: format!("node-{index}"),
-        zone: None,
-        api_address: format!("api:{index}"),
-        peer_address: format!("peer:{index}"),
-    }
+fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
+    let settings = Settings { version_history: Some(Duration::ZERO), ..Settings::default() };
+    let moefed_client::ClusterSpec { layout, nodes, accounts, settings } =
+        build_cluster_spec(layout.clone(), list_node_specs(3, 0), ["a", "b", "c", "d"], settings);
+    let stripe_hashes = weights.iter().map(|stripe| hash_weights(stripe)).collect();
+    Genesis { cluster_id: CLUSTER_ID.into(), layout, stripe_hashes, nodes, accounts, settings }
 }
 
-fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
-    let accounts =
-        [("admin", Role::Operator), ("a", Role::Site), ("b", Role::Site), ("c", Role::Site), ("d", Role::Site)];
-    let create_account =
-        |(name, role): (&str, _)| AccountSpec { name: name.into(), role, token_hash: Hash::compute(name.as_bytes()) };
-    Genesis {
-        cluster_id: "test".into(),
-        layout: layout.clone(),
-        stripe_hashes: weights.iter().map(|stripe| hash_weights(stripe)).collect(),
-        nodes: (0..3).map(create_node).collect(),
-        accounts: accounts.map(create_account).into(),
-        settings: Settings { version_history: Some(Duration::ZERO), ..Settings::default() },
-    }
+/// Returns the future of the shard's handler for a peer's request.
+pub fn dispatch_request(shard: &Shard, operation: &str, body: impl Into<Bytes>) -> moefed_rpc::ResponseFuture {
+    shard.replica.peers.rpc.dispatch_request(&format!("/peer/shard/{operation}"), body.into()).unwrap()
 }
 
 pub async fn wait_until(description: &str, predicate: impl Fn() -> bool) {
@@ -224,9 +212,10 @@ impl Cluster {
 
     /// Starts a shard on the node's store. It receives the node's requests from then on.
     pub fn start_shard(&self, node_index: usize, ledger: Arc<dyn LedgerView>) -> Shard {
-        let (node_id, store) = (NodeId(node_index as u32), self.stores[node_index].clone());
+        let (node, store) = (build_node_spec(node_index as u32, 0), self.stores[node_index].clone());
         let endpoint = Arc::new(Endpoint { network: self.network.clone(), node_index });
-        let shard = Shard::start(node_id, &self.resources, store, ledger, endpoint);
+        let rpc = Rpc::new(CLUSTER_ID, node.id, &node.peer_address, endpoint);
+        let shard = Shard::start(&self.resources, store, ledger, rpc, self.network.health.subscribe());
         self.network.shards.lock().insert(node_index, shard.clone());
         shard
     }
@@ -241,9 +230,9 @@ impl Cluster {
         let request = ActionRequest {
             request_id: u64::MAX,
             expected_settings: None,
-            action: AdminAction::AddNode { node: create_node(3) },
+            action: AdminAction::AddNode { node: build_node_spec(3, 0) },
         };
-        self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
+        self.apply_operation(Operation::ExecuteAction { operator: OPERATOR.into(), request });
         self.start_next_node().await;
     }
 
@@ -340,7 +329,7 @@ impl Cluster {
         let round = self.ledger.ledger.read().get_open_round();
         let request =
             ActionRequest { request_id: round.0, expected_settings: None, action: AdminAction::CloseRound { round } };
-        self.apply_operation(Operation::ExecuteAction { operator: "admin".into(), request });
+        self.apply_operation(Operation::ExecuteAction { operator: OPERATOR.into(), request });
         round
     }
 

@@ -3,12 +3,13 @@ mod cluster;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, Submission, wait_until};
+use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, Submission, dispatch_request, wait_until};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ErrorCode, Hash, NodeId};
+use moefed_record::encode_message;
 use moefed_store::BlobKey;
 
 async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cluster {
@@ -241,7 +242,7 @@ async fn straggler_whose_write_is_in_progress_is_subtracted_without_a_fetch() {
     let (shard, data) = (cluster.shards[2].clone(), straggler.chunks[&EXPERT_STRIPE].clone());
     let operation = format!("store/{EXPERT_STRIPE}/{}/{}", Hash::compute(&data), straggler.id);
     // One poll adds the chunk and queues its write. The removal restores the store's state before that write ends.
-    let mut request = std::pin::pin!(tokio::task::unconstrained(shard.handle_peer_request(&operation, data)));
+    let mut request = std::pin::pin!(tokio::task::unconstrained(dispatch_request(&shard, &operation, data)));
     assert!(futures::poll!(&mut request).is_pending());
     let key = BlobKey::Chunk { submission: straggler.id, stripe: EXPERT_STRIPE };
     wait_until("node 2 stores the chunk", || cluster.stores[2].contains(&key)).await;
@@ -262,7 +263,7 @@ async fn chunks_that_wait_for_a_base_from_a_peer_block_no_other_stripe() {
     let restarted = cluster.start_shard(2, cluster.copy_ledger());
     let store_chunk = async |stripe| {
         let data = submission.chunks[&stripe].clone();
-        restarted.handle_peer_request(&format!("store/{stripe}/{}/{}", Hash::compute(&data), submission.id), data).await
+        dispatch_request(&restarted, &format!("store/{stripe}/{}/{}", Hash::compute(&data), submission.id), data).await
     };
     let mut stalled_requests = Vec::new();
     for _ in 0..2 * WORK_LIMIT_BYTES / STRIPE_BYTES {
@@ -380,7 +381,15 @@ async fn futures_of_downloads_and_peer_requests_are_small() {
     let cluster = Cluster::start(NodeResources::default()).await;
     let download =
         cluster.shards[0].downloads.read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), None, WeightsFormat::F32);
-    let peer_request = cluster.shards[0].handle_peer_request("store", bytes::Bytes::new());
-    let sizes = [size_of_val(&download), size_of_val(&peer_request)];
+    let no_stripes = Vec::<u32>::new();
+    let peer_requests = [
+        ("store/", Vec::new()),
+        ("read/", Vec::new()),
+        ("report-chunks", encode_message(&(Hash::default(), 0, &no_stripes))),
+        ("report-hashes", encode_message(&(1, &no_stripes))),
+        ("encode-weights", encode_message(&(0, Hash::default(), (), WeightsFormat::F32))),
+    ];
+    let mut sizes = vec![size_of_val(&download)];
+    sizes.extend(peer_requests.map(|(path, body)| size_of_val(&*dispatch_request(&cluster.shards[0], path, body))));
     assert!(sizes.iter().all(|size_bytes| *size_bytes <= 4 << 10), "{sizes:?}");
 }

@@ -1,23 +1,21 @@
-//! The state that the tasks of one node share, and the order in which those tasks start.
+//! This node's instance of Raft, with its storage and its calls to peers. It knows none of the components above it.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::FutureExt;
-use moefed_platform::{FileSystem, Transport, process};
+use futures::{FutureExt, TryFutureExt};
+use moefed_platform::{FileSystem, process};
+use moefed_protocol::{ApiError, NodeId};
+use moefed_rpc::{Method, Recipient, Rpc};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Raft, SnapshotPolicy, StorageHelper};
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::forwarding::ReadIndexBatcher;
-use crate::leadership::LeaderTracker;
+use crate::leader_tracker::LeaderTracker;
 use crate::network::Network;
-use crate::peer::PeerClient;
-use crate::raft_types::{Types, Vote};
-use crate::recovery::{LogSummary, Recovery};
+use crate::raft_types::Types;
+use crate::report::LogSummary;
 use crate::storage::{StateStore, Storage};
 use crate::{ConsensusConfig, ConsensusError, StateMachine};
 
@@ -26,30 +24,24 @@ pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type RaftHandle<M> = Raft<Types, StateStore<M>>;
 
-pub(crate) struct Node<M: StateMachine> {
-    pub config: Arc<ConsensusConfig>,
+pub(crate) struct LocalRaft<M: StateMachine> {
+    pub config: ConsensusConfig,
     pub storage: Storage<M>,
     pub network: Network,
-    pub recovery: Recovery,
     pub leader: LeaderTracker,
     /// Set when recovery ends. Until then the node neither votes nor acknowledges.
     pub raft: OnceLock<RaftHandle<M>>,
-    /// Whether this process has reached its floor durably and has passed a read barrier.
-    pub has_caught_up: AtomicBool,
-    pub excluded_parent_ids: Mutex<BTreeSet<u32>>,
-    pub barrier_batcher: ReadIndexBatcher,
-    pub quorum_check_batcher: ReadIndexBatcher,
-    /// The pages received so far of the snapshot that the leader with this vote is sending.
-    pub partial_snapshot: Mutex<Option<(Vote, Vec<u8>)>>,
+    raft_config: Arc<openraft::Config>,
 }
 
-impl<M: StateMachine> Node<M> {
-    pub async fn start(
+impl<M: StateMachine> LocalRaft<M> {
+    /// Also returns what the directory holds.
+    pub async fn open(
         config: ConsensusConfig,
         file_system: Arc<dyn FileSystem>,
-        transport: Arc<dyn Transport>,
-    ) -> Result<Arc<Self>, ConsensusError> {
-        let raft_config = build_raft_config(&config)?;
+        rpc: Arc<Rpc>,
+    ) -> Result<(Arc<Self>, LogSummary), ConsensusError> {
+        let raft_config = Arc::new(build_raft_config(&config)?);
         let storage = Storage::<M>::open(&config, file_system).await?;
         // This also applies the entries that are known to be committed, so that status works without a quorum.
         let stored_state = StorageHelper::new(&mut storage.log.clone(), &mut storage.state.clone())
@@ -62,54 +54,21 @@ impl<M: StateMachine> Node<M> {
                 source: std::io::Error::other(error),
             })?;
         let stored_log = LogSummary::from_raft_state(config.node_id, &stored_state);
-        let config = Arc::new(config);
-        let node = Arc::new(Self {
-            network: Network { client: PeerClient { config: config.clone(), transport }, control: Arc::default() },
-            config,
-            storage,
-            recovery: Recovery::new(stored_log),
-            leader: LeaderTracker::default(),
-            raft: OnceLock::new(),
-            has_caught_up: AtomicBool::new(false),
-            excluded_parent_ids: Mutex::default(),
-            barrier_batcher: ReadIndexBatcher::default(),
-            quorum_check_batcher: ReadIndexBatcher::default(),
-            partial_snapshot: Mutex::default(),
-        });
-        process::spawn_essential(node.clone().run_tasks(raft_config));
-        Ok(node)
+        let network = Network { rpc, election_timeout: config.tuning.election_timeout, control: Arc::default() };
+        let (leader, raft) = Default::default();
+        Ok((Arc::new(Self { config, storage, network, leader, raft, raft_config }), stored_log))
     }
 
-    async fn run_tasks(self: Arc<Self>, raft_config: openraft::Config) {
-        self.recover_promises().await;
+    pub async fn start_raft(&self) -> &RaftHandle<M> {
         let (log, state) = (self.storage.log.clone(), self.storage.state.clone());
         // Boxed, because the nesting of openraft's futures would exceed the compiler's default recursion limit.
-        let start = Raft::new(self.config.node_id, Arc::new(raft_config), self.network.clone(), log, state).boxed();
-        let raft = match start.await {
+        match Raft::new(self.config.node_id, self.raft_config.clone(), self.network.clone(), log, state).boxed().await {
             Ok(raft) => self.raft.get_or_init(|| raft),
             Err(error) => process::abort_process(&format!("cannot start Raft: {error}")),
-        };
-        futures::future::join_all([
-            self.monitor_leadership(raft).boxed(),
-            self.catch_up().boxed(),
-            self.converge_membership(raft).boxed(),
-            self.compact_log(raft).boxed(),
-            self.repair_archive().boxed(),
-            self.scrub_archive().boxed(),
-        ])
-        .await;
+        }
     }
 
-    async fn catch_up(&self) {
-        self.wait_for_floor().await;
-        while self.wait_for_read_barrier().await.is_err() {}
-        self.storage.log.flush_changes().await;
-        self.has_caught_up.store(true, Ordering::Relaxed);
-        self.storage.archive.enable_compaction();
-        tracing::info!(applied_index = self.storage.state.get_applied_index(), "the ledger has caught up");
-    }
-
-    async fn compact_log(&self, raft: &RaftHandle<M>) {
+    pub async fn compact_log(&self, raft: &RaftHandle<M>) {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if self.storage.state.is_snapshot_due(&self.config.tuning) {
@@ -125,14 +84,40 @@ impl<M: StateMachine> Node<M> {
             .ok_or_else(|| ConsensusError::Unavailable(format!("node {} is recovering", self.config.node_id)))
     }
 
-    /// Returns the addresses of the other members, voters first.
-    pub fn list_member_addresses(&self) -> Vec<String> {
+    /// Returns the ids and addresses of the other members, voters first.
+    pub fn list_peers(&self) -> Vec<(u32, String)> {
         let Some(raft) = self.raft.get() else { return Vec::new() };
         let stored = raft.server_metrics().borrow_watched().membership_config.clone();
         let voter_ids: BTreeSet<u32> = stored.membership().voter_ids().collect();
         let mut peers: Vec<_> = stored.membership().nodes().filter(|(id, _)| **id != self.config.node_id).collect();
         peers.sort_by_key(|(node_id, _)| !voter_ids.contains(node_id));
-        peers.into_iter().map(|(_, peer)| peer.address.clone()).collect()
+        peers.into_iter().map(|(node_id, peer)| (*node_id, peer.address.clone())).collect()
+    }
+
+    pub async fn call_peer<Request, Response>(
+        &self,
+        address: &str,
+        node_id: Option<u32>,
+        method: &Method<Request, Response>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, ConsensusError> {
+        let recipient = Recipient { address, node_id: node_id.map(NodeId) };
+        let result = self.network.rpc.call_node(recipient, method, request, timeout).await;
+        result.map_err(|error| ConsensusError::Unavailable(format!("{address}: {error}")))
+    }
+
+    pub fn register_handler<C: Send + Sync + 'static, Request: 'static, Response: 'static, F>(
+        &self,
+        method: Method<Request, Response>,
+        component: &Arc<C>,
+        handle: impl Fn(Arc<C>, Request, String) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Response, ConsensusError>> + Send + 'static,
+    {
+        self.network.rpc.register_handler(method, component, move |component, request, sender_address| {
+            handle(component, request, sender_address).map_err(|error| ApiError::unavailable(error.into_cause()))
+        });
     }
 }
 

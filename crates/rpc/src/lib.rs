@@ -1,0 +1,154 @@
+//! The typed call between nodes: `POST /peer/<path>`, with a timeout and an [`ApiError`] as the refusal.
+//!
+//! A component declares each [`Method`] as a constant, and registers its handler with the node's [`Rpc`]. A request
+//! names its recipient, and any other node refuses it, because an address can pass to another node.
+
+mod method;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use moefed_platform::{Transport, TransportError};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, quote_excerpt};
+use parking_lot::RwLock;
+
+use crate::method::Envelope;
+pub use crate::method::{Method, Payload};
+
+const RECIPIENT_HEADER: &str = "moefed-recipient";
+
+#[derive(Clone, Copy)]
+pub struct Recipient<'a> {
+    pub address: &'a str,
+    /// `None` only if any node may answer, because the caller identifies or verifies the response.
+    pub node_id: Option<NodeId>,
+}
+
+impl<'a> From<&'a NodeSpec> for Recipient<'a> {
+    fn from(node: &'a NodeSpec) -> Self {
+        Self { address: &node.peer_address, node_id: Some(node.id) }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("no answer within {0:?}")]
+    Timeout(Duration),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Refused(#[from] ApiError),
+}
+
+pub type ResponseFuture = BoxFuture<'static, Result<Bytes, ApiError>>;
+type Handler = Box<dyn Fn(&Rpc, Payload) -> Result<ResponseFuture, ApiError> + Send + Sync>;
+
+/// Sends one node's calls, and serves those of the others.
+pub struct Rpc {
+    pub node_id: NodeId,
+    cluster_id: String,
+    address: String,
+    transport: Arc<dyn Transport>,
+    handlers: RwLock<Vec<(&'static str, Handler)>>,
+}
+
+impl Rpc {
+    pub fn new(cluster_id: &str, node_id: NodeId, address: &str, transport: Arc<dyn Transport>) -> Arc<Self> {
+        let (cluster_id, address) = (cluster_id.into(), address.into());
+        Arc::new(Self { node_id, cluster_id, address, transport, handlers: RwLock::default() })
+    }
+
+    /// A call to this node bypasses the network. After an error the recipient may have executed the request.
+    pub async fn call_node<'a, Request, Response>(
+        &self,
+        recipient: impl Into<Recipient<'a>>,
+        method: &Method<Request, Response>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, CallError> {
+        let Recipient { address, node_id } = recipient.into();
+        let (cluster_id, sender_address) = (Some(self.cluster_id.clone()), self.address.clone());
+        let envelope = Envelope { cluster_id, sender_address, recipient_id: node_id, recipient: node_id, request };
+        let Payload { path_suffix, body } = (method.encode_request)(envelope);
+        let path = format!("/peer/{}{path_suffix}", method.path);
+        let response = if node_id.map_or(address == self.address, |node_id| node_id == self.node_id) {
+            self.dispatch_request(&path, body)?.err_into().left_future()
+        } else {
+            let builder = http::Request::post(format!("https://{address}{path}")).extension(method.lane);
+            let mut request = builder.body(body).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
+            node_id.map(|node_id| request.headers_mut().insert(RECIPIENT_HEADER, node_id.0.into()));
+            self.transport.send(request).map(|response| parse_response(response?)).right_future()
+        };
+        let body = tokio::time::timeout(timeout, response).await.map_err(|_| CallError::Timeout(timeout))??;
+        Ok((method.decode_response)(body)?)
+    }
+
+    /// Serves `method` until `component` is dropped. The third argument of `handle` is the address in the envelope.
+    ///
+    /// Methods may share a path if no request of one decodes as that of another.
+    pub fn register_handler<C: Send + Sync + 'static, Request: 'static, Response: 'static, F>(
+        &self,
+        method: Method<Request, Response>,
+        component: &Arc<C>,
+        handle: impl Fn(Arc<C>, Request, String) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Response, ApiError>> + Send + 'static,
+    {
+        // The component owns this value.
+        let component = Arc::downgrade(component);
+        let handler: Handler = Box::new(move |rpc, payload| {
+            let envelope = (method.decode_request)(payload)?;
+            rpc.check_recipient(envelope.cluster_id.as_deref(), envelope.recipient_id.or(envelope.recipient))?;
+            let component = component.upgrade().ok_or_else(|| ApiError::unavailable("the node is shutting down"))?;
+            Ok(handle(component, envelope.request, envelope.sender_address).map_ok(method.encode_response).boxed())
+        });
+        self.handlers.write().push((method.path, handler));
+    }
+
+    pub async fn serve_request(&self, request: http::Request<Bytes>) -> http::Response<Bytes> {
+        let recipient = request.headers().get(RECIPIENT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let dispatch = move |()| self.dispatch_request(request.uri().path(), request.body().clone());
+        let response = self.check_recipient(None, recipient).and_then(dispatch);
+        build_response(async { response?.await }.await)
+    }
+
+    /// Decodes a request for this node, and returns its handler's future.
+    pub fn dispatch_request(&self, path: &str, body: Bytes) -> Result<ResponseFuture, ApiError> {
+        let handlers = self.handlers.read();
+        let results = handlers.iter().filter_map(|(method_path, handler)| {
+            let path_suffix = path.strip_prefix("/peer/")?.strip_prefix(method_path)?;
+            let is_match = path_suffix.is_empty() || method_path.ends_with('/');
+            is_match.then(|| handler(self, Payload { path_suffix: path_suffix.into(), body: body.clone() }))
+        });
+        let describe_path = || format!("unknown peer method {}", quote_excerpt(path));
+        results.reduce(Result::or).ok_or_else(|| ApiError::new(ErrorCode::NotFound, describe_path()))?
+    }
+
+    fn check_recipient(&self, cluster_id: Option<&str>, node_id: Option<NodeId>) -> Result<(), ApiError> {
+        let (cluster_id, node_id) = (cluster_id.unwrap_or(&self.cluster_id), node_id.unwrap_or(self.node_id));
+        if (cluster_id, node_id) == (&self.cluster_id, self.node_id) {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(format!(
+            "the request is for node {node_id} of cluster {cluster_id}, but this is node {} of cluster {}",
+            self.node_id, self.cluster_id
+        )))
+    }
+}
+
+pub fn build_response(result: Result<Bytes, ApiError>) -> http::Response<Bytes> {
+    let status = result.as_ref().map_or_else(|error| error.code.get_http_status(), |_| 200);
+    let body = result.unwrap_or_else(|error| serde_json::to_vec(&error).expect("an error has a JSON form").into());
+    http::Response::builder().status(status).body(body).expect("every error code has a valid status")
+}
+
+fn parse_response(response: http::Response<Bytes>) -> Result<Bytes, CallError> {
+    if response.status().is_success() {
+        return Ok(response.into_body());
+    }
+    let describe_status = |_| ApiError::unavailable(format!("a peer answered with HTTP {}", response.status()));
+    Err(serde_json::from_slice(response.body()).unwrap_or_else(describe_status).into())
+}

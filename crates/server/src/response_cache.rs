@@ -1,0 +1,33 @@
+//! Responses whose size is proportional to the model, encoded once for all sites.
+
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+#[derive(Default)]
+pub(crate) struct ResponseCache {
+    pub cluster: CachedJson,
+    pub layout: CachedJson,
+}
+
+#[derive(Default)]
+pub(crate) struct CachedJson(Mutex<Option<(u64, Bytes)>>);
+
+impl CachedJson {
+    pub fn get_or_encode<T: Serialize>(&self, revision: u64, build: impl FnOnce() -> T) -> Response {
+        let mut cached = self.0.lock();
+        cached.take_if(|(cached_revision, _)| *cached_revision != revision);
+        let (_, body) = cached.get_or_insert_with(|| (revision, encode_json(&build())));
+        create_json_response(body.clone())
+    }
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("wire types have a JSON form").into_boxed_slice().into()
+}
+
+pub(crate) fn create_json_response(body: Bytes) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}

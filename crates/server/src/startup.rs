@@ -1,0 +1,113 @@
+//! Opens a node's data directory and starts its components.
+
+use std::sync::Arc;
+
+use axum::Router;
+use moefed_consensus::{Consensus, ConsensusConfig, Tuning};
+use moefed_platform::process::{run_blocking, spawn, spawn_essential};
+use moefed_platform::{FileSystem, Transport};
+use moefed_protocol::config::NodeConfig;
+use moefed_store::{Store, StoreOptions};
+
+use crate::admission::{Admission, validate_budgets};
+use crate::cluster_view::ViewTracker;
+use crate::error::NodeError;
+use crate::fencing::{move_superseded_data, send_notices};
+use crate::node::{Components, NodeContext};
+use crate::peer_filter::PeerFilter;
+use crate::replicated_ledger::ReplicatedLedger;
+use crate::shard::{LedgerView, Shard};
+use crate::{api, certificates, controller, divergence, peer};
+
+/// Internal sizes and intervals. Tests shrink them, so that a short run takes snapshots and fills segments.
+#[derive(Clone, Debug, Default)]
+pub struct NodeTuning {
+    pub consensus: Tuning,
+    pub store: StoreOptions,
+}
+
+/// A running node. Its background tasks run until the process ends.
+#[derive(Clone)]
+pub struct Node {
+    pub(crate) context: NodeContext,
+}
+
+impl Node {
+    /// Returns without waiting for any other node.
+    pub async fn start(
+        config: NodeConfig,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, NodeError> {
+        Self::start_with_tuning(config, NodeTuning::default(), file_system, transport).await
+    }
+
+    pub async fn start_with_tuning(
+        config: NodeConfig,
+        tuning: NodeTuning,
+        file_system: Arc<dyn FileSystem>,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, NodeError> {
+        let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
+        let own_spec = own_spec
+            .ok_or_else(|| NodeError::InvalidConfig(format!("nodes has no entry for node_id {}", config.node_id)))?;
+        validate_budgets(&config.resources).map_err(NodeError::InvalidConfig)?;
+        let (disk, data_directory) = (file_system.clone(), config.data_directory.clone());
+        let moved = run_blocking(move || move_superseded_data(&*disk, &data_directory)).await;
+        moved.map_err(|source| NodeError::Io { action: format!("open {:?}", config.data_directory), source })?;
+        divergence::check_marker(&config, file_system.clone()).await?;
+        let peer_filter = PeerFilter::new(transport);
+        let consensus_config = ConsensusConfig {
+            node_id: config.node_id.0,
+            cluster_id: config.cluster_id.clone(),
+            peer_address: own_spec.peer_address.clone(),
+            seed_addresses: config.nodes.iter().map(|spec| spec.peer_address.clone()).collect(),
+            directory: config.data_directory.join("ledger"),
+            assume_no_disk_rollback: config.assume_no_disk_rollback,
+            tuning: tuning.consensus,
+        };
+        // The store opens first, because its lock keeps a second process out of the data directory.
+        let store_directory = config.data_directory.join("store");
+        let store = Store::open(file_system.clone(), store_directory, tuning.store).await?;
+        let (rpc, view) = (consensus_config.create_rpc(peer_filter.clone()), ViewTracker::default());
+        let ledger =
+            ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), rpc.clone()).await?);
+        peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
+        let shard = Shard::start(&config.resources, store, ledger.clone(), rpc.clone(), view.subscribe_health());
+        let context = Arc::new(Components {
+            view,
+            responses: Default::default(),
+            hold_requests: Default::default(),
+            metrics: Default::default(),
+            admission: Admission::new(&config.resources, &shard.replica.cache),
+            shard,
+            config,
+            file_system,
+            rpc,
+            peer_filter,
+            ledger,
+        });
+        peer::register_handlers(&context);
+        controller::spawn_tasks(&context);
+        spawn_essential(divergence::monitor_digests(context.clone()));
+        spawn(send_notices(context.clone()));
+        spawn(peer::track_removed_nodes(context.clone()));
+        spawn(certificates::log_expiry_warnings(context.clone()));
+        Ok(Self { context })
+    }
+
+    /// Returns read access to this node's copy of the ledger, for checks from within the process.
+    pub fn get_ledger_view(&self) -> Arc<dyn LedgerView> {
+        self.context.ledger.clone()
+    }
+
+    /// Returns the router for sites, operators and auditors.
+    pub fn get_api_router(&self) -> Router {
+        api::build_router(self.context.clone())
+    }
+
+    /// Returns the router for other nodes. It authenticates nobody: its listener must require a node's certificate.
+    pub fn get_peer_router(&self) -> Router {
+        peer::build_router(self.context.clone())
+    }
+}
