@@ -13,5 +13,4 @@ mod sums;
 pub use agreement::collect_round_hashes;
 pub use intake::{ChunkMagnitudes, Intake};
 pub use publisher::{Publisher, REPORT_HASHES};
-pub use reconciliation::Reconciler;
 pub use sums::RunningSums;

@@ -64,7 +64,7 @@ fn is_in_leading_majority(placement: &StripePlacement, node: NodeId) -> bool {
 pub struct Publisher {
     replica: Arc<Replica>,
     sums: Arc<RunningSums>,
-    reconciler: Reconciler,
+    pub reconciler: Reconciler,
     results: watch::Sender<Results>,
     pub hash_mismatch_count: AtomicU64,
 }

@@ -28,6 +28,7 @@ pub(crate) struct Inventory {
     pub missing_blobs: Vec<MissingBlob>,
     /// Submissions whose manifests are not loaded yet.
     pub unscanned_count: u64,
+    /// The incoming moves whose blobs are all here, each with the epoch that began it.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub chunk_bytes: BTreeMap<Version, u64>,
     pub latest_version: Version,

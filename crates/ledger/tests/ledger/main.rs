@@ -6,6 +6,7 @@ mod feature_levels;
 mod harness;
 mod outliers;
 mod placement;
+mod plans;
 mod properties;
 mod recorded_logs;
 mod retention;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use moefed_aggregation::{Intake, Publisher, Reconciler, RunningSums, collect_round_hashes};
+use moefed_aggregation::{Intake, Publisher, RunningSums, collect_round_hashes};
 use moefed_blobs::{BlobId, Catalog, Replica, WeightsSource};
 use moefed_ledger::plan::plan_round;
 use moefed_ledger::{Ledger, Operation};
@@ -48,7 +48,6 @@ impl RoundDriver {
 
     /// Never returns.
     async fn follow_open_round(&self, round: Version) {
-        let reconciler = Reconciler { replica: self.replica.clone(), sums: self.sums.clone() };
         let mut previous_repaired_count = 0;
         loop {
             let policy = self.ledger.read(|ledger| {
@@ -63,7 +62,7 @@ impl RoundDriver {
             if (self.sums.take_catch_up_request() || repaired_count > previous_repaired_count)
                 && let Some(plan) = self.find_plan(round, RoundPhase::Open)
             {
-                reconciler.catch_up_sums(&plan).await;
+                self.publisher.reconciler.catch_up_sums(&plan).await;
             }
             previous_repaired_count = repaired_count;
             sleep(CATCH_UP_INTERVAL).await;
