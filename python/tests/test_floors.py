@@ -206,3 +206,21 @@ def test_record_counts_apply_the_floors_to_the_callers_deltas(cluster, tmp_path,
     assert np.count_nonzero(uploaded_gate == 0.5) == WIDTH + 1, "only expert 0's router row may leave the site"
     entries = json.loads(run_site_command(cluster, "log", "--json"))["entries"]
     assert [entry["tokens"] for entry in entries] == [{}, {"0": 900}]
+
+
+def test_full_log_replaces_its_older_half_by_totals(cluster):
+    train_round(cluster, {0: range(64), 1: range(5)})
+    [path] = cluster.directory.rglob("privacy-log.jsonl")
+    padded_line = path.read_bytes().rstrip().ljust(4 << 20) + b"\n"
+    for line_count in (32, 16):
+        cluster.close_round()
+        with path.open("ab") as log:
+            log.write(line_count * padded_line)
+        train_round(cluster, {2: range(64)})
+        assert 64 << 20 <= path.stat().st_size < 72 << 20
+    log = json.loads(run_site_command(cluster, "log", "--json"))
+    count = log["summary"]["entry_count"]
+    assert count + len(log["entries"]) == 3 + 32 + 16
+    sent_count = 1 + 32 + 16 - sum("0" in entry["tokens"] for entry in log["entries"])
+    expected = f"expert 0: withheld 0 times, sent {sent_count} times (0 without floors), {64 * sent_count} tokens"
+    assert expected in run_site_command(cluster, "log")

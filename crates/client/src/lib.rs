@@ -19,9 +19,9 @@ pub use admin::{
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use site::{
-    AddressCheck, CheckReport, CheckStage, Floors, LinkCheck, LinkRates, PreparedSubmission, PrivacyLogEntry,
-    RETAINED_BASE_COUNT, RecordCount, RecordCounts, Site, SubmissionInput, SyncOutcome, Withheld, check_site,
-    fetch_receipts, load_site_config, read_privacy_log, read_receipts,
+    AddressCheck, CheckReport, CheckStage, ExpertSummary, Floors, LinkCheck, LinkRates, PreparedSubmission, PrivacyLog,
+    PrivacyLogEntry, PrivacyLogSummary, RETAINED_BASE_COUNT, RecordCount, RecordCounts, Site, SubmissionInput,
+    SyncOutcome, Withheld, check_site, fetch_receipts, load_site_config, read_privacy_log, read_receipts,
 };
 pub use stripe_io::{StripeSink, StripeSource};
 pub use weights::list_model_stripes;

@@ -41,7 +41,7 @@ use self::cache::WeightsCache;
 pub use self::check::{AddressCheck, CheckReport, CheckStage, LinkCheck, check_site};
 pub use self::floors::{Floors, RecordCount, RecordCounts, Withheld};
 pub use self::prepare::{PreparedSubmission, SubmissionInput};
-pub use self::privacy_log::{PrivacyLogEntry, read_privacy_log};
+pub use self::privacy_log::{ExpertSummary, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, read_privacy_log};
 use self::spool::Spool;
 use self::state_directory::{Durability, StateDirectory};
 pub use self::submissions::{RETAINED_BASE_COUNT, fetch_receipts, read_receipts};

@@ -1,7 +1,8 @@
-//! The site's permanent log of what it sent and what it withheld. It holds counts, and no identifier of a record.
+//! The site's log of what it sent and what it withheld. It holds counts, and no identifier of a record.
 //!
 //! An entry is one line of JSON, and is durable before any of its deltas is sent. A line that a crash cut short
-//! therefore describes nothing that left the site, and is skipped.
+//! therefore describes nothing that left the site, and is skipped. When the file exceeds its limit, one atomic write
+//! replaces the older half of the entries by their totals, on the first line.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,6 +21,51 @@ use crate::{ClientError, Result};
 
 const LOG_FILE: &str = "privacy-log.jsonl";
 const LOG_FORMAT: u32 = 1;
+const MAX_LOG_BYTES: u64 = 128 << 20;
+
+#[derive(Debug, Default)]
+pub struct PrivacyLog {
+    pub summary: Option<PrivacyLogSummary>,
+    /// Oldest first.
+    pub entries: Vec<PrivacyLogEntry>,
+}
+
+/// The totals of the entries that the log no longer lists.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PrivacyLogSummary {
+    pub format: u32,
+    pub first_unix_ms: u64,
+    pub last_unix_ms: u64,
+    pub entry_count: u64,
+    pub experts: BTreeMap<ExpertIndex, ExpertSummary>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpertSummary {
+    pub sent_count: u64,
+    pub sent_without_floors_count: u64,
+    pub withheld_count: u64,
+    pub token_count: u64,
+    /// The fewest records with which it was sent under the floors.
+    pub min_records: Option<u32>,
+}
+
+impl PrivacyLogSummary {
+    fn add_entry(&mut self, entry: &PrivacyLogEntry) {
+        if self.entry_count == 0 {
+            (self.format, self.first_unix_ms) = (LOG_FORMAT, entry.unix_ms);
+        }
+        (self.entry_count, self.last_unix_ms) = (self.entry_count + 1, entry.unix_ms);
+        for (expert, token_count) in &entry.tokens.0 {
+            let (summary, records) = (self.experts.entry(*expert).or_default(), entry.records.get(expert).copied());
+            summary.sent_count += 1;
+            summary.sent_without_floors_count += u64::from(entry.floors.is_none());
+            summary.token_count += u64::from(*token_count);
+            summary.min_records = summary.min_records.into_iter().chain(records).min();
+        }
+        entry.withheld.experts.keys().for_each(|expert| self.experts.entry(*expert).or_default().withheld_count += 1);
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrivacyLogEntry {
@@ -82,22 +128,41 @@ fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &PrivacyLogEnt
         let separator = if tail.last().is_none_or(|byte| *byte == b'\n') { "" } else { "\n" };
         file.write_all_at([separator, &line].concat().as_bytes(), length)?;
     }
-    file.sync()
+    file.sync()?;
+    if length > MAX_LOG_BYTES { summarize_older_half(file_system, path) } else { Ok(()) }
 }
 
-/// Returns the log, oldest entry first. It blocks, and works while another process has the site open.
-pub fn read_privacy_log(config: &SiteConfig, file_system: &dyn FileSystem) -> Result<Vec<PrivacyLogEntry>> {
+fn summarize_older_half(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
+    let mut contents = file_system.read_file(path)?;
+    let Some(end) = contents[..contents.len() / 2].iter().rposition(|byte| *byte == b'\n') else { return Ok(()) };
+    let PrivacyLog { summary, entries } = parse_log(path, &contents[..end]);
+    let mut summary = summary.unwrap_or_default();
+    entries.iter().for_each(|entry| summary.add_entry(entry));
+    tracing::warn!(path = %path.display(), entry_count = entries.len(), "replacing the oldest entries by their totals");
+    contents.splice(..end, serde_json::to_vec(&summary)?);
+    file_system.write_file_atomically(path, &contents)
+}
+
+/// It blocks, and works while another process has the site open.
+pub fn read_privacy_log(config: &SiteConfig, file_system: &dyn FileSystem) -> Result<PrivacyLog> {
     let path = config.state_directory.join(LOG_FILE);
     let contents = match file_system.read_file(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result.map_err(ClientError::wrap_io(&path))?,
     };
-    let mut entries = Vec::new();
+    Ok(parse_log(&path, &contents))
+}
+
+fn parse_log(path: &Path, contents: &[u8]) -> PrivacyLog {
+    let mut log = PrivacyLog::default();
     for (line, line_number) in contents.split_inclusive(|byte| *byte == b'\n').zip(1u64..) {
-        match serde_json::from_slice(line) {
-            Ok(entry) => entries.push(entry),
-            Err(error) => tracing::warn!(path = %path.display(), line_number, %error, "skipping an unreadable entry"),
+        match serde_json::from_slice(line).map_err(|error| (error, serde_json::from_slice(line))) {
+            Ok(entry) => log.entries.push(entry),
+            Err((_, Ok(summary))) => log.summary = Some(summary),
+            Err((error, _)) => {
+                tracing::warn!(path = %path.display(), line_number, %error, "skipping an unreadable entry")
+            }
         }
     }
-    Ok(entries)
+    log
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use moefed_client::{PrivacyLogEntry, Withheld, load_site_config, read_privacy_log, read_receipts};
+use moefed_client::{PrivacyLogEntry, PrivacyLogSummary, Withheld, load_site_config, read_privacy_log, read_receipts};
 use moefed_platform::OsFileSystem;
 use moefed_protocol::Receipt;
 use serde_json::json;
@@ -15,13 +15,28 @@ use crate::exit::ExitStatus;
 
 pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
     let config = load_site_config(&option.config)?;
-    let entries = read_privacy_log(&config, &OsFileSystem)?;
+    let log = read_privacy_log(&config, &OsFileSystem)?;
     let receipts = read_receipts(&config, Arc::new(OsFileSystem))?;
-    context.print_result(&json!({"entries": entries, "receipts": receipts}), || {
-        let texts: Vec<_> = entries.iter().map(|entry| describe_entry(entry, &receipts)).collect();
+    context.print_result(&json!({"summary": log.summary, "entries": log.entries, "receipts": receipts}), || {
+        let entry_texts = log.entries.iter().map(|entry| describe_entry(entry, &receipts));
+        let texts: Vec<_> = log.summary.iter().map(describe_summary).chain(entry_texts).collect();
         if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") }
     })?;
     Ok(ExitStatus::Success)
+}
+
+fn describe_summary(summary: &PrivacyLogSummary) -> String {
+    let [first_time, last_time] = [summary.first_unix_ms, summary.last_unix_ms].map(format_time);
+    let mut text =
+        format!("{first_time} to {last_time}: totals of {} entries that are no longer listed", summary.entry_count);
+    for (expert, totals) in &summary.experts {
+        text += &format!(
+            "\n  expert {expert}: withheld {} times, sent {} times ({} without floors), {} tokens",
+            totals.withheld_count, totals.sent_count, totals.sent_without_floors_count, totals.token_count
+        );
+        text.extend(totals.min_records.map(|count| format!(", at least {count} records each time under the floors")));
+    }
+    text
 }
 
 /// `receipts` are sorted by base version.
