@@ -32,13 +32,16 @@ weights and up to 15 earlier loads, whose samples are in the state directory, so
    coefficient of 0.1 with a correlation of 0.7 is refused.
 3. A FedProx anchor acts through the gradient and writes nothing. If the site's initial weights are unrelated to the version,
    a correct delta is independent of them, so their signs are compared, with a threshold of six standard deviations and 55%.
+4. No data moves an expert that the site has never trained. If 90% of such experts' sampled deltas, apart from weight decay, point
+   to an earlier sample, a copy moved them, however little. This also refuses a deliberate penalty towards version 0.
 
 ## Results
 
     PYTHONPATH=python/tests python experiments/stale-copies/calibrate.py
 
 Each cell counts the refusals in 48 synthetic federations of two sites and six rounds: 1, 3, 6 or 30 steps a round, opposite to
-similar targets, with and without label noise, fresh or repeated batches. The thresholds were set on these same federations.
+similar targets, with and without label noise, fresh or repeated batches. The table has tests 1 to 3, whose
+thresholds were set on these same federations.
 
 | Technique | Copied in the round (correct) | Copied before the loop, from version 0 | The same, from random weights | Whole-delta test: in the round | Whole-delta test: from version 0 |
 |---|---|---|---|---|---|
@@ -52,11 +55,18 @@ similar targets, with and without label noise, fresh or repeated batches. The th
 | One expert rolled back after step 4 | 0 | 24 (in the other 24 the expert never changes) | 48 | 11 | 0 |
 | LoRA merged into a copy | 0 | 48 | 48 | 0 | 30 |
 
-What passes:
+What passes tests 1 to 3, and so passes at a site that trains every expert:
 
 - A moving average over 30 steps keeps 4% of its old value, and undoes 6 to 9% of the other sites' contribution.
 - A proximal term towards version 0. It is a loss that the site chose, and it equals plain PyTorch.
 - In 2 of the 48 Lookahead federations, one outdated round was sent before the next was refused.
+
+Test 4 came later, and its threshold was not tuned. With one idle expert it refuses all three kinds in their first outdated round,
+in 48 of 48 federations each, and no correct run.
+
+`calibrate.py 1` runs 24 new federations for each technique, with other weights, data and step counts (2, 5 and 40). None of the 216
+correct runs was refused. With an idle expert, every outdated copy that changed the model was. Without one, the 24 anchors of version 0
+and 8 of 24 moving averages passed.
 
 The first version kept only the largest later write. It missed 6 Lookahead federations altogether and 10 more for a round or
 longer, because Lookahead's correct writes are as large as its outdated one.

@@ -1,7 +1,7 @@
 """Two sites over three rounds, through a real cluster and in plain PyTorch. MOEFED_TEST_DEVICE selects the device."""
 
 import copy
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from functools import partial
 
 import pytest
@@ -11,6 +11,7 @@ from torch.nn.utils import parameters_to_vector
 import moefed
 import moefed.torch
 import training_techniques as techniques
+from moefed.torch.stale_copy import StaleCopyDetector
 from plain_model import export_tensors
 from training_techniques import DEVICE, create_batches, create_model, run_plain_round
 
@@ -182,3 +183,20 @@ def test_training_that_converges_back_to_the_sites_own_optimum_is_sent(start_clu
                 site.record_routing(torch.arange(4), is_training=True)
                 assert training_round.submit().status == "accepted"
             cluster.close_round()
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_idle_rows_of_a_fused_parameter_expose_an_outdated_anchor_under_adamw(tmp_path, is_outdated):
+    torch.manual_seed(0)
+    first_version, change = torch.randn(2, 64, 8, 32).transpose(1, 2)
+    bank = torch.nn.Parameter(first_version.clone())
+    detector = StaleCopyDetector(lambda: {"bank": bank}, tmp_path)
+    with detector.record_load():
+        bank.data += 0.05 * change
+    anchor, optimizer = first_version if is_outdated else bank.detach().clone(), torch.optim.AdamW([bank])
+    for _ in range(3):
+        optimizer.zero_grad()
+        ((bank[:3] * change[:3]).sum().neg() + 1e-3 * (bank - anchor).square().sum()).backward()
+        optimizer.step()
+    with pytest.raises(moefed.InvalidInputError, match="proximal anchor") if is_outdated else nullcontext():
+        detector.check_weights(("bank", row) for row in range(3, 8))
