@@ -140,6 +140,22 @@ fn retention_keeps_the_last_rounds_and_pinned_versions() {
 fn state_size_levels_off_over_hundreds_of_rounds() {
     let mut harness = Harness::new();
     harness.update_settings(|settings| settings.version_history = Some(Duration::from_millis(8 * PERIOD_MS)));
+    assert_size_levels_off(harness, |ledger| encode_message(ledger).len());
+}
+
+#[test]
+fn only_the_series_of_old_versions_grows_under_the_default_settings() {
+    assert_size_levels_off(Harness::new(), |ledger| {
+        let mut ledger = ledger.clone();
+        while !ledger.list_releasable_versions().is_empty() {
+            let operation = Operation::ReleaseVersions(ledger.list_releasable_versions());
+            ledger.apply(moefed_ledger::Command { time_ms: 0, operation }, &mut Vec::new()).unwrap();
+        }
+        encode_message(&ledger).len()
+    });
+}
+
+fn assert_size_levels_off(mut harness: Harness, measure_size: impl Fn(&moefed_ledger::Ledger) -> usize) {
     let mut sizes = Vec::new();
     for round in 1..=400 {
         harness.begin_pending(0, round - 1);
@@ -147,7 +163,7 @@ fn state_size_levels_off_over_hundreds_of_rounds() {
         let time_ms = get_deadline_ms(&harness);
         check_deadline(&mut harness, round, time_ms);
         harness.publish_round();
-        sizes.push(encode_message(&harness.ledger).len());
+        sizes.push(measure_size(&harness.ledger));
     }
     // Larger version numbers and times take a few more bytes.
     assert!(sizes[399] < sizes[19] + sizes[19] / 50, "{} bytes after 20 rounds, {} after 400", sizes[19], sizes[399]);

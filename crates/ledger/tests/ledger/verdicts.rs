@@ -105,6 +105,18 @@ fn commit_after_the_close_is_deferred_beside_the_fresh_submission_of_the_same_si
 }
 
 #[test]
+fn base_is_stale_exactly_beyond_max_staleness_also_after_the_limit_is_raised() {
+    let mut harness = Harness::new();
+    harness.run_rounds(2);
+    assert_refused(&harness.submit(0, 0).1, RefusalReason::StaleBase);
+    assert_eq!(harness.submit(0, 1).1.status, Verdict::Deferred);
+    harness.update_settings(|settings| settings.max_staleness = 5);
+    harness.run_rounds(4);
+    assert_refused(&harness.submit(1, 0).1, RefusalReason::StaleBase);
+    assert_eq!(harness.submit(1, 1).1.status, Verdict::Deferred);
+}
+
+#[test]
 fn higher_max_staleness_applies_at_once_to_the_recent_bases_and_earlier_refusals_stay() {
     let mut harness = Harness::new();
     harness.run_rounds(4);
