@@ -45,7 +45,7 @@ class ModuleExperts(torch.nn.Module):
 
     def forward(self, token_ids: torch.Tensor) -> tuple[torch.Tensor]:
         tokens = self.embedding(token_ids).flatten(0, 1)
-        weights, choices = self.gate(tokens).softmax(-1).topk(2)
+        weights, choices = self.gate(tokens).float().softmax(-1).topk(2)
         output = torch.zeros_like(tokens)
         for index, expert in enumerate(self.experts):
             rows, slots = torch.where(choices == index)
