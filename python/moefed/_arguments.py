@@ -13,8 +13,8 @@ from moefed.errors import InvalidInputError
 if TYPE_CHECKING:
     from moefed.privacy import Privacy, RecordCount
 
-Encoding: TypeAlias = Literal["lossless", "raw", "bf16", "int8"]
-WeightsFormat: TypeAlias = Literal["f32", "bf16"]
+Encoding: TypeAlias = Literal["lossless", "raw", "bf16", "int8", "quantized"]
+WeightsFormat: TypeAlias = Literal["f32", "bf16", "quantized"]
 
 MAX_UINT32 = 2**32 - 1
 MAX_VERSION = 2**63 - 1

@@ -4,6 +4,8 @@ from dataclasses import dataclass, field, fields
 from enum import StrEnum
 from typing import Any
 
+from moefed._arguments import Encoding
+
 
 class Status(StrEnum):
     ACCEPTED = "accepted"
@@ -57,6 +59,8 @@ class Receipt:
     original: "Receipt | None"
     """For a duplicate, the receipt of the submission that counts."""
     outlier: Outlier | None = field(default=None, kw_only=True)
+    encoding: Encoding | None = field(default=None, kw_only=True)
+    """How the deltas were sent; None unless a cluster at feature level 2 or later acknowledged them."""
     withheld_experts: dict[int, str] = field(default_factory=dict, kw_only=True, compare=False)
     """The experts below the privacy floors, each with the floor that it misses. Stored receipts do not have it."""
 
@@ -83,4 +87,5 @@ def parse_receipt(value: dict[str, Any]) -> Receipt:
         reason=RefusalReason(value["reason"]) if value["reason"] else None,
         original=parse_receipt(value["original"]) if value.get("original") else None,
         outlier=Outlier(*(outlier[member.name] for member in fields(Outlier))) if outlier else None,
+        encoding=value.get("encoding"),
     )

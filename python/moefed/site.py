@@ -56,7 +56,7 @@ class Site:
     Args:
         config_path: The site's TOML file.
         timeout_seconds: How long a request may make no progress before `UnavailableError`. Not a limit on total time.
-        weights_format: "bf16" downloads rounded weights, which take fewer bytes.
+        weights_format: "bf16" and "quantized" download a rounded copy, in a half and a tenth of the bytes.
         max_uplink_mbps, max_downlink_mbps: Throttle transfers, to leave bandwidth for other traffic.
     """
 
@@ -76,6 +76,8 @@ class Site:
             config_path, timedelta(seconds=timeout_seconds), weights_format, max_uplink_mbps, max_downlink_mbps
         )
         _NATIVE_SITES.add(self._native_site)
+        self.weights_format = weights_format
+        """The format of a sync that names none. It may be changed between syncs."""
         self.name = self._native_site.get_name()
         self.state_directory = Path(self._native_site.get_state_directory())
         self._uploads: list[Upload] = []
@@ -124,14 +126,17 @@ class Site:
         """Return the experts of which the cache holds no version."""
         return self._native_site.list_missing_experts()
 
-    def sync(self, experts: Iterable[int] | None = None, *, min_version: int = 0) -> Snapshot:
+    def sync(
+        self, experts: Iterable[int] | None = None, *, min_version: int = 0, weights_format: WeightsFormat | None = None
+    ) -> Snapshot:
         """Wait until `min_version` is published, then download what changed in the latest version.
 
         The gate and the frozen tensors are always included. `experts` defaults to all; the snapshot fetches others
         when they are read.
         """
         indexes = None if experts is None else [self.layout.check_expert(expert) for expert in experts]
-        outcome = self._native_site.sync(check_integer("min_version", min_version, 0, MAX_VERSION), indexes)
+        min_version = check_integer("min_version", min_version, 0, MAX_VERSION)
+        outcome = self._native_site.sync(min_version, indexes, weights_format or self.weights_format)
         return Snapshot(self._native_site, self.layout, outcome)
 
     def submit(

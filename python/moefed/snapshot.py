@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from moefed import _native
+from moefed._arguments import WeightsFormat
+from moefed.errors import InvalidInputError
 from moefed.layout import Group, Layout, TensorPart
 
 STORED_DTYPES = {
@@ -21,7 +23,7 @@ STORED_DTYPES = {
 
 
 class Snapshot:
-    """The result of `Site.sync`. It is readable until the site syncs to a later version.
+    """The result of `Site.sync`. It is readable until the site syncs to a later version or in another format.
 
     Every read returns new, writable arrays. Merged tensors are float32 master weights. Frozen and local tensors keep
     their dtype, except that bfloat16 is widened to float32.
@@ -33,6 +35,7 @@ class Snapshot:
         self._layout = layout
         self._fetched_experts: set[int] = set()
         self.version: int = outcome["version"]
+        self.weights_format: WeightsFormat = json.loads(native_site.get_synced_format())
         self.downloaded_experts: list[int] = outcome["downloaded_experts"]
         """The experts of which anything was downloaded, by the sync or by a later read."""
         self.downloaded_bytes: int = outcome["downloaded_bytes"]
@@ -80,6 +83,11 @@ class Snapshot:
         return {name: array for group in groups for name, array in self._read_group(group).items()}
 
     def _read_group(self, group: Group) -> dict[str, NDArray[Any]]:
+        # Otherwise two reads could differ, and a delta would include the difference between two copies.
+        if (synced_format := json.loads(self._native_site.get_synced_format())) != self.weights_format:
+            raise InvalidInputError(
+                f"the snapshot has weights_format {self.weights_format!r}, but a later sync selected {synced_format!r}"
+            )
         words = np.empty(group.word_count, np.float32)
         self._native_site.read_stripes(self.version, list(group.stripes), words.view(np.uint8))
         return _decode_group(group, words)

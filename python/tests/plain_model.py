@@ -23,6 +23,7 @@ class PlainModel(nn.Module):
         )
 
     def forward(self, tokens, choices):
+        tokens = tokens.to(self.gate.weight.dtype)
         weights = self.gate(tokens).softmax(-1)
         output = torch.zeros_like(tokens)
         for index, expert in enumerate(self.experts):

@@ -1,10 +1,11 @@
 //! Decodes a chunk against its base, within the limits on memory.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use moefed_blobs::{BlobId, Replica};
-use moefed_merge::Chunk;
+use moefed_merge::{Chunk, Deltas};
 use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, Hash, ModelLayout};
 
@@ -24,11 +25,11 @@ pub(crate) fn get_blob(chunk: &Chunk) -> BlobId {
 /// read only if the encoding needs a base.
 pub(crate) async fn decode_chunk<T: Send + 'static>(
     replica: &Replica,
-    layout: &ModelLayout,
+    layout: &Arc<ModelLayout>,
     blob: BlobId,
     base_hash: Result<Hash, ApiError>,
     encoded: Bytes,
-    consume: impl FnOnce(&[f32]) -> T + Send + 'static,
+    consume: impl FnOnce(Deltas) -> T + Send + 'static,
 ) -> Result<T, ApiError> {
     let stripe = layout.get_stripe(blob.stripe);
     let (parameter_count, size_bytes) = (stripe.parameter_count, stripe.get_f32_bytes());
@@ -39,12 +40,16 @@ pub(crate) async fn decode_chunk<T: Send + 'static>(
         Some(hash) => Some(replica.load_weights(blob.stripe, hash).await?),
         None => None,
     };
+    let layout = layout.clone();
     let decode = move |buffer: &mut Vec<f32>| {
         if buffer.len() < parameter_count {
             buffer.resize(parameter_count, 0.0);
         }
-        let deltas = &mut buffer[..parameter_count];
-        moefed_codec::decode_delta(&encoded, base.as_deref(), deltas).map(|()| consume(deltas))
+        let words = &mut buffer[..parameter_count];
+        moefed_codec::decode_levels(&encoded, base.as_deref(), words).map(|blocks| {
+            let blocks = blocks.into_iter().map(|block| (block.range, block.step));
+            consume(Deltas::from_levels(layout.get_stripe(blob.stripe), words, blocks))
+        })
     };
     let result = run_sized_compute(size_bytes, move || match parameter_count {
         ..=MAX_REUSED_PARAMETER_COUNT => DECODE_BUFFER.with_borrow_mut(decode),

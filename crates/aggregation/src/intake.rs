@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use moefed_blobs::{BlobId, Replica};
-use moefed_merge::{Chunk, ChunkMagnitude, DeltaLimits, validate_chunk};
+use moefed_merge::{Chunk, ChunkMagnitude, DeltaLimits, Deltas, validate_chunk};
 use moefed_protocol::plan::SubmissionPlan;
 use moefed_protocol::{ApiError, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
@@ -35,7 +35,7 @@ impl Intake {
         let chunk = Chunk::find(plan.id, plan.manifest.clone(), stripe)?;
         let (blob, sums, layout, round) = (get_blob(&chunk), self.sums.clone(), plan.layout.clone(), plan.round);
         let _registration = self.sums.register_unstored_chunk(blob, data.clone());
-        let add = move |deltas: &[f32]| sums.add_on_arrival(&layout, round, chunk, deltas);
+        let add = move |deltas: Deltas| sums.add_on_arrival(&layout, round, chunk, deltas);
         let limits = DeltaLimits::new(plan.max_abs_delta, plan.feature_level);
         let is_added = self.validate_blob(plan, blob, data.clone(), limits, add).await?;
         self.replica.received_chunk_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
@@ -60,11 +60,11 @@ impl Intake {
         blob: BlobId,
         encoded: Bytes,
         limits: DeltaLimits,
-        consume: impl FnOnce(&[f32]) -> T + Send + 'static,
+        consume: impl FnOnce(Deltas) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         let (layout, base_hash) = (plan.layout.clone(), Ok(plan.base_hashes[blob.stripe.to_usize()]));
-        let validate = move |deltas: &[f32]| {
-            validate_chunk(&layout, blob.stripe, deltas, limits).map(|magnitude| (magnitude, consume(deltas)))
+        let validate = move |deltas: Deltas| {
+            validate_chunk(&layout, blob.stripe, deltas.clone(), limits).map(|magnitude| (magnitude, consume(deltas)))
         };
         let (magnitude, output) =
             decode_chunk(&self.replica, &plan.layout, blob, base_hash, encoded, validate).await??;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_blobs::Replica;
-use moefed_merge::{Chunk, ChunkSet, SumChange, group_chunks};
+use moefed_merge::{Chunk, ChunkSet, Deltas, SumChange, group_chunks};
 use moefed_platform::process::get_core_count;
 use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{ApiError, StripeIndex};
@@ -85,7 +85,7 @@ impl Reconciler {
             None => self.replica.load_chunk(chunk.submission, chunk.get_info()).await?,
         };
         let base_hash = plan.find_weights_hash(blob.stripe, chunk.manifest.base_version);
-        let apply = move |deltas: &[f32]| sum.lock().apply_change(round, change, chunk, deltas);
+        let apply = move |deltas: Deltas| sum.lock().apply_change(round, change, chunk, deltas);
         decode_chunk(&self.replica, &plan.layout, blob, base_hash, encoded, apply).await
     }
 }

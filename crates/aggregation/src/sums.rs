@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use moefed_blobs::BlobId;
-use moefed_merge::{Aggregator, Chunk, StripeSum, SumChange};
+use moefed_merge::{Aggregator, Chunk, Deltas, StripeSum, SumChange};
 use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex, SubmissionId, Version};
 use parking_lot::Mutex;
 
@@ -29,7 +29,7 @@ pub(crate) type SharedSum = Arc<Mutex<RunningSum>>;
 
 impl RunningSum {
     /// Does nothing if the sum has moved to another round.
-    pub fn apply_change(&mut self, round: Version, change: SumChange, chunk: Chunk, deltas: &[f32]) {
+    pub fn apply_change(&mut self, round: Version, change: SumChange, chunk: Chunk, deltas: Deltas) {
         if round == self.round {
             let previous_bytes = self.aggregator.get_allocated_bytes();
             self.aggregator.apply_change(change, chunk, deltas);
@@ -152,16 +152,16 @@ impl RunningSums {
     }
 
     /// Returns whether the chunk was added.
-    pub(crate) fn add_on_arrival(
+    pub(crate) fn add_on_arrival<'a>(
         &self,
         layout: &Arc<ModelLayout>,
         round: Version,
         chunk: Chunk,
-        deltas: &[f32],
+        deltas: impl Into<Deltas<'a>>,
     ) -> bool {
         self.table.lock().recent_submissions.insert(chunk.submission);
         let sum = self.get_or_create(layout, chunk.get_info().stripe, round);
-        sum.map(|sum| sum.lock().apply_change(round, SumChange::Add, chunk, deltas)).is_some()
+        sum.map(|sum| sum.lock().apply_change(round, SumChange::Add, chunk, deltas.into())).is_some()
     }
 
     pub(crate) fn is_recent(&self, submission: &SubmissionId) -> bool {
@@ -212,6 +212,7 @@ mod tests {
             tokens: TokenCounts([(ExpertIndex(0), token_count)].into()),
             chunks: vec![ChunkInfo { stripe: STRIPE, hash: Hash::default(), length: 1 }],
             nonce: 0,
+            encoding: None,
         };
         Chunk::find(manifest.compute_id(), Arc::new(manifest), STRIPE).unwrap()
     }

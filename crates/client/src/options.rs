@@ -12,8 +12,9 @@ pub struct ClientOptions {
     /// A call fails once one of its requests has made no progress for this long. It does not limit the total time.
     pub timeout: Duration,
     pub observer: Option<Arc<dyn Observer>>,
-    /// `Bf16` halves a site's downloads. It is off because the site then trains from rounded weights and cannot
-    /// encode its deltas against the base. Turn it on where the site trains in bf16; see journal/client-transfers.md.
+    /// The format of a sync that names none. `Bf16` halves a site's downloads, and `Quantized` takes a tenth. They are off
+    /// because the site then trains from rounded weights. Turn on `Quantized` where downloads take much of a round; see
+    /// journal/quantization.md and journal/client-transfers.md.
     pub weights_format: WeightsFormat,
     /// The number of nodes that carry this client's stripes. They forward the stripes that none of them holds.
     pub max_direct_nodes: usize,

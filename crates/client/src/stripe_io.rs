@@ -69,10 +69,10 @@ pub(crate) fn stream_stripes<T, F: Future>(
 }
 
 /// Collects the results of [`stream_stripes`], and stops at the first error.
-pub(crate) async fn map_stripes<T, F: Future<Output = crate::Result<T>>>(
+pub(crate) async fn map_stripes<S, T, F: Future<Output = crate::Result<T>>>(
     layout: &ModelLayout,
-    stripes: Vec<StripeIndex>,
-    process: impl FnMut(StripeIndex) -> F,
+    stripes: Vec<S>,
+    process: impl FnMut(S) -> F,
 ) -> crate::Result<Vec<T>> {
     stream_stripes(layout, stripes, process).try_collect().await
 }

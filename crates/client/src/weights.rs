@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use moefed_platform::process::run_compute;
-use moefed_protocol::api::{VersionManifest, WeightsFormat};
+use moefed_protocol::api::{Precision, VersionManifest, WeightsFormat};
 use moefed_protocol::{ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
 use tokio::time::sleep;
 
@@ -107,17 +107,28 @@ pub(crate) struct StripeKey {
     /// The hash of the f32 master weights, whatever the format.
     pub hash: Hash,
     pub format: WeightsFormat,
+    /// That of a quantized copy. In a request, `None` leaves the choice to the node.
+    pub precision: Option<Precision>,
 }
 
 impl StripeKey {
+    pub fn for_exact_weights(stripe: StripeIndex, hash: Hash) -> Self {
+        Self { stripe, hash, format: WeightsFormat::F32, precision: None }
+    }
+
     /// Frozen stripes hold raw bytes, so they ignore `format`.
     pub fn new(layout: &ModelLayout, stripe: StripeIndex, hash: Hash, format: WeightsFormat) -> Self {
         let is_frozen = layout.get_stripe(stripe).group == Group::Frozen;
-        Self { stripe, hash, format: if is_frozen { WeightsFormat::F32 } else { format } }
+        Self { stripe, hash, format: if is_frozen { WeightsFormat::F32 } else { format }, precision: None }
     }
 
-    pub fn estimate_encoded_bytes(&self, layout: &ModelLayout) -> u64 {
-        3 * layout.get_stripe(self.stripe).parameter_count as u64
+    pub fn estimate_encoded_bytes(&self, layout: &ModelLayout, is_difference: bool) -> u64 {
+        let bit_count = match (self.format, is_difference) {
+            (WeightsFormat::Quantized, true) => 3,
+            (WeightsFormat::Quantized, false) => 12,
+            _ => 24,
+        };
+        bit_count * layout.get_stripe(self.stripe).parameter_count as u64 / 8
     }
 
     /// Fetches the encoded weights, which may be a difference from the weights `held`.
@@ -125,33 +136,45 @@ impl StripeKey {
         self,
         connection: &Arc<Connection>,
         version: Version,
-        held: Option<Hash>,
+        held: Option<Self>,
     ) -> Result<Bytes> {
-        let Self { stripe, hash, format } = self;
-        let parameters =
-            [held.map(|held| format!("held={held}")), (format == WeightsFormat::Bf16).then(|| "format=bf16".into())];
+        let Self { stripe, hash, format, precision } = self;
+        let parameters = [
+            held.map(|held| format!("held={}", held.hash)),
+            held.and_then(|held| held.precision).map(|precision| format!("held_precision={}", precision.0)),
+            (format == WeightsFormat::Bf16).then(|| "format=bf16".into()),
+            (format == WeightsFormat::Quantized).then(|| "format=quantized".into()),
+            precision.map(|precision| format!("precision={}", precision.0)),
+        ];
         let request = Request::get(build_path(&format!("/v1/weights/{stripe}/{hash}"), parameters)).with_stripe(stripe);
         let encoded = connection.send_request(&request).await?;
         connection.emit_event(Event::StripeDownloaded { version, stripe, hash, encoded_bytes: encoded.len() as u64 });
         Ok(encoded)
     }
 
-    /// Decodes a response and returns the weights with their verified checksum.
+    /// Decodes a response and returns the weights with their verified checksum. A quantized key gets the
+    /// response's precision, or becomes exact if nothing was rounded.
     pub fn decode_weights(
-        &self,
+        &mut self,
         layout: &ModelLayout,
         response: &[u8],
         held: Option<&[f32]>,
     ) -> Result<(Vec<f32>, Hash)> {
+        let (stripe, group) = (self.stripe, layout.get_stripe(self.stripe).group);
         let build_error = |cause: &dyn std::fmt::Display| {
-            let group = layout.get_stripe(self.stripe).group;
-            ClientError::InvalidResponse(format!("stripe {} of {group}: {cause}", self.stripe))
+            ClientError::InvalidResponse(format!("stripe {stripe} of {group}: {cause}"))
         };
-        let (checksum, encoded) = match (self.format, response.split_first_chunk()) {
-            (WeightsFormat::F32, _) => (self.hash, response),
-            (WeightsFormat::Bf16, Some((checksum, encoded))) => (Hash(*checksum), encoded),
-            (WeightsFormat::Bf16, None) => return Err(build_error(&"the response is truncated")),
-        };
+        let (mut checksum, mut encoded) = (self.hash, response);
+        let build_length_error = |_| build_error(&"the response is truncated");
+        if self.format != WeightsFormat::F32 {
+            encoded.try_copy_to_slice(&mut checksum.0).map_err(build_length_error)?;
+        }
+        if self.format == WeightsFormat::Quantized {
+            self.precision = Some(Precision(encoded.try_get_u64_le().map_err(build_length_error)?));
+            if checksum == self.hash {
+                *self = Self::for_exact_weights(stripe, checksum);
+            }
+        }
         let mut weights = vec![0.0; layout.get_stripe(self.stripe).parameter_count];
         let held = held.filter(|_| moefed_codec::requires_base(encoded));
         moefed_codec::decode_weights(encoded, held, &mut weights).map_err(|error| build_error(&error))?;
@@ -163,7 +186,7 @@ impl StripeKey {
 
     /// Returns the verified weights and their encoded size.
     pub async fn download_weights(
-        self,
+        mut self,
         connection: &Arc<Connection>,
         layout: &Arc<ModelLayout>,
         version: Version,

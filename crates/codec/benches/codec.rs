@@ -8,9 +8,9 @@ mod synthetic;
 use std::time::Duration;
 
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
-use moefed_codec::{InstructionSet, encode_delta};
-use moefed_merge::{StripeSum, find_invalid_delta};
-use moefed_protocol::limits::MAX_ABS_DELTA;
+use moefed_codec::{InstructionSet, WeightQuantizer, encode_delta};
+use moefed_merge::{DeltaLimits, Deltas, StripeSum, validate_chunk};
+use moefed_protocol::api::Precision;
 use moefed_protocol::{Encoding, MergePolicy, StripeIndex};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
 
@@ -21,26 +21,35 @@ fn measure_ingest(criterion: &mut Criterion) {
     let tokens = layouts::create_tokens([(0, 10_000)]);
     let layout = layouts::create_layout(1, STRIPE_LENGTH as u64, 1 << 20);
     let sum = StripeSum::new(&layout, StripeIndex(1), MergePolicy::default());
-    let mut stripes = vec![(encode_delta(&deltas, Some(&base), Encoding::Lossless), base, sum); STRIPE_COUNT];
     let mut output = vec![0.0; STRIPE_LENGTH];
     let mut indexes = (0..STRIPE_COUNT).cycle();
     let mut group = criterion.benchmark_group("ingest");
     group.throughput(Throughput::BytesDecimal(4 * STRIPE_LENGTH as u64));
-    for set in InstructionSet::iterate_supported() {
-        group.bench_function(set.get_name(), |bencher| {
-            bencher.iter(|| {
-                let (encoded, base, sum) = &mut stripes[indexes.next().unwrap()];
-                set.decode(encoded, Some(base), &mut output).unwrap();
-                assert_eq!(find_invalid_delta(&output, MAX_ABS_DELTA), None);
-                sum.add(&tokens, &output);
-            })
-        });
+    for (name, encoding) in [("lossless", Encoding::Lossless), ("quantized", Encoding::Quantized)] {
+        let mut stripes = vec![(encode_delta(&deltas, Some(&base), encoding), base.clone(), sum.clone()); STRIPE_COUNT];
+        for set in InstructionSet::iterate_supported() {
+            group.bench_function(format!("{name}/{}", set.get_name()), |bencher| {
+                bencher.iter(|| {
+                    let (encoded, base, sum) = &mut stripes[indexes.next().unwrap()];
+                    let blocks = set.decode_levels(encoded, Some(base), &mut output).unwrap().into_iter();
+                    let blocks = blocks.map(|block| (block.range, block.step));
+                    let deltas = Deltas::from_levels(layout.get_stripe(StripeIndex(1)), &mut output, blocks);
+                    validate_chunk(&layout, StripeIndex(1), deltas.clone(), DeltaLimits::default()).unwrap();
+                    sum.add(&tokens, deltas);
+                })
+            });
+        }
     }
+}
+
+fn encode_copy(instruction_set: InstructionSet, weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
+    let quantizer = WeightQuantizer { instruction_set, tensor_ranges: Vec::from_iter(Some(0..weights.len())) };
+    quantizer.encode_weights(weights, Precision(5), held).1
 }
 
 /// Each encoding on 2 MB of stripes, which stay in the last-level cache. It also prints the bits per parameter.
 fn measure_codec(criterion: &mut Criterion) {
-    for length in [STRIPE_LENGTH, 8 * STRIPE_LENGTH] {
+    for length in [STRIPE_LENGTH / 5, STRIPE_LENGTH, 8 * STRIPE_LENGTH] {
         // Several stripes take turns, so that the branch predictor cannot memorize one.
         let stripes: Vec<Training> =
             (0..8 * STRIPE_LENGTH / length).map(|seed| generate_training(seed as u64, length)).collect();
@@ -53,11 +62,14 @@ fn measure_codec(criterion: &mut Criterion) {
             })
             .collect();
         type Encoder = fn(InstructionSet, &Training) -> Vec<u8>;
-        let cases: [(&str, &[Training], Encoder); 8] = [
+        let cases: [(&str, &[Training], Encoder); 11] = [
             ("delta", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, Some(&stripe.base), Encoding::Lossless)),
             ("delta_no_base", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, None, Encoding::Lossless)),
             ("delta_bf16", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, None, Encoding::Bf16)),
             ("delta_int8", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, None, Encoding::Int8)),
+            ("delta_quantized", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, None, Encoding::Quantized)),
+            ("weights_quantized_diff", &stripes, |set, stripe| encode_copy(set, &stripe.trained, Some(&stripe.base))),
+            ("weights_quantized_whole", &stripes, |set, stripe| encode_copy(set, &stripe.trained, None)),
             ("delta_raw", &stripes, |set, stripe| set.encode_delta(&stripe.deltas, None, Encoding::Raw)),
             ("weights_diff", &stripes, |set, stripe| set.encode_weights(&stripe.trained, Some(&stripe.base))),
             ("weights_whole", &stripes, |set, stripe| set.encode_weights(&stripe.trained, None)),

@@ -20,8 +20,12 @@ pub enum CodecError {
     BaseLengthMismatch { actual: usize, expected: usize },
     #[error("the encoding's code table is not a complete prefix code")]
     InvalidCodeTable,
+    #[error("the encoding's block at parameter {position} has an invalid length or step")]
+    InvalidBlock { position: usize },
+    #[error("the encoding's exact values have method {0}, expected 0 to 5")]
+    NestedLevels(u8),
     #[error("the encoding's bit stream is truncated, corrupt, or relative to different base weights")]
     InvalidStream,
-    #[error("the decoded values have CRC-32 {actual:08x}, expected {expected:08x}")]
+    #[error("the encoding's contents have CRC-32 {actual:08x}, expected {expected:08x}")]
     ChecksumMismatch { actual: u32, expected: u32 },
 }

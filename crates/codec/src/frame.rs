@@ -1,7 +1,7 @@
 //! The header of an encoding, and the selection of its method.
 //!
-//! The checksum covers the decoded values, not the encoded bytes, so it also detects a wrong base. A body is never
-//! longer than the raw values.
+//! The checksum covers the decoded values, not the encoded bytes, so it also detects a wrong base. That of levels
+//! covers their bytes, because a node never converts them to values. A body is never longer than the raw values.
 
 use std::ops::Range;
 
@@ -9,10 +9,12 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use moefed_protocol::FeatureLevel;
 
 use crate::huffman::Code;
+use crate::levels::{self, LevelBlock, Levels};
 use crate::model::{BaseUlp, IntegerDifference, TrailingZeros};
 use crate::{CodecError, InstructionSet, lossy, stream};
 
 pub const FORMAT_VERSION: u8 = 1;
+const CHECKSUM_OFFSET: usize = 6;
 const HEADER_BYTES: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,11 +25,21 @@ pub enum Method {
     F32Difference = 3,
     Bf16Difference = 4,
     Int8 = 5,
+    Levels = 6,
+    LevelDifference = 7,
 }
 
 impl Method {
-    const ALL: [Self; 6] =
-        [Self::Raw, Self::TrailingZeros, Self::BaseUlp, Self::F32Difference, Self::Bf16Difference, Self::Int8];
+    const ALL: [Self; 8] = [
+        Self::Raw,
+        Self::TrailingZeros,
+        Self::BaseUlp,
+        Self::F32Difference,
+        Self::Bf16Difference,
+        Self::Int8,
+        Self::Levels,
+        Self::LevelDifference,
+    ];
 
     pub fn get_required_level(self) -> FeatureLevel {
         match self {
@@ -37,11 +49,12 @@ impl Method {
             | Self::F32Difference
             | Self::Bf16Difference
             | Self::Int8 => FeatureLevel::V1,
+            Self::Levels | Self::LevelDifference => FeatureLevel::V2,
         }
     }
 
     pub fn requires_base(self) -> bool {
-        matches!(self, Self::BaseUlp | Self::F32Difference | Self::Bf16Difference)
+        matches!(self, Self::BaseUlp | Self::F32Difference | Self::Bf16Difference | Self::LevelDifference)
     }
 }
 
@@ -53,7 +66,7 @@ macro_rules! call_with_model {
             Method::BaseUlp => stream::$function::<BaseUlp>($($argument),*),
             Method::F32Difference => stream::$function::<IntegerDifference<0>>($($argument),*),
             Method::Bf16Difference => stream::$function::<IntegerDifference<16>>($($argument),*),
-            Method::Raw | Method::Int8 => unreachable!("method {:?} is not a model", $method),
+            _ => unreachable!("method {:?} is not a model", $method),
         }
     };
 }
@@ -79,13 +92,17 @@ pub fn parse_header(encoded: &[u8]) -> Result<(Header, &[u8]), CodecError> {
 }
 
 /// Returns a header in a buffer with the capacity of a raw frame.
-fn create_frame(method: Method, values: &[f32]) -> Vec<u8> {
+fn create_header(method: Method, values: &[f32], checksum: u32) -> Vec<u8> {
     let parameter_count = u32::try_from(values.len()).expect("a stripe has fewer than 2^32 parameters");
     let mut frame = Vec::with_capacity(HEADER_BYTES + size_of_val(values));
     frame.extend([FORMAT_VERSION, method as u8]);
     frame.extend(parameter_count.to_le_bytes());
-    frame.extend(crc32fast::hash(cast_slice(values)).to_le_bytes());
+    frame.extend(checksum.to_le_bytes());
     frame
+}
+
+fn create_frame(method: Method, values: &[f32]) -> Vec<u8> {
+    create_header(method, values, crc32fast::hash(cast_slice(values)))
 }
 
 /// Replaces the body by the raw `values` if it is incomplete or not shorter than they are.
@@ -136,12 +153,42 @@ pub fn encode_int8(instruction_set: InstructionSet, deltas: &[f32], exact_ranges
     finish_frame(frame, is_complete, &values)
 }
 
+/// Encodes `levels`, which are differences if there is a `base`, and the `values` outside their blocks. Returns `None` if
+/// there is no block, or if the result is not shorter than the raw values.
+pub fn encode_levels(
+    instruction_set: InstructionSet,
+    levels: &Levels,
+    values: &[f32],
+    base: Option<&[f32]>,
+) -> Option<Vec<u8>> {
+    let mut frame = create_header(if base.is_some() { Method::LevelDifference } else { Method::Levels }, values, 0);
+    let is_complete =
+        !levels.blocks.is_empty() && levels::encode_body(instruction_set, levels, values, base, &mut frame);
+    (is_complete && frame.len() < HEADER_BYTES + size_of_val(values)).then(|| {
+        let checksum = compute_byte_checksum(&frame).to_le_bytes();
+        [&frame[..CHECKSUM_OFFSET], &checksum, &frame[HEADER_BYTES..]].concat()
+    })
+}
+
+/// Covers every byte of `frame` except its checksum field.
+fn compute_byte_checksum(frame: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&frame[..CHECKSUM_OFFSET]);
+    hasher.update(&frame[HEADER_BYTES..]);
+    hasher.finalize()
+}
+
+fn compare_checksums(actual: u32, expected: u32) -> Result<(), CodecError> {
+    if actual == expected { Ok(()) } else { Err(CodecError::ChecksumMismatch { actual, expected }) }
+}
+
+/// Within the returned blocks, `output` holds the bits of i32 levels.
 pub fn decode_frame(
     instruction_set: InstructionSet,
     encoded: &[u8],
     base: Option<&[f32]>,
     output: &mut [f32],
-) -> Result<(), CodecError> {
+) -> Result<Vec<LevelBlock>, CodecError> {
     let (Header { method, parameter_count, checksum }, body) = parse_header(encoded)?;
     if parameter_count != output.len() {
         return Err(CodecError::ParameterCountMismatch { actual: parameter_count, expected: output.len() });
@@ -155,6 +202,10 @@ pub fn decode_frame(
     match method {
         Method::Raw if body.len() == size_of_val(output) => cast_slice_mut(output).copy_from_slice(body),
         Method::Raw => return Err(CodecError::RawLengthMismatch { actual: body.len(), expected: size_of_val(output) }),
+        Method::Levels | Method::LevelDifference => {
+            compare_checksums(compute_byte_checksum(encoded), checksum)?;
+            return levels::decode_body(instruction_set, body, base.filter(|_| method.requires_base()), output);
+        }
         Method::Int8 => {
             let scale_bytes = size_of::<lossy::Scale>() * parameter_count.div_ceil(lossy::BLOCK_LENGTH);
             let (scales, body) =
@@ -164,8 +215,5 @@ pub fn decode_frame(
         }
         _ => call_with_model!(method, decode_stream(instruction_set, body, base_words, cast_slice_mut(output)))?,
     }
-    match crc32fast::hash(cast_slice(output)) {
-        actual if actual == checksum => Ok(()),
-        actual => Err(CodecError::ChecksumMismatch { actual, expected: checksum }),
-    }
+    compare_checksums(crc32fast::hash(cast_slice(output)), checksum).map(|()| Vec::new())
 }

@@ -3,10 +3,10 @@
 //! Invariants:
 //! - An encoding depends on the arguments alone, never on the CPU.
 //! - An encoding is at most [`get_max_encoded_bytes`] long.
-//! - Decoding never panics, and succeeds only if the values match the checksum that the encoder computed.
+//! - Decoding never panics, and succeeds only if the checksum that the encoder computed matches.
 //!
 //! A value passes through `model` (key and raw bits), `huffman` (key to code) and `stream` (bits to bytes). `frame`
-//! adds the header and selects the model.
+//! adds the header and selects the model. `quantizer` first turns values into integers, which `levels` stores.
 
 #[cfg(not(target_endian = "little"))]
 compile_error!("moefed-codec requires a little-endian target");
@@ -14,17 +14,21 @@ compile_error!("moefed-codec requires a little-endian target");
 mod error;
 mod frame;
 mod huffman;
+mod levels;
 mod lossy;
 mod model;
+mod quantizer;
 mod simd;
 mod stream;
 
-use std::ops::Range;
-
+use moefed_protocol::layout::Slice;
+use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::{Encoding, FeatureLevel};
 
 pub use error::CodecError;
+pub use levels::LevelBlock;
 pub use lossy::{round_to_bf16, round_to_bf16_except};
+pub use quantizer::WeightQuantizer;
 pub use simd::InstructionSet;
 
 use frame::Method;
@@ -33,6 +37,7 @@ use frame::Method;
 ///
 /// `Lossless` and `Raw` preserve every bit pattern. `Bf16` and `Int8` encode a stripe losslessly if it has a value that
 /// is not finite or is close to the limit on deltas, so that rounding neither hides nor creates an invalid delta.
+/// `Quantized` does the same for each block.
 ///
 /// # Panics
 /// If `base` and `deltas` differ in length.
@@ -40,20 +45,27 @@ pub fn encode_delta(deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) ->
     InstructionSet::detect().encode_delta(deltas, base, encoding)
 }
 
-/// Like [`encode_delta`], but a lossy encoding does not round `exact_ranges`, which are disjoint and in order.
-pub fn encode_delta_with_exact_ranges(
+/// Like [`encode_delta`], for a stripe that consists of `slices`. No encoding rounds a statistic. `Quantized` does not
+/// round a router either, and never rounds a magnitude up to `max_abs_delta`.
+pub fn encode_slices(
     deltas: &[f32],
     base: Option<&[f32]>,
     encoding: Encoding,
-    exact_ranges: &[Range<usize>],
+    slices: &[Slice],
+    max_abs_delta: f32,
 ) -> Vec<u8> {
-    InstructionSet::detect().encode_delta_with_exact_ranges(deltas, base, encoding, exact_ranges)
+    InstructionSet::detect().encode_slices(deltas, base, encoding, slices, max_abs_delta)
 }
 
 /// Decodes a chunk into `output`, whose length is the stripe's parameter count. `base` is read only if
 /// [`requires_base`] is true. The values are not validated, and `output` is unspecified after an error.
 pub fn decode_delta(encoded: &[u8], base: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
     InstructionSet::detect().decode(encoded, base, output)
+}
+
+/// Like [`decode_delta`], but within the returned blocks `output` holds the bits of i32 levels instead of values.
+pub fn decode_levels(encoded: &[u8], base: Option<&[f32]>, output: &mut [f32]) -> Result<Vec<LevelBlock>, CodecError> {
+    InstructionSet::detect().decode_levels(encoded, base, output)
 }
 
 /// Encodes any bit patterns losslessly, as differences from `held` if that is smaller.
@@ -64,7 +76,8 @@ pub fn encode_weights(weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
     InstructionSet::detect().encode_weights(weights, held)
 }
 
-/// Decodes the result of [`encode_weights`], under the conditions of [`decode_delta`].
+/// Decodes the result of [`encode_weights`], under the conditions of [`decode_delta`]. It also decodes that of
+/// [`WeightQuantizer::encode_weights`], for which it does not detect a wrong `held`: the caller must compare a hash.
 pub fn decode_weights(encoded: &[u8], held: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
     InstructionSet::detect().decode(encoded, held, output)
 }
@@ -94,16 +107,30 @@ pub const fn get_max_encoded_bytes(parameter_count: usize) -> usize {
 impl InstructionSet {
     /// See [`encode_delta`].
     pub fn encode_delta(self, deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
-        self.encode_delta_with_exact_ranges(deltas, base, encoding, &[])
+        let slice = Slice {
+            tensor_index: 0,
+            tensor_offset: 0,
+            stripe_range: 0..deltas.len(),
+            router_row: None,
+            statistic: None,
+        };
+        self.encode_slices(deltas, base, encoding, &[slice], MAX_ABS_DELTA)
     }
 
-    fn encode_delta_with_exact_ranges(
+    fn encode_slices(
         self,
         deltas: &[f32],
         base: Option<&[f32]>,
         encoding: Encoding,
-        exact_ranges: &[Range<usize>],
+        slices: &[Slice],
+        max_abs_delta: f32,
     ) -> Vec<u8> {
+        let list_ranges = |is_selected: fn(&Slice) -> bool| -> Vec<_> {
+            slices.iter().filter(|slice| is_selected(slice)).map(|slice| slice.stripe_range.clone()).collect()
+        };
+        // A variance that shrinks is far smaller than the rounding error of its delta.
+        let exact_ranges = &list_ranges(|slice| slice.statistic.is_some());
+        let encode_lossless = || frame::encode_smallest(self, deltas, base, &[Method::TrailingZeros, Method::BaseUlp]);
         match encoding {
             Encoding::Raw => frame::encode_smallest(self, deltas, None, &[]),
             Encoding::Bf16 if lossy::can_round(deltas, exact_ranges) => {
@@ -111,7 +138,12 @@ impl InstructionSet {
                 frame::encode_smallest(self, &rounded, None, &[Method::TrailingZeros])
             }
             Encoding::Int8 if lossy::can_round(deltas, exact_ranges) => frame::encode_int8(self, deltas, exact_ranges),
-            _ => frame::encode_smallest(self, deltas, base, &[Method::TrailingZeros, Method::BaseUlp]),
+            Encoding::Quantized => {
+                let levels =
+                    quantizer::quantize_deltas(self, deltas, &list_ranges(quantizer::is_quantizable), max_abs_delta);
+                frame::encode_levels(self, &levels, deltas, None).unwrap_or_else(encode_lossless)
+            }
+            _ => encode_lossless(),
         }
     }
 
@@ -124,6 +156,16 @@ impl InstructionSet {
 
     /// See [`decode_delta`] and [`decode_weights`].
     pub fn decode(self, encoded: &[u8], base: Option<&[f32]>, output: &mut [f32]) -> Result<(), CodecError> {
+        self.decode_levels(encoded, base, output).map(|blocks| levels::scale_levels(self, &blocks, output))
+    }
+
+    /// See [`decode_levels`].
+    pub fn decode_levels(
+        self,
+        encoded: &[u8],
+        base: Option<&[f32]>,
+        output: &mut [f32],
+    ) -> Result<Vec<LevelBlock>, CodecError> {
         frame::decode_frame(self, encoded, base, output)
     }
 }

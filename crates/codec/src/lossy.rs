@@ -12,6 +12,9 @@ const MAX_ROUNDABLE_MAGNITUDE: f32 = 0.99 * moefed_protocol::limits::MAX_ABS_DEL
 /// A block whose magnitudes are all below this value becomes zero. Above it, every subnormal value has level 0.
 const MIN_BLOCK_MAGNITUDE: f32 = 256.0 * f32::MIN_POSITIVE;
 
+/// Adding this value to a small f32 rounds it to an integer, ties to even. Subtracting it again never gives -0.0.
+pub const ROUNDING_OFFSET: f32 = (3 << 22) as f32;
+
 /// A little-endian bf16 value.
 pub type Scale = [u8; 2];
 const UNIT_SCALE: Scale = ((1f32.to_bits() >> 16) as u16).to_le_bytes();
@@ -48,21 +51,31 @@ pub fn is_mostly_bf16(values: &[f32]) -> bool {
 
 /// Returns whether all `deltas` outside `exact_ranges` are valid and remain so after either rounding.
 pub fn can_round(deltas: &[f32], exact_ranges: &[Range<usize>]) -> bool {
-    let starts = std::iter::once(0).chain(exact_ranges.iter().map(|range| range.end));
-    let ends = exact_ranges.iter().map(|range| range.start).chain([deltas.len()]);
-    starts.zip(ends).all(|(start, end)| get_max_magnitude(&deltas[start..end]) < MAX_ROUNDABLE_MAGNITUDE)
+    iterate_gaps(exact_ranges.iter(), deltas.len()).all(|gap| get_max_magnitude(&deltas[gap]) < MAX_ROUNDABLE_MAGNITUDE)
+}
+
+/// Yields the range before each of `ranges`, which are disjoint and in order, and the one up to `length`. Any may be empty.
+pub fn iterate_gaps<'a>(
+    ranges: impl Iterator<Item = &'a Range<usize>> + Clone,
+    length: usize,
+) -> impl Iterator<Item = Range<usize>> + Clone {
+    let starts = std::iter::once(0).chain(ranges.clone().map(|range| range.end));
+    starts.zip(ranges.map(|range| range.start).chain([length])).map(|(start, end)| start..end)
 }
 
 /// Returns NaN if any value is NaN.
-fn get_max_magnitude(values: &[f32]) -> f32 {
-    f32::from_bits(values.iter().fold(0, |max, value| max.max((value.to_bits() & !SIGN_MASK) as i32)) as u32)
+#[inline(always)]
+pub fn get_max_magnitude(values: &[f32]) -> f32 {
+    let mut max_bits = 0;
+    for value in values {
+        max_bits = max_bits.max((value.to_bits() & !SIGN_MASK) as i32);
+    }
+    f32::from_bits(max_bits as u32)
 }
 
 /// Returns one scale for each block, and for each delta the nearest multiple of that scale, an integer from -127 to 127.
 /// A block that overlaps `exact_ranges` has the scale 1 and its deltas as levels, with subnormal ones as zero.
 pub fn quantize_blocks(deltas: &[f32], exact_ranges: &[Range<usize>]) -> (Vec<Scale>, Vec<f32>) {
-    /// Adding this value to a small f32 rounds it to an integer, ties to even. Subtracting it again never gives -0.0.
-    const ROUNDING_OFFSET: f32 = (3 << 22) as f32;
     let mut levels = vec![0.0; deltas.len()];
     let blocks = deltas.chunks(BLOCK_LENGTH).zip(levels.chunks_mut(BLOCK_LENGTH));
     let scales = blocks.map(|(block, levels)| {
@@ -96,6 +109,6 @@ pub fn scale_blocks(levels: &mut [f32], scales: &[Scale]) {
     }
 }
 
-fn convert_scale(scale: Scale) -> f32 {
+pub fn convert_scale(scale: Scale) -> f32 {
     f32::from_bits(u32::from(u16::from_le_bytes(scale)) << 16)
 }

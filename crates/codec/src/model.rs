@@ -153,6 +153,39 @@ impl<const SHIFT: u32> Model for IntegerDifference<SHIFT> {
     }
 }
 
+/// For i32 levels, which are mostly small. They are numbered in the order 0, -1, 1, -2 and so on. The key is that
+/// number's bit length and its four highest bits, so levels from -8 to 7 have no raw bits.
+pub struct SignedLevel;
+
+impl SignedLevel {
+    const MAX_RAW_BIT_COUNT: u32 = 20;
+}
+
+impl Model for SignedLevel {
+    const USES_BASE: bool = false;
+
+    #[inline(always)]
+    fn split_value(value: u32, _base: u32) -> (u32, u32) {
+        let number = value << 1 ^ (value as i32 >> 31) as u32;
+        // The conversion is exact for every number that is not escaped.
+        let bit_count = get_exponent((number as i32 as f32).to_bits()).saturating_sub(127 + 3);
+        let key = (bit_count << 3).wrapping_add(number.wrapping_shr(bit_count));
+        (if number >> (Self::MAX_RAW_BIT_COUNT + 4) == 0 { key } else { ESCAPE_KEY }, get_low_bits(number, bit_count))
+    }
+
+    #[inline(always)]
+    fn count_raw_bits(key: u32, _base: u32) -> u32 {
+        (key >> 3).saturating_sub(1).min(Self::MAX_RAW_BIT_COUNT)
+    }
+
+    #[inline(always)]
+    fn join_value(key: u32, raw_bits: u32, base: u32) -> u32 {
+        let bit_count = Self::count_raw_bits(key, base);
+        let number = key.wrapping_sub(bit_count << 3) << bit_count | raw_bits;
+        number >> 1 ^ (number & 1).wrapping_neg()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -181,6 +214,7 @@ mod tests {
     #[test]
     fn join_value_inverts_split_value() {
         assert_eq!(check_inverse::<TrailingZeros>(), 300_000);
+        assert!(check_inverse::<SignedLevel>() > 30_000);
         assert!(check_inverse::<BaseUlp>() > 100_000);
         assert!(check_inverse::<IntegerDifference<0>>() > 50_000);
         assert!(check_inverse::<IntegerDifference<16>>() > 50_000);

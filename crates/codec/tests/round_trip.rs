@@ -4,6 +4,8 @@
 mod synthetic;
 
 use moefed_codec::{InstructionSet, get_max_encoded_bytes, requires_base, round_to_bf16};
+use moefed_protocol::layout::Slice;
+use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{Encoding, Hash};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_normal, generate_training};
@@ -225,11 +227,17 @@ fn bf16_rounding_is_to_nearest_even() {
 fn exact_ranges_keep_their_values_and_the_stripe_stays_small() {
     let Training { base, mut deltas, .. } = generate_training(0, STRIPE_LENGTH);
     let exact_ranges = [100..300, STRIPE_LENGTH - 5..STRIPE_LENGTH];
-    let encodings = [Encoding::Bf16, Encoding::Int8];
+    let bounds = [0, 100, 300, STRIPE_LENGTH - 5, STRIPE_LENGTH];
+    let create_slice = |pair: &[usize]| {
+        let statistic = exact_ranges.contains(&(pair[0]..pair[1])).then_some(Statistic::Signed);
+        Slice { tensor_index: 0, tensor_offset: 0, stripe_range: pair[0]..pair[1], router_row: None, statistic }
+    };
+    let slices: Vec<_> = bounds.windows(2).map(create_slice).collect();
+    let encodings = [Encoding::Bf16, Encoding::Int8, Encoding::Quantized];
     let plain_lengths = encodings.map(|encoding| moefed_codec::encode_delta(&deltas, None, encoding).len());
     deltas[100] = 2034.567;
     for (encoding, plain_length) in encodings.into_iter().zip(plain_lengths) {
-        let encoded = moefed_codec::encode_delta_with_exact_ranges(&deltas, None, encoding, &exact_ranges);
+        let encoded = moefed_codec::encode_slices(&deltas, None, encoding, &slices, 1024.0);
         let mut decoded = vec![0.0; STRIPE_LENGTH];
         moefed_codec::decode_delta(&encoded, None, &mut decoded).unwrap();
         exact_ranges.iter().for_each(|range| assert_eq!(decoded[range.clone()], deltas[range.clone()]));

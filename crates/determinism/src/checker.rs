@@ -34,7 +34,12 @@ pub async fn check_history(world: &World, admin: &Admin) -> Result<(), ClientErr
     audit_version(world, admin, version).await?;
 
     let mut history = world.history.lock();
-    history.syncs.push(SyncRecord { site: OPERATOR.into(), version, hashes: exported_hashes.lock().clone() });
+    history.syncs.push(SyncRecord {
+        site: OPERATOR.into(),
+        version,
+        hashes: exported_hashes.lock().clone(),
+        roundings: Default::default(),
+    });
     let mut violations = check_versions(&history, &records, &world.initial_weights);
     violations.extend(check_verdicts(&history, &records, world.scenario.settings.max_staleness));
     let describe_verdict = |receipt: &Receipt| match receipt.reason {
@@ -57,8 +62,12 @@ fn check_versions(history: &History, records: &[RoundRecord], initial_weights: &
         let round = record.round;
         let mut contributions = Vec::new();
         for contribution in &record.contributions {
-            let key = (&contribution.site, contribution.base_version, &contribution.tokens);
-            match history.inputs.iter().find(|input| (&input.site, input.base_version, &input.tokens) == key) {
+            let key = (&contribution.site, contribution.base_version, &contribution.tokens, contribution.encoding);
+            match history
+                .inputs
+                .iter()
+                .find(|input| (&input.site, input.base_version, &input.tokens, Some(input.encoding)) == key)
+            {
                 Some(input) => contributions.push(input),
                 None => violations.push(format!("P3: no site sent {contribution:?} of round {round}")),
             }
@@ -73,12 +82,11 @@ fn check_versions(history: &History, records: &[RoundRecord], initial_weights: &
         }
         versions.push(expected);
     }
-    for SyncRecord { site, version, hashes } in &history.syncs {
+    for SyncRecord { site, version, hashes, roundings } in &history.syncs {
         let expected = versions.get(version.0 as usize);
-        if hashes
-            .iter()
-            .any(|(stripe, hash)| expected.map(|weights| weights.compute_stripe_hash(*stripe)) != Some(*hash))
-        {
+        let compute_hash =
+            |stripe| Some(expected?.compute_copy_hash(stripe, roundings.get(&stripe).and_then(|rounding| rounding.1)));
+        if hashes.iter().any(|(stripe, hash)| compute_hash(*stripe) != Some(*hash)) {
             violations.push(format!("P3: {site} read weights that are not those of version {version}"));
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use moefed_protocol::api::Roundings;
 use moefed_protocol::{Encoding, Hash, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
 
 use crate::Coverage;
@@ -22,6 +23,7 @@ pub struct SyncRecord {
     pub site: String,
     pub version: Version,
     pub hashes: BTreeMap<StripeIndex, Hash>,
+    pub roundings: Roundings,
 }
 
 #[derive(Default)]

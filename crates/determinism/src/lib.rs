@@ -48,8 +48,17 @@ pub struct Outcome {
 
 /// Runs the scenario of one seed, with its faults.
 pub fn run_seed(seed: u64) -> Outcome {
+    run_scenario(seed, false)
+}
+
+/// Like [`run_seed`], with sites that switch between quantized and lossless transfers.
+pub fn run_quantized_seed(seed: u64) -> Outcome {
+    run_scenario(seed, true)
+}
+
+fn run_scenario(seed: u64, uses_quantization: bool) -> Outcome {
     simulate_seed(seed, async |simulation| {
-        let world = World::create(simulation);
+        let world = World::create(simulation, uses_quantization);
         run_world(&world).await;
         let history = std::mem::take(&mut *world.history.lock());
         (history.violations, history.coverage)

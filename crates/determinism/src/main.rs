@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use moefed_determinism::{Coverage, run_restore_seed, run_seed, run_seeds};
+use moefed_determinism::{Coverage, run_quantized_seed, run_restore_seed, run_seed, run_seeds};
 use moefed_platform::simulation::get_current_process;
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::format::Writer;
@@ -25,6 +25,9 @@ struct Arguments {
     /// Run restores from backups, with disks from before them, instead of the other faults.
     #[arg(long)]
     restores: bool,
+    /// Let the sites switch between quantized and lossless transfers.
+    #[arg(long, conflicts_with = "restores")]
+    quantized: bool,
     /// A tracing filter, such as `info,openraft=off` or, for every request, `moefed=trace`.
     #[arg(long)]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -43,7 +46,7 @@ fn write_log_prefix(writer: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, thread_count, restores, log } = Arguments::parse();
+    let Arguments { first_seed, seed_count, thread_count, restores, quantized, log } = Arguments::parse();
     if let Some(filter) = log {
         use tracing_subscriber::prelude::*;
         let timer: fn(&mut Writer<'_>) -> std::fmt::Result = write_log_prefix;
@@ -51,7 +54,13 @@ fn main() -> ExitCode {
         tracing_subscriber::registry().with(layer).with(filter).init();
     }
     let (start, summary) = (Instant::now(), Mutex::new(Summary::default()));
-    let run_seed = if restores { run_restore_seed } else { run_seed };
+    let run_seed = if restores {
+        run_restore_seed
+    } else if quantized {
+        run_quantized_seed
+    } else {
+        run_seed
+    };
     run_seeds(run_seed, first_seed..first_seed.saturating_add(seed_count), thread_count.max(1), |seed, outcome| {
         let mut summary = summary.lock();
         for violation in &outcome.violations {

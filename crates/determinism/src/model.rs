@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use moefed_client::StripeSource;
 use moefed_platform::simulation::Simulation;
+use moefed_protocol::api::Precision;
 use moefed_protocol::layout::Striping;
 use moefed_protocol::round::compute_version_hash;
 use moefed_protocol::{
@@ -39,7 +40,7 @@ pub fn build_layout() -> ModelLayout {
         build_tensor("gate.norm", &[VARIANCE_RANGE.start], TensorRole::Shared),
         build_tensor("gate.running_var", &[VARIANCE_RANGE.len()], TensorRole::Shared),
         build_tensor("gate.weight", &[EXPERT_COUNT, ROUTER_ROW_LENGTH], TensorRole::Router { first_expert }),
-        build_tensor("experts.weight", &[EXPERT_COUNT, EXPERT_LENGTH], TensorRole::FusedExperts { first_expert }),
+        build_tensor("experts.weight", &[EXPERT_COUNT, 2, STRIPE_LENGTH], TensorRole::FusedExperts { first_expert }),
     ];
     let striping =
         Striping { max_stripe_bytes: 4 * STRIPE_LENGTH as u32, stripe_count_multiple: 1, min_stripe_bytes: 4 };
@@ -63,6 +64,26 @@ impl Parameters {
 
     pub fn compute_stripe_hash(&self, stripe: StripeIndex) -> Hash {
         compute_values_hash(&self.0[get_stripe_range(stripe)])
+    }
+
+    /// Returns deltas that survive quantization unchanged: multiples of a step, whose mean magnitude is two steps.
+    pub fn generate_levels(simulation: &Simulation) -> Self {
+        let generate_pair = |_| {
+            let level = simulation.choose_index(5) as f32;
+            [level / 4096.0, (level - 4.0) / 4096.0]
+        };
+        Self((0..MODEL_LENGTH / 2).flat_map(generate_pair).collect())
+    }
+
+    /// Returns the hash of the stripe's quantized copy. The gate has only a router and vectors, so it stays exact.
+    pub fn compute_copy_hash(&self, stripe: StripeIndex, precision: Option<Precision>) -> Hash {
+        let Some(precision) = precision.filter(|_| stripe.0 > 0) else { return self.compute_stripe_hash(stripe) };
+        let weights = &self.0[get_stripe_range(stripe)];
+        let mean = weights.iter().map(|weight| f64::from(weight.abs())).sum::<f64>() / STRIPE_LENGTH as f64;
+        let step = 2f32.powi(mean.log2().floor() as i32 - precision.0 as i32);
+        compute_values_hash(&Vec::from_iter(
+            weights.iter().map(|weight| (weight / step).round_ties_even() * step + 0.0),
+        ))
     }
 
     pub fn compute_version_hash(&self) -> Hash {

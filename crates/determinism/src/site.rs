@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use moefed_client::{ClientError, ClientOptions, Event, Observer, Site, SubmissionInput, list_model_stripes};
+use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, ExpertIndex, Hash, Receipt, StripeIndex, TokenCounts, Version};
 use moefed_test_cluster::build_site_config;
 use parking_lot::Mutex;
@@ -139,15 +140,22 @@ impl Trainer {
         let stripes = list_model_stripes(&*site.get_layout().await?, Some(experts));
         self.state.lock().selected_stripes = stripes.clone();
         let highest_version = self.world.history.lock().highest_version;
-        let version = site.wait_and_sync(minimum, Some(experts)).await?.version;
+        let format = if self.choose_quantization() { WeightsFormat::Quantized } else { WeightsFormat::F32 };
+        let version = site.sync_in_format(minimum, Some(experts), format).await?.version;
+        let roundings = if format == WeightsFormat::F32 { Default::default() } else { site.list_synced_roundings() };
+        roundings.iter().for_each(|_| self.world.count_event("quantized copy"));
         self.world.record_latest_version(self.get_name(), version, highest_version.max(minimum));
         let mut hashes = BTreeMap::new();
         for stripe in stripes {
             hashes.insert(stripe, compute_values_hash(&site.read_stripe(version, stripe).await?));
         }
         self.state.lock().cached_hashes.extend(&hashes);
-        self.world.history.lock().syncs.push(SyncRecord { site: self.get_name().into(), version, hashes });
+        self.world.history.lock().syncs.push(SyncRecord { site: self.get_name().into(), version, hashes, roundings });
         Ok(version)
+    }
+
+    fn choose_quantization(&self) -> bool {
+        self.world.uses_quantization && self.world.simulation.choose_bool(0.7)
     }
 
     fn create_input(&self, base_version: Version, experts: BTreeSet<ExpertIndex>) -> Input {
@@ -158,7 +166,10 @@ impl Trainer {
         let input_number = world.history.lock().inputs.len() + 1;
         let choose_count = || (simulation.choose_index(1 << 10) << 12 | input_number) as u32;
         let tokens = TokenCounts(experts.into_iter().map(|expert| (expert, choose_count())).collect());
-        let deltas = Parameters::generate(simulation, 0.001, encoding == Encoding::Bf16);
+        let (encoding, deltas) = match self.choose_quantization() {
+            true => (Encoding::Quantized, Parameters::generate_levels(simulation)),
+            false => (encoding, Parameters::generate(simulation, 0.001, encoding == Encoding::Bf16)),
+        };
         let input = Input { site: self.get_name().into(), base_version, tokens, encoding, deltas };
         state.inputs.push(input.clone());
         state.is_interrupted = true;

@@ -26,6 +26,7 @@ pub struct World {
     pub simulation: Simulation,
     pub network: SimulatedNetwork,
     pub scenario: Scenario,
+    pub uses_quantization: bool,
     /// The initial nodes, then the spares. The index is the node id.
     pub nodes: Vec<Machine>,
     started_node_count: AtomicUsize,
@@ -41,7 +42,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn create(simulation: Simulation) -> Arc<Self> {
+    pub fn create(simulation: Simulation, uses_quantization: bool) -> Arc<Self> {
         let scenario = Scenario::choose(&simulation);
         let create_machines = |kind: &str, count: usize| {
             (0..count).map(|index| Machine::new(&simulation, format!("{kind}-{index}"))).collect()
@@ -59,6 +60,7 @@ impl World {
             have_faults_stopped: watch::Sender::new(false),
             main_process: get_current_process().expect("the world is created inside the simulation"),
             scenario,
+            uses_quantization,
             simulation,
         })
     }

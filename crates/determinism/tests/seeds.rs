@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use moefed_determinism::{Outcome, run_restore_seed, run_seed, run_seeds};
+use moefed_determinism::{Outcome, run_quantized_seed, run_restore_seed, run_seed, run_seeds};
 use moefed_platform::process::get_core_count;
 use parking_lot::Mutex;
 
@@ -37,6 +37,11 @@ fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
     ] {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
+}
+
+#[test]
+fn sites_that_switch_between_quantized_and_lossless_keep_every_promise() {
+    assert!(check_seeds(run_quantized_seed, 400..440).contains("quantized copy"));
 }
 
 #[test]

@@ -115,6 +115,7 @@ impl Operation {
             }
             Self::RestoreCluster(restore) => restore.backup.settings.get_required_level(),
             Self::ExecuteAction { request, .. } => get_action_level(request),
+            Self::BeginSubmission(manifest) if manifest.encoding.is_some() => FeatureLevel::V2,
             Self::CommitSubmission { magnitude: Some(_), .. } => FeatureLevel::V2,
             Self::ImportArchiveRecord { .. }
             | Self::OpenCluster

@@ -48,6 +48,7 @@ pub(crate) fn create_refusal(site: &str, id: SubmissionId, base_version: Version
         reason: Some(reason),
         original: None,
         outlier: None,
+        encoding: None,
     }
 }
 

@@ -93,6 +93,7 @@ impl Ledger {
                 encoded_bytes: record.manifest.get_encoded_bytes(),
                 committed_at_ms: record.committed_at_ms.expect("a round holds committed submissions only"),
                 magnitude: record.magnitude,
+                encoding: record.manifest.encoding,
             }
         });
         Some(RoundRecord {

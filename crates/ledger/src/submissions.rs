@@ -211,6 +211,7 @@ impl Ledger {
             reason: None,
             original: None,
             outlier: None,
+            encoding: self.submissions[&id].manifest.encoding,
         };
         let history = self.get_history_mut(site, base_version);
         history.acknowledged = Some(receipt.clone());

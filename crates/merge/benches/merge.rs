@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 use layouts::{create_layout, create_tokens};
-use moefed_merge::{AuditSum, StripeSum, find_invalid_delta};
+use moefed_merge::{AuditSum, DeltaLimits, StripeSum, validate_chunk};
 use moefed_protocol::{ExpertIndex, Group, MergePolicy};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -22,7 +22,9 @@ fn measure_merge(criterion: &mut Criterion) {
     let deltas: Vec<f32> = (0..STRIPE_LENGTH).map(|_| random.random_range(-0.002..0.002)).collect();
     let mut group = criterion.benchmark_group("merge");
     group.throughput(Throughput::BytesDecimal(4 * STRIPE_LENGTH as u64));
-    group.bench_function("find_invalid_delta", |bencher| bencher.iter(|| find_invalid_delta(&deltas, 1024.0)));
+    group.bench_function("validate_chunk", |bencher| {
+        bencher.iter(|| validate_chunk(&layout, stripe, &deltas, DeltaLimits::default()))
+    });
     for (width, count) in [("64_bit", 10_000), ("128_bit", u32::MAX)] {
         let tokens = create_tokens([(0, count)]);
         let mut sum = StripeSum::new(&layout, stripe, MergePolicy::default());

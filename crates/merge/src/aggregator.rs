@@ -8,6 +8,7 @@ use std::sync::Arc;
 use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex};
 
 use crate::chunk::{Chunk, ChunkSet};
+use crate::deltas::Deltas;
 use crate::policy::BaseGroup;
 use crate::stripe_sum::{StripeSum, SumChange};
 
@@ -49,7 +50,8 @@ impl Aggregator {
     }
 
     /// `deltas` are those of `chunk`, and have passed [`crate::validate_chunk`]. A repeated change does nothing.
-    pub fn apply_change(&mut self, change: SumChange, chunk: Chunk, deltas: &[f32]) {
+    pub fn apply_change<'a>(&mut self, change: SumChange, chunk: Chunk, deltas: impl Into<Deltas<'a>>) {
+        let deltas = deltas.into();
         let is_applied = match change {
             SumChange::Add => contains_chunk(&self.chunks, &chunk),
             SumChange::Subtract => !self.chunks.contains_key(&chunk.submission),
@@ -65,7 +67,7 @@ impl Aggregator {
             sum => sum.get_or_insert_with(|| StripeSum::new(&self.layout, self.stripe, self.policy)),
         };
         if let Some(added_chunk) = self.chunks.remove(&chunk.submission) {
-            sum.subtract(&added_chunk.get_capped_tokens(&self.policy), deltas);
+            sum.subtract(&added_chunk.get_capped_tokens(&self.policy), deltas.clone());
         }
         if change == SumChange::Add {
             sum.add(&chunk.get_capped_tokens(&self.policy), deltas);

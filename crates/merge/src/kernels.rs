@@ -37,10 +37,18 @@ pub fn sum_squares(values: &[f32]) -> f64 {
     sums.into_iter().chain(remainder.iter().copied().map(square)).sum()
 }
 
-/// Calls `update` for each sum with its fixed-point delta. The sums are rarely in the cache, and the hardware's
+/// Returns the largest magnitude, and the sum of squares if no magnitude exceeds 2^15.
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+pub fn measure_levels(levels: &[i32]) -> (u32, u64) {
+    levels.iter().fold((0, 0), |(max, sum): (u32, u64), level| {
+        (max.max(level.unsigned_abs()), sum.wrapping_add(u64::from(level.wrapping_mul(*level) as u32)))
+    })
+}
+
+/// Calls `update` for each sum with its delta. The sums are rarely in the cache, and the hardware's
 /// prefetcher alone leaves the loop waiting for memory; see journal/running-sum.md.
 #[inline(always)]
-fn update_sums<T>(sums: &mut [T], deltas: &[f32], update: impl Fn(&mut T, i64)) {
+fn update_sums<T, D: Copy>(sums: &mut [T], deltas: &[D], update: impl Fn(&mut T, D)) {
     const BLOCK_LENGTH: usize = 64;
     const CACHE_LINE_BYTES: usize = 64;
     const PREFETCH_DISTANCE_BYTES: usize = 4096;
@@ -51,22 +59,32 @@ fn update_sums<T>(sums: &mut [T], deltas: &[f32], update: impl Fn(&mut T, i64)) 
             prefetch_index(&*sums, (PREFETCH_DISTANCE_BYTES + offset) / size_of::<T>());
         }
         for index in 0..BLOCK_LENGTH {
-            update(&mut sums[index], convert_to_fixed_point(deltas[index]));
+            update(&mut sums[index], deltas[index]);
         }
     }
     for (sum, delta) in last_sums.iter_mut().zip(last_deltas) {
-        update(sum, convert_to_fixed_point(*delta));
+        update(sum, *delta);
     }
 }
 
 /// The caller guarantees that no sum overflows.
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
 pub fn accumulate_narrow(sums: &mut [i64], deltas: &[f32], weight: i64) {
-    update_sums(sums, deltas, |sum, delta| *sum = sum.wrapping_add(delta.wrapping_mul(weight)));
+    update_sums(sums, deltas, |sum, delta| *sum = sum.wrapping_add(convert_to_fixed_point(delta).wrapping_mul(weight)));
 }
 
 pub fn accumulate_wide(sums: &mut [i128], deltas: &[f32], weight: i64) {
-    update_sums(sums, deltas, |sum, delta| *sum += i128::from(delta) * i128::from(weight));
+    update_sums(sums, deltas, |sum, delta| *sum += i128::from(convert_to_fixed_point(delta)) * i128::from(weight));
+}
+
+/// `factor` is the weight times the fixed-point step. The caller guarantees that no sum overflows.
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+pub fn accumulate_narrow_levels(sums: &mut [i64], levels: &[i32], factor: i64) {
+    update_sums(sums, levels, |sum, level| *sum = sum.wrapping_add(i64::from(level).wrapping_mul(factor)));
+}
+
+pub fn accumulate_wide_levels(sums: &mut [i128], levels: &[i32], factor: i128) {
+    update_sums(sums, levels, |sum, level| *sum += i128::from(level) * factor);
 }
 
 /// A fixed-point delta of a statistic has up to 76 bits. The sums wrap, so that subtraction is exact for any input.

@@ -16,6 +16,7 @@
 mod aggregator;
 mod audit_sum;
 mod chunk;
+mod deltas;
 mod kernels;
 mod policy;
 mod stripe_sum;
@@ -24,8 +25,7 @@ mod validation;
 pub use aggregator::Aggregator;
 pub use audit_sum::AuditSum;
 pub use chunk::{Chunk, ChunkSet, group_chunks};
+pub use deltas::Deltas;
 pub use policy::{BaseGroup, apply_token_cap, count_other_tokens, group_by_base, list_capped_tokens};
 pub use stripe_sum::{StripeSum, SumChange};
-pub use validation::{
-    ChunkMagnitude, DeltaLimits, check_deltas, combine_magnitudes, find_invalid_delta, validate_chunk,
-};
+pub use validation::{ChunkMagnitude, DeltaLimits, combine_magnitudes, validate_chunk};

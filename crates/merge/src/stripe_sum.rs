@@ -14,6 +14,7 @@ use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 
+use crate::deltas::{Deltas, Run};
 use crate::kernels::{self, FIXED_POINT_SCALE};
 use crate::policy::BaseGroup;
 
@@ -60,6 +61,23 @@ enum Sums {
 impl Sums {
     fn new(parameter_count: usize) -> Self {
         Self::Narrow { sums: vec![0; parameter_count], bound: 0 }
+    }
+
+    fn add_run(&mut self, range: Range<usize>, run: Run, weight: i64) {
+        match (self, run) {
+            (Self::Narrow { sums, .. }, Run::Values(deltas)) => {
+                kernels::accumulate_narrow(&mut sums[range], deltas, weight)
+            }
+            (Self::Wide(sums), Run::Values(deltas)) => kernels::accumulate_wide(&mut sums[range], deltas, weight),
+            // The factor wraps only if every level is 0.
+            (Self::Narrow { sums, .. }, Run::Levels(levels, block)) => {
+                kernels::accumulate_narrow_levels(&mut sums[range], levels, weight.wrapping_mul(block.multiplier))
+            }
+            (Self::Wide(sums), Run::Levels(levels, block)) => {
+                let factor = i128::from(weight) * i128::from(block.multiplier);
+                kernels::accumulate_wide_levels(&mut sums[range], levels, factor)
+            }
+        }
     }
 
     /// Widens the sums unless each can still change by `max_change` without overflow.
@@ -152,23 +170,23 @@ impl StripeSum {
     ///
     /// # Panics
     /// If `deltas` does not have the stripe's length, or the delta of a trained parameter is invalid.
-    pub fn add(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
-        self.accumulate_submission(tokens, deltas, SumChange::Add);
+    pub fn add<'a>(&mut self, tokens: &TokenCounts, deltas: impl Into<Deltas<'a>>) {
+        self.accumulate_submission(tokens, &deltas.into(), SumChange::Add);
     }
 
     /// Reverses an earlier [`Self::add`] with the same arguments, exactly.
     ///
     /// # Panics
     /// Like [`Self::add`], and if a total weight would become negative.
-    pub fn subtract(&mut self, tokens: &TokenCounts, deltas: &[f32]) {
-        self.accumulate_submission(tokens, deltas, SumChange::Subtract);
+    pub fn subtract<'a>(&mut self, tokens: &TokenCounts, deltas: impl Into<Deltas<'a>>) {
+        self.accumulate_submission(tokens, &deltas.into(), SumChange::Subtract);
     }
 
-    fn accumulate_submission(&mut self, tokens: &TokenCounts, deltas: &[f32], change: SumChange) {
-        assert_eq!(deltas.len(), self.parameter_count, "deltas must have the stripe's parameter count");
+    fn accumulate_submission(&mut self, tokens: &TokenCounts, deltas: &Deltas, change: SumChange) {
+        assert_eq!(deltas.words.len(), self.parameter_count, "deltas must have the stripe's parameter count");
         let trained_segments = self.segments.iter().filter(|segment| segment.statistic.is_none());
-        let magnitudes = trained_segments.map(|segment| kernels::get_max_magnitude(&deltas[segment.range.clone()]));
-        let max_delta = magnitudes.max_by(f32::total_cmp).unwrap_or(0.0);
+        let runs = trained_segments.flat_map(|segment| deltas.iterate_runs(segment.range.clone()));
+        let max_delta = runs.map(|(_, run)| run.get_max_magnitude()).max_by(f32::total_cmp).unwrap_or(0.0);
         assert!(max_delta < MAX_ABS_DELTA, "delta {max_delta} must be below {MAX_ABS_DELTA} in magnitude");
         let total_count = tokens.get_total();
         let get_weight = |weighting: Weighting| weighting.get_weight(tokens, total_count, &self.policy);
@@ -182,11 +200,10 @@ impl StripeSum {
             };
             *total_weight =
                 total_weight.checked_add_signed(weight.into()).expect("subtract must reverse an earlier add");
-            let deltas = &deltas[range.clone()];
-            match &mut self.sums {
-                _ if statistic.is_some() => kernels::accumulate_statistics(statistic_sums, deltas, weight),
-                Sums::Narrow { sums, .. } => kernels::accumulate_narrow(&mut sums[range.clone()], deltas, weight),
-                Sums::Wide(sums) => kernels::accumulate_wide(&mut sums[range.clone()], deltas, weight),
+            if statistic.is_some() {
+                kernels::accumulate_statistics(statistic_sums, &deltas.words[range.clone()], weight);
+            } else {
+                deltas.iterate_runs(range.clone()).for_each(|(range, run)| self.sums.add_run(range, run, weight));
             }
         }
     }

@@ -6,7 +6,7 @@ use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
 use moefed_protocol::{ApiError, FeatureLevel, Magnitude, ModelLayout, StripeIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::kernels;
+use crate::deltas::Deltas;
 
 /// Exclusive upper bounds on the magnitude of a delta. The defaults are the largest that the sums accept.
 #[derive(Clone, Copy, Debug)]
@@ -64,41 +64,33 @@ pub fn combine_magnitudes(layout: &ModelLayout, chunks: &BTreeMap<StripeIndex, C
 }
 
 /// Returns the magnitude of the decoded chunk `deltas`, or an error that names its first invalid delta.
-pub fn validate_chunk(
+pub fn validate_chunk<'a>(
     layout: &ModelLayout,
     stripe: StripeIndex,
-    deltas: &[f32],
+    deltas: impl Into<Deltas<'a>>,
     limits: DeltaLimits,
 ) -> Result<ChunkMagnitude, ApiError> {
-    let mut magnitude = ChunkMagnitude::default();
+    let (deltas, mut magnitude) = (deltas.into(), ChunkMagnitude::default());
     for (range, is_statistic) in layout.get_stripe(stripe).iterate_ranges() {
-        let (deltas, limit) = (&deltas[range.clone()], if is_statistic { limits.statistic } else { limits.parameter });
-        let largest_delta = check_deltas(deltas, limit).map_err(|index| {
-            let (tensor, offset) = layout.locate_parameter(stripe, range.start + index);
-            ApiError::invalid_input(format!(
-                "element {offset} of tensor {} is {}, expected a finite delta with a magnitude below {limit}",
-                tensor.name, deltas[index]
-            ))
-        })?;
-        if !is_statistic {
-            let (sum_of_squares, delta_count) = (kernels::sum_squares(deltas), deltas.len() as u64);
-            magnitude.add_part(ChunkMagnitude { largest_delta, sum_of_squares, delta_count });
+        let limit = if is_statistic { limits.statistic } else { limits.parameter };
+        let is_invalid = |delta: f32| delta.is_nan() || delta.abs() >= limit;
+        for (range, run) in deltas.iterate_runs(range) {
+            let largest_delta = run.get_max_magnitude();
+            if is_invalid(largest_delta)
+                && let Some(index) = (0..range.len()).find(|index| is_invalid(run.get_delta(*index)))
+            {
+                let (tensor, offset) = layout.locate_parameter(stripe, range.start + index);
+                return Err(ApiError::invalid_input(format!(
+                    "element {offset} of tensor {} is {}, expected a finite delta with a magnitude below {limit}",
+                    tensor.name,
+                    run.get_delta(index)
+                )));
+            }
+            if !is_statistic {
+                let (sum_of_squares, delta_count) = (run.sum_squares(), range.len() as u64);
+                magnitude.add_part(ChunkMagnitude { largest_delta, sum_of_squares, delta_count });
+            }
         }
     }
     Ok(magnitude)
-}
-
-/// Returns the index of the first delta that is not finite or whose magnitude is not below `limit`.
-pub fn find_invalid_delta(deltas: &[f32], limit: f32) -> Option<usize> {
-    check_deltas(deltas, limit).err()
-}
-
-/// Returns the largest magnitude in `deltas`, or the index that [`find_invalid_delta`] returns.
-pub fn check_deltas(deltas: &[f32], limit: f32) -> Result<f32, usize> {
-    let is_valid = |delta: f32| delta.abs() < limit;
-    let magnitude = kernels::get_max_magnitude(deltas);
-    if is_valid(magnitude) {
-        return Ok(magnitude);
-    }
-    deltas.iter().position(|delta| !is_valid(*delta)).map_or(Ok(magnitude), Err)
 }

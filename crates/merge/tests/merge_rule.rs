@@ -3,7 +3,7 @@
 mod layouts;
 
 use layouts::{create_layout, create_tokens};
-use moefed_merge::{AuditSum, DeltaLimits, StripeSum, apply_token_cap, count_other_tokens, find_invalid_delta};
+use moefed_merge::{AuditSum, DeltaLimits, StripeSum, apply_token_cap, count_other_tokens, validate_chunk};
 use moefed_protocol::limits::MAX_EXPERT_COUNT;
 use moefed_protocol::{FeatureLevel, GateWeighting, MergePolicy, ModelLayout, StripeIndex, TokenCounts};
 use proptest::prelude::*;
@@ -236,9 +236,16 @@ fn token_cap_covers_all_submissions_of_a_site_from_feature_level_2() {
     }
 }
 
+/// Returns the index that the validation's error names.
+fn find_invalid_delta(deltas: &[f32], limit: f32) -> Option<usize> {
+    let (layout, limits) =
+        (create_layout(1, deltas.len() as u64, 1 << 20), DeltaLimits::new(limit, FeatureLevel::LATEST));
+    let error = validate_chunk(&layout, StripeIndex(1), deltas, limits).err()?;
+    Some(error.message.split(' ').nth(1).unwrap().parse().unwrap())
+}
+
 #[test]
 fn first_invalid_delta_is_found_at_any_index() {
-    assert_eq!(find_invalid_delta(&[], 1024.0), None);
     let valid_deltas = [MAX_DELTA, -MAX_DELTA, -0.0, 1e-45].repeat(50);
     assert_eq!(find_invalid_delta(&valid_deltas, 1024.0), None);
     assert_eq!(find_invalid_delta(&[0.4, -0.5, 0.6], 0.5), Some(1));

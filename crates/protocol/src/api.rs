@@ -7,7 +7,7 @@
 //! | `GET /v1/model` | [`crate::ModelLayout`] |
 //! | `GET /v1/round?min_version=V&wait_ms=T` | [`RoundInfo`], as soon as version `V` is published or after `T` |
 //! | `GET /v1/versions/{latest or V}?experts=3,17&min_version=V&wait_ms=T` | [`VersionManifest`] |
-//! | `GET /v1/weights/{stripe}/{hash}?held=HASH&format=bf16` | the encoded stripe |
+//! | `GET /v1/weights/{stripe}/{hash}?format=quantized&precision=P&held=HASH&held_precision=P` | the encoded stripe |
 //! | `POST /v1/submissions` with a [`crate::Manifest`] | [`SubmissionState`] |
 //! | `PUT /v1/submissions/{id}/chunks/{stripe}` with the chunk | 204, once it is durable on a majority |
 //! | `PUT /v1/early-chunks/{nonce}/{stripe}` with a chunk, before the begin | 202, which confirms nothing |
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ExpertIndex, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
+use crate::{ExpertIndex, FeatureLevel, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 
 /// Request header: the node applies the ledger up to this index before it handles the request.
 /// Response header: the index that the node had applied. A client sends the highest that it has seen.
@@ -85,6 +85,12 @@ pub struct RoundInfo {
     pub restores: BTreeMap<Version, Version>,
 }
 
+impl RoundInfo {
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        FeatureLevel::negotiate_level(self.feature_level.unwrap_or_default())
+    }
+}
+
 /// The hashes of a version's stripes. Without `experts` it lists every expert; with `experts=` none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VersionManifest {
@@ -95,7 +101,7 @@ pub struct VersionManifest {
     pub round: RoundInfo,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WeightsFormat {
     #[default]
@@ -103,7 +109,27 @@ pub enum WeightsFormat {
     /// The master weights rounded to bf16, except for statistics. The response is the BLAKE3 hash of those f32 values,
     /// then their encoding against the rounded held stripe. Frozen stripes are not available in this format.
     Bf16,
+    /// A copy with each matrix rounded to a step near the size of its last update, from feature level 2 on. The response
+    /// is like that of `bf16`, with the copy's precision as 8 little-endian bytes after the hash.
+    Quantized,
 }
+
+impl std::str::FromStr for WeightsFormat {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
+/// With a stripe's weights, it determines their quantized copy. Each hexadecimal digit belongs to a tensor, and says how
+/// many powers of two its step lies below its mean magnitude.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(transparent)]
+pub struct Precision(pub u64);
+
+/// The stripes of which a site holds a rounded copy, each with what determines that copy.
+pub type Roundings = BTreeMap<StripeIndex, (WeightsFormat, Option<Precision>)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{FeatureLevel, Hash, Magnitude, MergePolicy, SubmissionId, TokenCounts, Version};
+use crate::{Encoding, FeatureLevel, Hash, Magnitude, MergePolicy, SubmissionId, TokenCounts, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Contribution {
@@ -16,6 +16,9 @@ pub struct Contribution {
     /// Absent if the submission was committed at feature level 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub magnitude: Option<Magnitude>,
+    /// As in the receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<Encoding>,
 }
 
 /// Times are Unix milliseconds on the clock of the node that proposed the entry.

@@ -17,6 +17,8 @@ pub enum Encoding {
     Raw,
     Bf16,
     Int8,
+    /// From feature level 2 on.
+    Quantized,
 }
 
 impl std::str::FromStr for Encoding {
@@ -74,10 +76,13 @@ pub struct Manifest {
     /// One chunk for each stripe of the gate and of the experts in `tokens`, in stripe order.
     pub chunks: Vec<ChunkInfo>,
     pub nonce: u64,
+    /// For the receipt and the round's record. It is not part of the id, and each chunk names its own method.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<Encoding>,
 }
 
 impl Manifest {
-    /// Hashes the fields in declaration order, with little-endian integers and a u64 length before each sequence.
+    /// Hashes the fields up to `nonce` in order, with little-endian integers and a u64 length before each sequence.
     /// Other clients implement this from docs/api.md.
     pub fn compute_id(&self) -> SubmissionId {
         let mut hasher = blake3::Hasher::new_derive_key("moefed manifest 1");
@@ -194,6 +199,9 @@ pub struct Receipt {
     /// For an outlier, the figures that were compared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outlier: Option<Box<Outlier>>,
+    /// That of the manifest, if the submission is acknowledged and began at feature level 2 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<Encoding>,
 }
 
 impl Receipt {

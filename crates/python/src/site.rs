@@ -167,11 +167,23 @@ impl Site {
         self.start_call(query).map(Task)
     }
 
-    fn sync(&self, py: Python<'_>, min_version: u64, experts: Option<Vec<u32>>) -> PyResult<String> {
-        let experts = experts.map(collect_experts);
+    fn sync(
+        &self,
+        py: Python<'_>,
+        min_version: u64,
+        experts: Option<Vec<u32>>,
+        weights_format: &str,
+    ) -> PyResult<String> {
+        let (experts, format) = (experts.map(collect_experts), parse_variant("weights_format", weights_format)?);
         let call =
-            self.start_call(|site| async move { site.wait_and_sync(Version(min_version), experts.as_ref()).await });
+            self.start_call(
+                |site| async move { site.sync_in_format(Version(min_version), experts.as_ref(), format).await },
+            );
         call?.wait(py).map(encode_json)
+    }
+
+    fn get_synced_format(&self) -> PyResult<String> {
+        Ok(encode_json(self.get_client()?.get_synced_format()))
     }
 
     fn fetch_experts(&self, py: Python<'_>, version: u64, experts: Vec<u32>) -> PyResult<String> {

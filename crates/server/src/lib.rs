@@ -37,5 +37,5 @@ mod status;
 pub use api::build_openapi;
 pub use error::NodeError;
 pub use runtime::run_node;
-pub use shard::{LedgerView, Shard};
+pub use shard::{DownloadRequest, LedgerView, Shard};
 pub use startup::{Node, NodeTuning};

@@ -158,6 +158,7 @@ fn warn_if_disk_is_small(directory: &Path, workload: &Workload, options: &LocalO
         Encoding::Raw => 1.0,
         Encoding::Lossless => 0.67,
         Encoding::Bf16 | Encoding::Int8 => 0.33,
+        Encoding::Quantized => 0.12,
     };
     let stored_round_count = (options.settings.retained_rounds + 1).min(workload.rounds.len() as u64);
     let copy_count = REPLICA_COUNT.min(options.node_count) as u64;

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from datetime import timedelta
 
-from moefed._arguments import InputArgument
+from moefed._arguments import InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
 from moefed.errors import InvalidInputError
@@ -101,8 +101,10 @@ class ClusterSession:
                 return False
         return True
 
-    def load_latest(self, min_version: int) -> int:
-        snapshot = self.client.sync(min_version=min_version)
+    def load_latest(self, min_version: int, weights_format: WeightsFormat | None) -> int:
+        if weights_format is None and self.client.weights_format == "quantized":
+            weights_format = "f32"
+        snapshot = self.client.sync(min_version=min_version, weights_format=weights_format)
         self._load_snapshot(snapshot, self._all_experts)
         return snapshot.version
 

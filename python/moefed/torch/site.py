@@ -9,7 +9,7 @@ from typing import Any, Literal, Self, cast
 import torch
 
 import moefed
-from moefed._arguments import WeightsFormat, check_positive
+from moefed._arguments import Encoding, WeightsFormat, check_positive
 from moefed.errors import InvalidInputError
 from moefed.layout import Layout
 from moefed.receipts import Receipt
@@ -127,13 +127,22 @@ class Site:
                 yield start_round()
         ranks.run_call("iterate_rounds", lambda: self._session.finish_upload())
 
-    def load_latest(self, min_version: int = 0) -> int:
+    def set_encodings(self, *, encoding: Encoding, weights_format: WeightsFormat) -> None:
+        """Select the encoding of the next submissions, and the format of the next rounds' downloads."""
+
+        def update_session() -> None:
+            self._session.planner.set_encoding(encoding)
+            self._session.client.weights_format = weights_format
+
+        self._ranks.run_call("set_encodings", update_session)
+
+    def load_latest(self, min_version: int = 0, *, weights_format: WeightsFormat | None = None) -> int:
         """Load every tensor of the latest version, once `min_version` is published, and return that version.
 
         Call it before evaluating or saving the model: in a round, experts outside the working set hold older versions.
-        It discards training that was not submitted.
+        It discards training that was not submitted. It loads a quantized copy only if `weights_format` says so.
         """
-        return self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version))
+        return self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version, weights_format))
 
     def record_routing(self, experts: torch.Tensor, *, is_training: bool, mask: torch.Tensor | None = None) -> None:
         """With routing="manual", count the tokens of the experts that are about to run, if `is_training`.

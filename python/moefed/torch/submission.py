@@ -109,7 +109,8 @@ class SubmissionBuilder:
             start = max(0, array.size - SAMPLED_WORD_COUNT) // 2
             delta = self._compute_deltas({name: array})[name]
             deltas, weights = (values.reshape(-1)[start:][:SAMPLED_WORD_COUNT] for values in (delta, array))
-            sample_bytes = self._site._measure_encoded_bytes(deltas, weights, encoding)
+            is_exact = encoding == "quantized" and name in self._router_deltas
+            sample_bytes = self._site._measure_encoded_bytes(deltas, weights, "lossless" if is_exact else encoding)
             encoded_bytes += sample_bytes * max(1, array.size / SAMPLED_WORD_COUNT)
         # Each sample has a header, of which a stripe of many small tensors has one.
         return min(1.0, encoded_bytes / sum(array.nbytes for array in base.values()))

@@ -1,7 +1,7 @@
 """Chooses the experts to upload, and estimates how long their upload takes. See journal/link-budget.md."""
 
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import get_args
 
 from moefed._arguments import Encoding, check_integer, check_positive
@@ -13,6 +13,7 @@ INITIAL_PREPARATION_BYTES_PER_SECOND = 100e6
 """The rate of computing and encoding deltas until it is measured: a deliberately slow single core."""
 TYPICAL_ENCODED_FRACTION = 0.68
 """The lossless size of fine-tuning deltas as a fraction of their float32 size, until it is measured."""
+ENCODED_FRACTIONS = {"raw": 1.0, "quantized": 0.12}
 ASSUMED_UPLINK_MBPS = 20.0
 MIN_LINK_TEST_MODEL_BYTES = 1 << 20
 """A smaller model would take less time to upload than the test of the uplink."""
@@ -81,12 +82,17 @@ class UploadPlanner:
     def __init__(self, site: Site, policy: UploadPolicy, max_uplink_mbps: float | None) -> None:
         self.policy = policy
         self.excluded_experts = {site.layout.check_expert(expert) for expert in policy.excluded_experts}
-        self.encoded_fraction = 1.0 if policy.encoding == "raw" else TYPICAL_ENCODED_FRACTION
+        self.encoded_fraction = ENCODED_FRACTIONS.get(policy.encoding, TYPICAL_ENCODED_FRACTION)
         self.selection_seconds = 0.0
         """How long the last submission took to choose its experts, which does not depend on how many it sent."""
         self._site = site
         self._max_uplink_mbps = max_uplink_mbps
         self._preparation_seconds_per_byte = 1 / INITIAL_PREPARATION_BYTES_PER_SECOND
+
+    def set_encoding(self, encoding: Encoding) -> None:
+        if encoding != self.policy.encoding:
+            self.policy = replace(self.policy, encoding=encoding)
+            self.encoded_fraction = ENCODED_FRACTIONS.get(encoding, TYPICAL_ENCODED_FRACTION)
 
     def measure_unknown_uplink(self) -> None:
         is_small = self.count_bytes(range(len(self._site.layout.experts))) < MIN_LINK_TEST_MODEL_BYTES

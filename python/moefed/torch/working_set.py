@@ -17,6 +17,8 @@ TRANSFER_SHARE = 0.4
 BATCH_SHARES = (0.3, 1.0)
 """The share of the remaining budget for each batch of downloads. The first measures the rate for the second."""
 ASSUMED_DOWNLINK_MBPS = 100.0
+QUANTIZED_DOWNLOAD_FRACTION = 0.08
+"""The size of the change of a quantized copy, as a fraction of its float32 size."""
 
 
 class RoutingHistory:
@@ -57,7 +59,8 @@ def download_working_set(
     downlink_mbps = site.get_downlink_mbps() or ASSUMED_DOWNLINK_MBPS
     round_share = max(MIN_DOWNLOAD_SHARE, TRANSFER_SHARE * uplink_mbps / (uplink_mbps + downlink_mbps))
     due_at = time.monotonic() + max(MIN_BUDGET_SECONDS, round_share * round_seconds)
-    seconds_per_word = 4 * TYPICAL_ENCODED_FRACTION / (downlink_mbps * BYTES_PER_MEGABIT)
+    fraction = QUANTIZED_DOWNLOAD_FRACTION if snapshot.weights_format == "quantized" else TYPICAL_ENCODED_FRACTION
+    seconds_per_word = 4 * fraction / (downlink_mbps * BYTES_PER_MEGABIT)
     queue = sorted(snapshot.list_outdated_experts(), key=lambda expert: -priorities[expert])
     for batch_share in BATCH_SHARES:
         batch: list[int] = []

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use moefed_platform::load_config;
+use moefed_protocol::Settings;
 use moefed_protocol::config::AdminConfig;
-use moefed_protocol::{Encoding, Settings};
 use moefed_simulator::demo::{DEMO_ROUND_COUNT, create_workload, format_summary};
 use moefed_simulator::local::{LocalOptions, LocalSimulation};
 
@@ -55,7 +55,7 @@ impl DemoCommand {
             workload.round_seconds
         );
         let options = LocalOptions {
-            sites: create_site_options(Encoding::Lossless, context)?,
+            sites: create_site_options(Default::default(), context)?,
             node_count: NODE_COUNT,
             data_directory: None,
             site_data_directory: None,

@@ -53,10 +53,13 @@ fn assert_nothing_remains(temporary_directory: &Path) {
 
 #[test]
 fn every_encoding_is_verified_and_the_report_counts_its_bytes() {
-    let mut previous_bits = f64::INFINITY;
-    for encoding in ["raw", "lossless", "bf16", "int8"] {
+    let (mut previous_bits, mut downloaded_bytes) = (f64::INFINITY, Vec::new());
+    for (encoding, weights_format) in
+        [("raw", "f32"), ("lossless", "f32"), ("bf16", "bf16"), ("int8", "f32"), ("quantized", "quantized")]
+    {
         let arguments = format!("simulate --workload meridale {SMALL_SHAPE} --rounds 2 --nodes 3 --close-early");
-        let report = Moefed::new(&arguments).with_option("--encoding", encoding).expect_json(0);
+        let command = Moefed::new(&arguments).with_option("--encoding", encoding);
+        let report = command.with_option("--weights-format", weights_format).expect_json(0);
         assert_eq!(report["violations"], json!([]));
         assert_eq!(list_round_values(&report, "accepted"), [6, 6]);
         assert_eq!((&report["on_time_fraction"], &report["on_time_eligible_count"]), (&json!(1.0), &json!(12)));
@@ -66,7 +69,9 @@ fn every_encoding_is_verified_and_the_report_counts_its_bytes() {
         assert!(encoding != "raw" || bits > 32.0, "raw deltas took {bits} bits a parameter");
         assert!(bits < previous_bits, "{encoding} took {bits} bits a parameter, after {previous_bits}");
         previous_bits = bits;
+        downloaded_bytes.push(report["downloaded_bytes"].as_u64().unwrap());
     }
+    assert!(downloaded_bytes[4] < downloaded_bytes[1] / 3, "{downloaded_bytes:?}");
 }
 
 #[test]

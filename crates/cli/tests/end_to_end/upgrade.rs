@@ -67,6 +67,19 @@ fn run_round(cluster: &mut TestCluster) {
     cluster.sync_site(&format!("site-00{}", first_expert % SITE_COUNT));
 }
 
+/// The round's verification fails if the deltas were rounded.
+fn check_quantization_falls_back_to_lossless(cluster: &mut TestCluster) {
+    if !cluster.run_admin_command("status")["feature_level"].is_null() {
+        return;
+    }
+    let sync = cluster.build_site_command("site-003", "site sync --weights-format quantized");
+    sync.with_option("--output", cluster.get_path("copy.safetensors")).expect_json(0);
+    let submission = cluster.prepare_submission("site-003", &[(0, 5)]);
+    let receipt = cluster.build_submit_command(&submission).with_option("--encoding", "quantized").expect_json(0);
+    assert_eq!(cluster.submit(&submission, "accepted"), receipt);
+    cluster.close_round();
+}
+
 /// Owns the node processes, while another thread runs rounds.
 struct Operator<'a> {
     directory: PathBuf,
@@ -214,6 +227,7 @@ fn every_round_is_exact_and_old_clients_work_while_each_node_in_turn_restarts_wi
     let mut cluster = start_previous_cluster(&old_binary);
     cluster.client_binaries =
         ["admin", "site-000", "site-001", "site-002"].map(|name| (name, old_binary.clone())).into();
+    check_quantization_falls_back_to_lossless(&mut cluster);
     cluster.nodes.stop().unwrap();
     let (runtime, verified_version) = (tokio::runtime::Runtime::new().unwrap(), &AtomicU64::new(0));
     let admin = runtime.block_on(async { cluster.nodes.connect_admin() }).unwrap();

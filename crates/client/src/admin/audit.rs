@@ -9,7 +9,6 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use moefed_merge::{AuditSum, BaseGroup, DeltaLimits, group_by_base, list_capped_tokens, validate_chunk};
 use moefed_platform::process::run_compute;
-use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
 use moefed_protocol::{ExpertIndex, Hash, Manifest, ModelLayout, StripeIndex, SubmissionId, TokenCounts, Version};
 use serde::Serialize;
@@ -187,7 +186,7 @@ impl RoundReader {
     }
 
     pub async fn download_weights(&self, version: Version, stripe: StripeIndex) -> Result<Arc<Vec<f32>>> {
-        let key = StripeKey { stripe, hash: self.get_hash(version, stripe), format: WeightsFormat::F32 };
+        let key = StripeKey::for_exact_weights(stripe, self.get_hash(version, stripe));
         Ok(Arc::new(key.download_weights(&self.connection, &self.layout, version).await?.0))
     }
 

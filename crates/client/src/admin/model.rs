@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use moefed_platform::process::run_compute;
 use moefed_protocol::admin::{AccountSpec, Genesis};
-use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Group, Hash, ModelLayout, NodeSpec, Settings, StripeIndex, Version};
 
 use super::Admin;
@@ -112,12 +111,9 @@ impl Admin {
                 Ok(byte_count)
             }
         };
-        let keys = layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| StripeKey {
-            stripe,
-            hash,
-            format: WeightsFormat::F32,
-        });
-        let items = keys.map(|key| (key, key.estimate_encoded_bytes(layout))).collect();
+        let keys =
+            layout.iterate_stripes().zip(hashes).map(|(stripe, hash)| StripeKey::for_exact_weights(stripe, hash));
+        let items = keys.map(|key| (key, key.estimate_encoded_bytes(layout, false))).collect();
         let download = self.reader.run_transfers(Direction::Download, items, transfer);
         hold_version_during(&self.reader, version, download).await.map(drop)
     }

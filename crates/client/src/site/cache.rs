@@ -2,13 +2,14 @@
 //!
 //! A stripe is a file of raw f32 values, named by its hash and verified on every read, so nothing here needs an fsync.
 //! The synced version is a list of hashes from a single manifest: replacing the list switches versions atomically.
+//! It also names the copy of each stripe, so a damaged file is replaced by the same values that the site has trained from.
 //! Each stripe keeps the file that the synced version names and its latest download, which later ones are diffed against.
 //! It also keeps the file of a pinned base, against which an unfinished spool can be encoded again.
 
 use std::collections::BTreeMap;
 
 use moefed_platform::OpenMode;
-use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::api::{Precision, Roundings, WeightsFormat};
 use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,12 +27,24 @@ const PINNED_BASE_FILE: &str = "pinned-base";
 struct SyncedVersion {
     version: Version,
     hashes: StripeHashes,
+    /// The format that the sync requested.
+    #[serde(default)]
+    format: WeightsFormat,
+    #[serde(default)]
+    roundings: Roundings,
+}
+
+impl SyncedVersion {
+    fn get_key(&self, stripe: StripeIndex) -> Option<StripeKey> {
+        let (format, precision) = self.roundings.get(&stripe).copied().unwrap_or_default();
+        Some(StripeKey { stripe, hash: *self.hashes.get(&stripe)?, format, precision })
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Entry {
     key: StripeKey,
-    /// The hash of the file's contents. It differs from the key's hash if they are rounded to bf16.
+    /// The hash of the file's contents. It differs from the key's hash if they are rounded.
     checksum: Hash,
     /// This process has written or read the file.
     is_verified: bool,
@@ -39,21 +52,25 @@ struct Entry {
 
 impl Entry {
     fn get_file_name(&self) -> String {
-        let StripeKey { stripe, hash, format } = self.key;
-        match format {
-            WeightsFormat::F32 => format!("{CACHE_DIRECTORY}/{stripe}-{hash}"),
-            WeightsFormat::Bf16 => format!("{CACHE_DIRECTORY}/{stripe}-{hash}-{}", self.checksum),
+        let StripeKey { stripe, hash, format, precision } = self.key;
+        match (format, precision) {
+            (WeightsFormat::F32, _) => format!("{CACHE_DIRECTORY}/{stripe}-{hash}"),
+            (_, None) => format!("{CACHE_DIRECTORY}/{stripe}-{hash}-{}", self.checksum),
+            (_, Some(precision)) => format!("{CACHE_DIRECTORY}/{stripe}-{hash}-{}-{}", self.checksum, precision.0),
         }
     }
 
     fn parse_file_name(name: &str) -> Option<Self> {
-        let mut fields = name.splitn(3, '-');
+        let mut fields = name.splitn(4, '-');
         let (stripe, hash) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-        let (format, checksum) = match fields.next() {
-            Some(checksum) => (WeightsFormat::Bf16, checksum.parse().ok()?),
-            None => (WeightsFormat::F32, hash),
+        let (format, checksum, precision) = match (fields.next(), fields.next()) {
+            (None, _) => (WeightsFormat::F32, hash, None),
+            (Some(checksum), None) => (WeightsFormat::Bf16, checksum.parse().ok()?, None),
+            (Some(checksum), Some(precision)) => {
+                (WeightsFormat::Quantized, checksum.parse().ok()?, Some(Precision(precision.parse().ok()?)))
+            }
         };
-        Some(Self { key: StripeKey { stripe, hash, format }, checksum, is_verified: false })
+        Some(Self { key: StripeKey { stripe, hash, format, precision }, checksum, is_verified: false })
     }
 }
 
@@ -70,8 +87,18 @@ impl Index {
         self.entries.get_mut(&key.stripe)?.iter_mut().find(|entry| entry.key == key)
     }
 
-    fn get_synced_hash(&self, stripe: StripeIndex) -> Option<Hash> {
-        self.synced.as_ref()?.hashes.get(&stripe).copied()
+    fn get_synced_key(&self, stripe: StripeIndex) -> Option<StripeKey> {
+        self.synced.as_ref()?.get_key(stripe)
+    }
+
+    fn resolve_key(&self, key: StripeKey) -> StripeKey {
+        if key.format != WeightsFormat::Quantized || key.precision.is_some() {
+            return key;
+        }
+        let cached_keys = self.entries.get(&key.stripe).into_iter().flatten().rev().map(|entry| entry.key);
+        let mut candidates = self.get_synced_key(key.stripe).into_iter().chain(cached_keys);
+        let is_usable = |other: &StripeKey| other.format == WeightsFormat::F32 || other.precision.is_some();
+        candidates.find(|other| other.hash == key.hash && is_usable(other)).unwrap_or(key)
     }
 
     /// Removes and returns the entries of `stripe` that neither the synced version nor the pinned base names.
@@ -96,7 +123,7 @@ impl WeightsCache {
         let mut index = Index { synced, pinned_base, entries: BTreeMap::new() };
         let names = directory.list_directory(CACHE_DIRECTORY)?;
         let mut entries: Vec<_> = names.iter().filter_map(|name| Entry::parse_file_name(name)).collect();
-        entries.sort_by_key(|entry| index.get_synced_hash(entry.key.stripe) == Some(entry.key.hash));
+        entries.sort_by_key(|entry| index.get_synced_key(entry.key.stripe) == Some(entry.key));
         for entry in entries {
             index.entries.entry(entry.key.stripe).or_default().push(entry);
         }
@@ -107,17 +134,29 @@ impl WeightsCache {
         self.index.lock().synced.as_ref().map(|synced| synced.version)
     }
 
-    /// Returns the hash of `stripe`, if `version` is the synced version and includes the stripe.
-    pub fn get_synced_hash(&self, version: Version, stripe: StripeIndex) -> Option<Hash> {
-        let index = self.index.lock();
-        index.get_synced_hash(stripe).filter(|_| index.synced.as_ref().is_some_and(|synced| synced.version == version))
+    pub fn get_synced_format(&self) -> Option<WeightsFormat> {
+        self.index.lock().synced.as_ref().map(|synced| synced.format)
     }
 
-    /// Returns the hash of `stripe`, if `version` is the synced version or the pinned base and includes the stripe.
-    pub fn get_base_hash(&self, version: Version, stripe: StripeIndex) -> Option<Hash> {
+    pub fn list_synced_roundings(&self) -> Roundings {
+        self.index.lock().synced.as_ref().map(|synced| synced.roundings.clone()).unwrap_or_default()
+    }
+
+    /// Returns the key of `stripe`, if `version` is the synced version and includes the stripe.
+    pub fn get_synced_key(&self, version: Version, stripe: StripeIndex) -> Option<StripeKey> {
         let index = self.index.lock();
-        let mut bases = [&index.synced, &index.pinned_base].into_iter().flatten();
-        bases.find(|base| base.version == version)?.hashes.get(&stripe).copied()
+        Some(index.resolve_key(index.synced.as_ref().filter(|synced| synced.version == version)?.get_key(stripe)?))
+    }
+
+    /// Returns the key of `stripe`, if `version` is the synced version or the pinned base and includes the stripe.
+    pub fn get_base_key(&self, version: Version, stripe: StripeIndex) -> Option<StripeKey> {
+        let index = self.index.lock();
+        [&index.synced, &index.pinned_base].into_iter().flatten().find(|base| base.version == version)?.get_key(stripe)
+    }
+
+    /// If `key` stands for any quantized copy, returns the synced or cached one. The exact weights serve as a copy too.
+    pub fn resolve_key(&self, key: StripeKey) -> StripeKey {
+        self.index.lock().resolve_key(key)
     }
 
     /// If `version` is the synced version, keeps its stripes through later syncs and a crash, until [`Self::unpin_base`].
@@ -142,15 +181,15 @@ impl WeightsCache {
         self.index.lock().find_entry(key).map(|entry| entry.is_verified)
     }
 
-    pub fn find_newest(&self, stripe: StripeIndex, format: WeightsFormat) -> Option<StripeKey> {
-        self.index.lock().entries.get(&stripe)?.iter().map(|entry| entry.key).rfind(|key| key.format == format)
+    pub fn find_newest(&self, stripe: StripeIndex) -> Option<StripeKey> {
+        Some(self.index.lock().entries.get(&stripe)?.last()?.key)
     }
 
-    /// Returns the most recent other weights of the same stripe and format.
+    /// Returns the most recent other copy of the stripe that a node can encode `key` against.
     pub fn find_held(&self, key: StripeKey) -> Option<StripeKey> {
         let index = self.index.lock();
         let mut keys = index.entries.get(&key.stripe)?.iter().map(|entry| entry.key);
-        keys.rfind(|held| held.format == key.format && held.hash != key.hash)
+        keys.rfind(|held| (held.format == WeightsFormat::Bf16) == (key.format == WeightsFormat::Bf16) && *held != key)
     }
 
     /// Returns `None` if the file is missing or damaged, and then forgets it.
@@ -187,22 +226,26 @@ impl WeightsCache {
         Ok(())
     }
 
-    /// Makes `hashes` the synced version, or adds them to it if it is `version` already. Returns the names of the
-    /// files that this makes obsolete, for the caller to remove off its critical path.
-    pub fn switch_version(&self, version: Version, mut hashes: StripeHashes) -> Result<Vec<String>> {
+    /// Makes `keys` the synced version, or adds them to it if it has `version` and `format` already. Returns the names of
+    /// the files that this makes obsolete, for the caller to remove off its critical path.
+    pub fn switch_version(&self, version: Version, format: WeightsFormat, keys: &[StripeKey]) -> Result<Vec<String>> {
         let mut index = self.index.lock();
-        let stripes: Vec<_> = hashes.keys().copied().collect();
         let is_same_version = index.synced.as_ref().is_some_and(|synced| synced.version == version);
-        match &index.synced {
+        let mut synced = match &index.synced {
             Some(synced) if synced.version > version => return Ok(Vec::new()),
-            Some(synced) if is_same_version => hashes.extend(&synced.hashes),
-            _ => {}
+            Some(synced) if is_same_version && synced.format == format => synced.clone(),
+            _ => SyncedVersion { version, format, hashes: StripeHashes::new(), roundings: BTreeMap::new() },
+        };
+        for key in keys.iter().map(|key| index.resolve_key(*key)) {
+            synced.hashes.insert(key.stripe, key.hash);
+            if key.format != WeightsFormat::F32 {
+                synced.roundings.insert(key.stripe, (key.format, key.precision));
+            }
         }
-        let synced = SyncedVersion { version, hashes };
         self.directory.write_record(SYNCED_VERSION_FILE, &synced, Durability::Recomputable)?;
         index.synced = Some(synced);
         // When stripes are added to a version, the other entry may be a prefetch of a later one.
-        let switched_stripes = stripes.into_iter().filter(|_| !is_same_version);
+        let switched_stripes = keys.iter().map(|key| key.stripe).filter(|_| !is_same_version);
         let obsolete = switched_stripes.flat_map(|stripe| index.take_obsolete_entries(stripe));
         Ok(obsolete.map(|entry| entry.get_file_name()).collect())
     }

@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
-use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex};
+use moefed_protocol::{ChunkInfo, Encoding, GateWeighting, Hash, ModelLayout, Settings, StripeIndex};
 
 use super::SubmissionInput;
 use super::cache::WeightsCache;
 use super::largest_delta::LargestDelta;
-use crate::weights::{StripeKey, compute_weights_hash};
+use crate::weights::compute_weights_hash;
 use crate::{ClientError, Result};
 
 pub(super) struct StripeEncoder {
     pub layout: Arc<ModelLayout>,
     pub cache: Arc<WeightsCache>,
-    /// The format in which the site reads its weights.
-    pub weights_format: WeightsFormat,
+    /// Only quantization depends on them.
+    pub settings: Settings,
     pub input: SubmissionInput,
 }
 
@@ -65,20 +65,21 @@ impl StripeEncoder {
         Ok(largest)
     }
 
-    /// Statistics are not rounded: a variance that shrinks is far smaller than the rounding error of its delta.
     fn encode_deltas(&self, stripe: StripeIndex, deltas: &[f32], base: Option<&[f32]>) -> Vec<u8> {
-        let exact_ranges = self.layout.get_stripe(stripe).list_statistic_ranges();
-        moefed_codec::encode_delta_with_exact_ranges(deltas, base, self.input.encoding, &exact_ranges)
+        let mut slices = self.layout.get_stripe(stripe).slices.clone();
+        // The merge gives the router rows of the other experts no weight, so they need not be exact.
+        for slice in slices.iter_mut().filter(|_| self.settings.policy.gate_weighting == GateWeighting::PerRow) {
+            slice.router_row.take_if(|expert| !self.input.tokens.0.contains_key(expert));
+        }
+        moefed_codec::encode_slices(deltas, base, self.input.encoding, &slices, self.settings.max_abs_delta)
     }
 
-    /// Returns `None` if the encoding has no use for the base, or the cache lacks it. A bf16 site may still hold the f32
-    /// stripe from an earlier run, but it did not train from that one, so its source must not subtract it.
+    /// Returns `None` if the encoding has no use for the base, or the cache lacks it. A site that synced a rounded copy
+    /// may also hold the exact stripe, but it did not train from that one, so its source must not subtract it.
     fn read_base(&self, stripe: StripeIndex) -> Option<Vec<f32>> {
-        if self.input.encoding != Encoding::Lossless || self.weights_format != WeightsFormat::F32 {
-            return None;
-        }
-        let hash = self.cache.get_base_hash(self.input.base_version, stripe)?;
-        self.cache.read_stripe(&self.layout, StripeKey { stripe, hash, format: self.weights_format })
+        let key = self.cache.get_base_key(self.input.base_version, stripe)?;
+        let is_used = self.input.encoding == Encoding::Lossless && key.format == WeightsFormat::F32;
+        is_used.then(|| self.cache.read_stripe(&self.layout, key))?
     }
 
     fn read_deltas(&self, stripe: StripeIndex, base: Option<&[f32]>) -> Result<Vec<f32>> {

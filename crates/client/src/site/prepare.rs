@@ -9,7 +9,10 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
-use moefed_protocol::{Encoding, Hash, Manifest, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
+use moefed_protocol::{
+    Encoding, FeatureLevel, Hash, Manifest, ModelLayout, Receipt, Settings, StripeIndex, SubmissionId, TokenCounts,
+    Version,
+};
 use moefed_record::encode_message;
 
 use super::Site;
@@ -19,6 +22,7 @@ use super::largest_delta::LargestDelta;
 use super::spool::{ChunkWriter, SpoolEntry, SpooledSubmission, assign_offsets};
 use super::state_directory::Durability;
 use super::submissions::{InputKey, InputRecord};
+use super::sync::check_quantization_support;
 use crate::stripe_io::map_stripes;
 use crate::{ClientError, Event, Result, StripeSource};
 
@@ -117,8 +121,7 @@ impl Site {
         let stripes = layout.list_submission_stripes(input.tokens.iterate_experts());
         self.connection.start_connecting(&stripes);
         let delta_bytes: u64 = stripes.iter().map(|stripe| layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
-        let (cache, weights_format) = (self.cache.clone(), self.connection.options.weights_format);
-        let encoder = Arc::new(StripeEncoder { layout, cache, weights_format, input: input.clone() });
+        let encoder = Arc::new(self.create_encoder(layout, input.clone()).await?);
         let _prepare_guard = self.state.prepare_lock.lock().await;
         let mut previous = None;
         if let Some(key) = self.find_input_key(&encoder, &stripes).await? {
@@ -148,6 +151,23 @@ impl Site {
         let cache = self.cache.clone();
         run_blocking(move || cache.unpin_base()).await;
         Ok(PreparedSubmission(prepared))
+    }
+
+    /// A node that lacks an encoding would refuse its chunks, so the cluster's feature level is read first.
+    async fn create_encoder(&self, layout: Arc<ModelLayout>, mut input: SubmissionInput) -> Result<StripeEncoder> {
+        let mut settings = Settings::default();
+        if input.encoding == Encoding::Quantized {
+            let last_round = self.state.last_round.lock().clone();
+            let round = match last_round.filter(|round| round.get_feature_level() >= FeatureLevel::V2) {
+                Some(round) => round,
+                None => self.connection.poll_round(None).await.inspect(|round| self.observe_round(round))?,
+            };
+            if !check_quantization_support(&round) {
+                input.encoding = Encoding::Lossless;
+            }
+            settings = round.settings;
+        }
+        Ok(StripeEncoder { layout, cache: self.cache.clone(), settings, input })
     }
 
     pub(super) fn announce_submission(&self, submission: &SpooledSubmission) {
@@ -249,6 +269,7 @@ impl Site {
             tokens: input.tokens.clone(),
             chunks: summaries.iter().map(|summary| summary.chunk).collect(),
             nonce: draft.previous.as_ref().map_or(draft.fresh_nonce, |previous| previous.nonce),
+            encoding: Some(input.encoding),
         };
         let submission_id = manifest.compute_id();
         let previous_ids =

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use moefed_platform::process::{run_blocking, run_compute, spawn};
-use moefed_protocol::api::VersionManifest;
-use moefed_protocol::{ErrorCode, ExpertIndex, Group, ModelLayout, StripeIndex, Version};
+use moefed_protocol::api::{RoundInfo, Roundings, VersionManifest, WeightsFormat};
+use moefed_protocol::{ErrorCode, ExpertIndex, FeatureLevel, Group, ModelLayout, StripeIndex, Version};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -51,6 +51,27 @@ impl DownloadTotals {
     }
 }
 
+/// Returns whether every node of the cluster knows the quantized encodings, and logs a warning if not.
+pub(super) fn check_quantization_support(round: &RoundInfo) -> bool {
+    let is_supported = round.get_feature_level() >= FeatureLevel::V2;
+    if !is_supported {
+        tracing::warn!("transfers are lossless instead of quantized until every node is upgraded to feature level 2");
+    }
+    is_supported
+}
+
+fn select_format(requested: WeightsFormat, round: &RoundInfo) -> WeightsFormat {
+    if requested == WeightsFormat::Quantized && !check_quantization_support(round) {
+        WeightsFormat::F32
+    } else {
+        requested
+    }
+}
+
+fn list_keys(layout: &ModelLayout, hashes: StripeHashes, format: WeightsFormat) -> Vec<StripeKey> {
+    hashes.into_iter().map(|(stripe, hash)| StripeKey::new(layout, stripe, hash, format)).collect()
+}
+
 impl Site {
     /// Downloads the gate, the frozen tensors and `experts` (`None` selects all) of the latest version, and makes it
     /// the synced version.
@@ -64,19 +85,31 @@ impl Site {
         minimum: Version,
         experts: Option<&BTreeSet<ExpertIndex>>,
     ) -> Result<SyncOutcome> {
+        self.sync_in_format(minimum, experts, self.connection.options.weights_format).await
+    }
+
+    /// Like [`Self::wait_and_sync`], in a format that may differ from the previous sync's. Reads of the synced version
+    /// return that format. Where the cache holds a stripe's exact weights, `Quantized` uses them and downloads nothing.
+    pub async fn sync_in_format(
+        &self,
+        minimum: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+        format: WeightsFormat,
+    ) -> Result<SyncOutcome> {
         let (totals, mut released_version) = (DownloadTotals::default(), None);
         loop {
             let (layout, manifest) =
                 tokio::try_join!(biased; self.prepare_download(experts), self.poll_manifest(minimum, experts))?;
-            let (version, hashes) = (manifest.version, collect_hashes(&layout, &manifest, experts)?);
+            let (version, format) = (manifest.version, select_format(format, &manifest.round));
+            let keys = list_keys(&layout, collect_hashes(&layout, &manifest, experts)?, format);
             let download = async {
                 let _download_guard = self.state.download_lock.lock().await;
                 if version < self.get_high_water_mark() {
                     return Ok(false);
                 }
-                let fetch = self.fetch_stripes(&layout, version, &hashes, &totals);
+                let fetch = self.fetch_stripes(&layout, version, &keys, &totals);
                 tokio::try_join!(biased; fetch, self.persist_high_water_mark())?;
-                self.switch_version(version, hashes).await.map(|()| true)
+                self.switch_version(version, format, keys).await.map(|()| true)
             };
             match tokio::join!(biased; download, self.maintain_spool_best_effort(&manifest.round)).0 {
                 Ok(true) => return Ok(totals.into_outcome(version)),
@@ -99,16 +132,18 @@ impl Site {
             return Err(self.build_unsynced_error(version, "further experts"));
         }
         let stripes = list_model_stripes(&layout, Some(experts)).into_iter();
-        let hashes = match stripes.map(|stripe| Some((stripe, self.cache.get_synced_hash(version, stripe)?))).collect()
-        {
-            Some(hashes) => hashes,
-            None => {
-                let manifest = fetch_manifest(&self.connection, Some(version), None, Some(experts)).await?;
-                collect_hashes(&layout, &manifest, Some(experts))?
-            }
-        };
-        self.fetch_stripes(&layout, version, &hashes, &totals).await?;
-        self.switch_version(version, hashes).await?;
+        let hashes =
+            match stripes.map(|stripe| Some((stripe, self.cache.get_synced_key(version, stripe)?.hash))).collect() {
+                Some(hashes) => hashes,
+                None => {
+                    let manifest = fetch_manifest(&self.connection, Some(version), None, Some(experts)).await?;
+                    collect_hashes(&layout, &manifest, Some(experts))?
+                }
+            };
+        let format = self.get_synced_format();
+        let keys = list_keys(&layout, hashes, format);
+        self.fetch_stripes(&layout, version, &keys, &totals).await?;
+        self.switch_version(version, format, keys).await?;
         Ok(totals.into_outcome(version))
     }
 
@@ -117,13 +152,14 @@ impl Site {
     pub async fn prefetch(&self, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
         let (layout, totals) = (self.prepare_download(Some(experts)).await?, DownloadTotals::default());
         let manifest = self.poll_manifest(Version(0), Some(experts)).await?;
-        let hashes: Vec<_> = collect_hashes(&layout, &manifest, Some(experts))?.into_iter().collect();
-        for batch in hashes.chunks(PREFETCH_BATCH_SIZE) {
+        let format = select_format(self.get_synced_format(), &manifest.round);
+        let keys = list_keys(&layout, collect_hashes(&layout, &manifest, Some(experts))?, format);
+        for batch in keys.chunks(PREFETCH_BATCH_SIZE) {
             let _download_guard = self.state.download_lock.lock().await;
             if manifest.version < self.get_high_water_mark() {
                 break;
             }
-            self.fetch_stripes(&layout, manifest.version, &batch.iter().copied().collect(), &totals).await?;
+            self.fetch_stripes(&layout, manifest.version, batch, &totals).await?;
         }
         self.persist_high_water_mark().await?;
         Ok(totals.into_outcome(manifest.version))
@@ -133,20 +169,29 @@ impl Site {
         self.cache.get_synced_version()
     }
 
+    /// Returns the format of the last sync, or that of the options before the first.
+    pub fn get_synced_format(&self) -> WeightsFormat {
+        self.cache.get_synced_format().unwrap_or(self.connection.options.weights_format)
+    }
+
+    pub fn list_synced_roundings(&self) -> Roundings {
+        self.cache.list_synced_roundings()
+    }
+
     /// Returns one stripe of the synced version, which must be `version`. A damaged stripe is downloaded again.
     pub async fn read_stripe(&self, version: Version, stripe: StripeIndex) -> Result<Vec<f32>> {
         let layout = self.get_layout().await?;
-        if let Some(weights) = self.read_cached(&layout, self.get_synced_key(&layout, version, stripe)?).await {
+        if let Some(weights) = self.read_cached(&layout, self.get_synced_key(version, stripe)?).await {
             return Ok(weights);
         }
         let _download_guard = self.state.download_lock.lock().await;
-        let key = self.get_synced_key(&layout, version, stripe)?;
+        let key = self.get_synced_key(version, stripe)?;
         Ok(self.download_stripe(&layout, version, key).await?.0)
     }
 
     /// Like [`Self::read_stripe`], for a [`crate::StripeSource`]: it blocks, and returns `None` instead of downloading.
     pub fn read_cached_stripe(&self, layout: &ModelLayout, version: Version, stripe: StripeIndex) -> Option<Vec<f32>> {
-        self.cache.read_stripe(layout, self.get_synced_key(layout, version, stripe).ok()?)
+        self.cache.read_stripe(layout, self.get_synced_key(version, stripe).ok()?)
     }
 
     /// Writes `stripes` of the synced version, which must be `version`, to `sink`. See [`list_model_stripes`].
@@ -161,10 +206,9 @@ impl Site {
         map_stripes(&*self.get_layout().await?, stripes, export_stripe).await.map(drop)
     }
 
-    fn get_synced_key(&self, layout: &ModelLayout, version: Version, stripe: StripeIndex) -> Result<StripeKey> {
-        let hash = self.cache.get_synced_hash(version, stripe);
-        let hash = hash.ok_or_else(|| self.build_unsynced_error(version, &format!("stripe {stripe}")))?;
-        Ok(StripeKey::new(layout, stripe, hash, self.connection.options.weights_format))
+    fn get_synced_key(&self, version: Version, stripe: StripeIndex) -> Result<StripeKey> {
+        let key = self.cache.get_synced_key(version, stripe);
+        key.ok_or_else(|| self.build_unsynced_error(version, &format!("stripe {stripe}")))
     }
 
     fn build_unsynced_error(&self, version: Version, subject: &str) -> ClientError {
@@ -195,9 +239,9 @@ impl Site {
         self.poll_until(minimum, poll, |manifest| &manifest.round).await
     }
 
-    async fn switch_version(&self, version: Version, hashes: StripeHashes) -> Result<()> {
+    async fn switch_version(&self, version: Version, format: WeightsFormat, keys: Vec<StripeKey>) -> Result<()> {
         let (cache, directory) = (self.cache.clone(), self.directory.clone());
-        let obsolete_files = run_blocking(move || cache.switch_version(version, hashes)).await?;
+        let obsolete_files = run_blocking(move || cache.switch_version(version, format, &keys)).await?;
         spawn(run_blocking(move || obsolete_files.iter().for_each(|name| directory.remove_file(name))));
         Ok(())
     }
@@ -207,26 +251,21 @@ impl Site {
         run_compute(move || cache.read_stripe(&layout, key)).await
     }
 
-    /// Ensures that the cache holds `hashes`. Files of an earlier run are verified while the missing stripes arrive.
+    /// Ensures that the cache holds `keys`. Files of an earlier run are verified while the missing stripes arrive.
     async fn fetch_stripes(
         &self,
         layout: &Arc<ModelLayout>,
         version: Version,
-        hashes: &StripeHashes,
+        keys: &[StripeKey],
         totals: &DownloadTotals,
     ) -> Result<()> {
-        let get_key = |stripe| StripeKey::new(layout, stripe, hashes[&stripe], self.connection.options.weights_format);
-        let list_stripes = |verification: Option<bool>| -> Vec<_> {
-            hashes
-                .keys()
-                .copied()
-                .filter(|stripe| self.cache.get_verification(get_key(*stripe)) == verification)
-                .collect()
+        let select_keys = |verification: Option<bool>| -> Vec<_> {
+            let keys = keys.iter().map(|key| self.cache.resolve_key(*key));
+            keys.filter(|key| self.cache.get_verification(*key) == verification).collect()
         };
-        let download_missing =
-            || self.download_stripes(layout, version, list_stripes(None).into_iter().map(get_key).collect(), totals);
-        let verify = map_stripes(layout, list_stripes(Some(false)), |stripe| {
-            let read = self.read_cached(layout, get_key(stripe));
+        let download_missing = || self.download_stripes(layout, version, select_keys(None), totals);
+        let verify = map_stripes(layout, select_keys(Some(false)), |key| {
+            let read = self.read_cached(layout, key);
             async move { Ok(read.await.is_some()) }
         });
         let ((), validities) = tokio::try_join!(biased; download_missing(), verify)?;
@@ -251,7 +290,8 @@ impl Site {
             (layout.get_stripe(key.stripe).group == Group::Gate, self.cache.find_held(*key).is_some())
         });
         self.connection.emit_event(Event::DownloadStarted { version, stripe_count: keys.len() });
-        let items = keys.into_iter().map(|key| (key, key.estimate_encoded_bytes(layout))).collect();
+        let estimate_bytes = |key: StripeKey| key.estimate_encoded_bytes(layout, self.cache.find_held(key).is_some());
+        let items = keys.into_iter().map(|key| (key, estimate_bytes(key))).collect();
         let transfer = |key: StripeKey| async move {
             let (_, byte_count) = self.download_stripe(layout, version, key).await?;
             totals.add_stripe(layout.get_stripe(key.stripe).group, byte_count);
@@ -268,7 +308,7 @@ impl Site {
         &self,
         layout: &Arc<ModelLayout>,
         version: Version,
-        key: StripeKey,
+        mut key: StripeKey,
     ) -> Result<(Vec<f32>, u64)> {
         let mut held = self.cache.find_held(key);
         // A killed process can leave a partial file, and a difference against it would have to be downloaded again.
@@ -280,7 +320,7 @@ impl Site {
         }
         let mut byte_count = 0;
         loop {
-            let encoded = key.fetch_encoded(&self.connection, version, held.map(|held| held.hash)).await?;
+            let encoded = key.fetch_encoded(&self.connection, version, held).await?;
             byte_count += encoded.len() as u64;
             let (cache, layout) = (self.cache.clone(), layout.clone());
             let store = move || {

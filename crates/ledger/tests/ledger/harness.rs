@@ -135,6 +135,7 @@ impl Harness {
             tokens: TokenCounts([(ExpertIndex(0), 10)].into()),
             chunks: stripes.into_iter().map(|stripe| ChunkInfo { stripe, hash: Hash::default(), length: 4 }).collect(),
             nonce: self.counter,
+            encoding: None,
         })
     }
 

@@ -35,7 +35,7 @@ use crate::node::NodeContext;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "moefed", description = "Federated aggregation for mixture-of-experts models. See docs/api.md."),
-    components(schemas(ApiError, moefed_protocol::api::WeightsFormat)),
+    components(schemas(ApiError, moefed_protocol::api::Precision, moefed_protocol::api::WeightsFormat)),
     security(("token" = []))
 )]
 struct ApiDescription;

@@ -9,7 +9,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, RoundInfo, VersionManifest, WeightsFormat};
+use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, Precision, RoundInfo, VersionManifest, WeightsFormat};
 use moefed_protocol::layout::LayoutSpec;
 use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version, quote_excerpt};
 use serde::Deserialize;
@@ -20,6 +20,7 @@ use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::node::NodeContext;
 use crate::response_cache::{create_json_response, encode_json};
+use crate::shard::DownloadRequest;
 
 const MAX_WAIT_MS: u64 = 60_000;
 /// A hash in a version's manifest, with its quotes and comma.
@@ -195,7 +196,11 @@ pub(super) async fn get_version(
 pub(super) struct WeightsQuery {
     /// The hash of this stripe's weights in the caller's cache. The response may be encoded against them.
     held: Option<Hash>,
+    /// The precision of the caller's copy of `held`, if that copy is quantized.
+    held_precision: Option<Precision>,
     format: Option<WeightsFormat>,
+    /// With `format=quantized`, the precision of an earlier response, to get the same copy again.
+    precision: Option<Precision>,
 }
 
 /// Download one stripe's encoded weights
@@ -209,6 +214,8 @@ pub(super) async fn download_weights(
     Path((stripe, hash)): Path<(StripeIndex, Hash)>,
     Query(query): Query<WeightsQuery>,
 ) -> HttpResult<Bytes> {
-    let read = || context.shard.downloads.read_weights(stripe, hash, query.held, query.format.unwrap_or_default());
+    let WeightsQuery { held, held_precision, format, precision } = query;
+    let request = DownloadRequest { stripe, hash, held, format: format.unwrap_or_default(), precision, held_precision };
+    let read = || context.shard.downloads.read_weights(request);
     Ok(load_response(&context, &caller.name, get_stripe_bytes(&context, stripe)?, read).await?)
 }

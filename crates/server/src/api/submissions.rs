@@ -121,7 +121,9 @@ impl<'a> Submission<'a> {
         if lookup == SubmissionLookup::Unknown {
             self.context.ledger.read_or_catch_up(|ledger| self.check_admission(ledger, &manifest)).await?;
             let operation = match self.context.ledger.read(Ledger::get_feature_level) {
-                FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone()),
+                FeatureLevel::V1 => {
+                    Operation::BeginSubmission(Arc::new(Manifest { encoding: None, ..Manifest::clone(&manifest) }))
+                }
                 _ => Operation::RegisterSubmission { id: self.id, manifest: manifest.clone() },
             };
             let Some(ledger_lookup) = self.propose_operation(operation).await? else {

@@ -3,18 +3,19 @@
 //! Concurrent requests share one encoding, and the cache keeps it for later ones. If the model is too large for the
 //! cache, the store keeps it too.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use moefed_aggregation::Publisher;
 use moefed_blobs::{BlobId, Catalog, Replica, attach_reservation};
+use moefed_codec::WeightQuantizer;
 use moefed_ledger::Ledger;
 use moefed_merge::Chunk;
 use moefed_platform::process::{run_sized_compute, spawn};
-use moefed_protocol::api::WeightsFormat;
-use moefed_protocol::layout::Stripe;
-use moefed_protocol::{ApiError, ErrorCode, Group, Hash, StripeIndex, SubmissionId};
+use moefed_protocol::api::{Precision, WeightsFormat};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, SubmissionId};
 use moefed_record::encode_message;
 use moefed_rpc::Method;
 use moefed_store::BlobKey;
@@ -24,23 +25,52 @@ use super::ledger_view::{LedgerReader, find_retained_weights, get_layout};
 
 pub(super) const ENCODE_WEIGHTS: Method<DownloadRequest, Bytes> = Method::for_download("shard/encode-weights");
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct DownloadRequest {
-    stripe: StripeIndex,
-    hash: Hash,
-    held: Option<Hash>,
-    format: WeightsFormat,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct DownloadRequest {
+    pub stripe: StripeIndex,
+    pub hash: Hash,
+    pub held: Option<Hash>,
+    pub format: WeightsFormat,
+    /// Selects one quantized copy. Without it, the node chooses by the stripe's last update.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub precision: Option<Precision>,
+    /// Set if the site holds a quantized copy of `held`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_precision: Option<Precision>,
 }
 
-fn encode_download(stripe: &Stripe, weights: &[f32], held: Option<&[f32]>, format: WeightsFormat) -> Vec<u8> {
-    // The merge adds a statistic's delta to the exact base, so a site must not subtract a rounded one.
-    let round_to_bf16 = |values: &[f32]| moefed_codec::round_to_bf16_except(values, &stripe.list_statistic_ranges());
-    match format {
+/// Returns the weights that a round changed into `hash`, if the versions before and after that round are retained.
+fn find_previous_weights(ledger: &Ledger, stripe: StripeIndex, hash: Hash) -> Option<Hash> {
+    let versions = ledger.iterate_versions().filter(|(_, hashes)| hashes[stripe.to_usize()] == hash);
+    let previous_versions = versions.filter_map(|(version, _)| ledger.get_version(version.get_previous()?));
+    previous_versions.map(|hashes| hashes[stripe.to_usize()]).find(|previous| *previous != hash)
+}
+
+fn encode_download(
+    layout: &ModelLayout,
+    request: DownloadRequest,
+    weights: &[f32],
+    held: Option<&[f32]>,
+    previous: Option<&[f32]>,
+) -> Vec<u8> {
+    let compute_checksum = |values: &[f32]| Hash::compute(bytemuck::cast_slice(values)).0;
+    let quantizer = WeightQuantizer::new(layout, request.stripe);
+    let held_copy = held.zip(request.held_precision).map(|(held, precision)| quantizer.round_weights(held, precision));
+    let held = held_copy.as_deref().or(held);
+    match request.format {
         WeightsFormat::F32 => moefed_codec::encode_weights(weights, held),
         WeightsFormat::Bf16 => {
-            let rounded = round_to_bf16(weights);
-            let encoded = moefed_codec::encode_weights(&rounded, held.map(round_to_bf16).as_deref());
-            [&Hash::compute(bytemuck::cast_slice(&rounded)).0[..], &encoded].concat()
+            // The merge adds a statistic's delta to the exact base, so a site must not subtract a rounded one.
+            let exact_ranges = layout.get_stripe(request.stripe).list_statistic_ranges();
+            let round_to_bf16 = |values: &[f32]| moefed_codec::round_to_bf16_except(values, &exact_ranges);
+            let copy = round_to_bf16(weights);
+            let encoded = moefed_codec::encode_weights(&copy, held.map(round_to_bf16).as_deref());
+            [&compute_checksum(&copy)[..], &encoded].concat()
+        }
+        WeightsFormat::Quantized => {
+            let precision = request.precision.unwrap_or_else(|| quantizer.select_precision(weights, previous));
+            let (copy, encoded) = quantizer.encode_weights(weights, precision, held);
+            [&compute_checksum(&copy)[..], &precision.0.to_le_bytes(), &encoded].concat()
         }
     }
 }
@@ -63,24 +93,22 @@ impl Downloads {
         self.replica.load_chunk(submission, chunk.get_info()).await
     }
 
-    /// Returns the weights `hash` of `stripe`. They are encoded against `held` only if that is retained too.
-    pub async fn read_weights(
-        &self,
-        stripe: StripeIndex,
-        hash: Hash,
-        held: Option<Hash>,
-        format: WeightsFormat,
-    ) -> Result<Bytes, ApiError> {
+    /// The weights are encoded against `request.held` only if that is retained too.
+    pub async fn read_weights(&self, request: DownloadRequest) -> Result<Bytes, ApiError> {
+        let DownloadRequest { stripe, hash, format, .. } = request;
+        let is_quantized = format == WeightsFormat::Quantized || request.held_precision.is_some();
+        if is_quantized && self.ledger.read(Ledger::get_feature_level) < FeatureLevel::V2 {
+            return Err(ApiError::unavailable("quantized weights require feature level 2: upgrade every node first"));
+        }
         let placement = self.ledger.read(|ledger| find_retained_weights(ledger, stripe, hash).cloned());
         let placement = placement.ok_or_else(|| {
             let blob = BlobId::for_weights(stripe, hash);
             ApiError::new(ErrorCode::Released, format!("no retained version contains {blob}"))
         })?;
         let layout = self.ledger.read(get_layout);
-        if format == WeightsFormat::Bf16 && layout.get_stripe(stripe).group == Group::Frozen {
-            return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has no bf16 format")));
+        if format != WeightsFormat::F32 && layout.get_stripe(stripe).group == Group::Frozen {
+            return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has only the f32 format")));
         }
-        let request = DownloadRequest { stripe, hash, held, format };
         let encoded = if placement.is_held_by(self.replica.peers.node_id) && !self.is_merge_pending(stripe, hash) {
             self.load_download(request).await?
         } else {
@@ -108,11 +136,13 @@ impl Downloads {
 
     async fn load_download(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
         let DownloadRequest { stripe, hash, .. } = request;
-        let size_bytes = self.ledger.read(|ledger| {
+        let needs_update = request.format == WeightsFormat::Quantized && request.precision.is_none();
+        let (size_bytes, previous) = self.ledger.read(|ledger| {
             request.held = request.held.filter(|held| find_retained_weights(ledger, stripe, *held).is_some());
-            get_layout(ledger).get_stripe(stripe).get_f32_bytes()
+            let previous = needs_update.then(|| find_previous_weights(ledger, stripe, hash)).flatten();
+            (get_layout(ledger).get_stripe(stripe).get_f32_bytes(), previous)
         });
-        let variant = Hash::compute(&encode_message(&request));
+        let variant = Hash::compute(&encode_message(&(request, previous)));
         let key = BlobKey::Download { stripe, hash, variant };
         let mut unstored_checksum = None;
         let checksum_output = &mut unstored_checksum;
@@ -120,7 +150,7 @@ impl Downloads {
             if let Some(encoded) = self.replica.store.get(&key).await {
                 return Ok(encoded);
             }
-            let (encoded, checksum) = self.encode_stripe(request, size_bytes).await?;
+            let (encoded, checksum) = self.encode_stripe(request, previous, size_bytes).await?;
             *checksum_output = checksum;
             Ok(encoded)
         };
@@ -137,34 +167,36 @@ impl Downloads {
     async fn encode_stripe(
         &self,
         request: DownloadRequest,
+        previous: Option<Hash>,
         size_bytes: usize,
     ) -> Result<(Bytes, Option<Hash>), ApiError> {
-        let DownloadRequest { stripe, hash, format, .. } = request;
+        let DownloadRequest { stripe, hash, .. } = request;
+        let earlier_hashes = BTreeSet::from_iter(request.held.into_iter().chain(previous));
         let limit = self.replica.select_work_limit(
             &self.replica.encoding_limit,
             stripe,
-            request.held.into_iter().chain([hash]),
+            earlier_hashes.iter().copied().chain([hash]),
         );
-        // For the weights and the held weights.
-        let _permit = limit.acquire_bytes(2 * size_bytes).await;
+        // For the weights and the held weights, and for a rounded copy of each.
+        let buffer_count = if request.format == WeightsFormat::F32 { 2 } else { 4 };
+        let _permit = limit.acquire_bytes(buffer_count * size_bytes).await;
         // A cache that has lost the weights will lose their encoding too.
         let should_store = !self.replica.cache.contains_key(&BlobKey::Weights { stripe, hash });
         let weights = self.replica.load_weights(stripe, hash).await?;
-        let held = match request.held {
-            // The held stripe only saves bytes, so the download goes on without it.
-            Some(held) => self.replica.load_weights(stripe, held).await.ok(),
-            None => None,
-        };
+        let mut earlier_weights = BTreeMap::new();
+        for hash in earlier_hashes.iter().copied() {
+            // Earlier weights only save bytes, so the download goes on without them.
+            earlier_weights.extend(self.replica.load_weights(stripe, hash).await.map(|weights| (hash, weights)));
+        }
         let layout = self.ledger.read(get_layout);
         let result = run_sized_compute(size_bytes, move || {
-            let encoded = encode_download(layout.get_stripe(stripe), &weights, held.as_deref(), format);
+            let [held, previous] = [request.held, previous].map(|hash| Some(&**earlier_weights.get(&hash?)?));
+            let encoded = encode_download(&layout, request, &weights, held, previous);
             let checksum = should_store.then(|| Hash::compute(&encoded));
             (Bytes::from(encoded.into_boxed_slice()), checksum)
         })
         .await;
-        if let Some(held) = request.held {
-            self.replica.demote_weights(stripe, held);
-        }
+        earlier_hashes.into_iter().for_each(|hash| self.replica.demote_weights(stripe, hash));
         Ok(result)
     }
 }

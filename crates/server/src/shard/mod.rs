@@ -25,6 +25,7 @@ use moefed_rpc::Rpc;
 use moefed_store::{BlobKey, Store};
 use tokio::sync::watch;
 
+pub use self::downloads::DownloadRequest;
 use self::downloads::{Downloads, ENCODE_WEIGHTS};
 pub(crate) use self::durability::DurabilityReport;
 use self::durability::{CONFIRM_CHUNKS, DurabilityChecker, REPORT_CHUNKS};

@@ -300,6 +300,7 @@ impl Cluster {
             tokens: TokenCounts([(ExpertIndex(0), token_count)].into()),
             chunks: chunks.iter().map(describe).collect(),
             nonce: 0,
+            encoding: None,
         });
         self.apply_operation(Operation::BeginSubmission(manifest.clone()));
         Submission { id: manifest.compute_id(), chunks, manifest, deltas }

@@ -10,6 +10,7 @@ use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ErrorCode, Hash, NodeId};
 use moefed_record::encode_message;
+use moefed_server::DownloadRequest;
 use moefed_store::BlobKey;
 
 async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cluster {
@@ -31,6 +32,10 @@ async fn check_straggler_lands_in_the_next_round(resources: NodeResources) -> Cl
     cluster.commit_submission(&fresh).await;
     cluster.publish_round(cluster.close_round(), &[&straggler, &fresh]).await;
     cluster
+}
+
+fn create_request(hash: Hash, held: Option<Hash>) -> DownloadRequest {
+    DownloadRequest { stripe: EXPERT_STRIPE, hash, held, ..Default::default() }
 }
 
 #[tokio::test]
@@ -224,9 +229,7 @@ async fn replica_that_still_merges_a_published_version_is_reconciled_and_serves_
     let round_bytes = on_time.iter().flat_map(|submission| submission.chunks.values()).map(|chunk| chunk.len() as u64);
     assert_eq!(shard.get_report().round_chunk_bytes, [(round, round_bytes.sum())]);
     assert!(shard.get_report().is_reconciled);
-    let read_from = async |node: usize| {
-        cluster.shards[node].downloads.read_weights(EXPERT_STRIPE, hash, None, WeightsFormat::F32).await
-    };
+    let read_from = async |node: usize| cluster.shards[node].downloads.read_weights(create_request(hash, None)).await;
     assert_eq!(read_from(2).await.unwrap(), read_from(0).await.unwrap());
     let weights_key = BlobKey::Weights { stripe: EXPERT_STRIPE, hash };
     assert!(!cluster.stores[2].contains(&weights_key));
@@ -283,7 +286,7 @@ async fn download_is_stored_only_if_its_weights_were_not_cached() {
     wait_until("all replicas publish", || cluster.stores.iter().all(|store| store.contains(&key))).await;
     let restarted = cluster.start_shard(2, cluster.copy_ledger());
     for shard in [&cluster.shards[1], &restarted] {
-        shard.downloads.read_weights(EXPERT_STRIPE, hash, None, WeightsFormat::F32).await.unwrap();
+        shard.downloads.read_weights(create_request(hash, None)).await.unwrap();
     }
     let has_download =
         |node: usize| cluster.stores[node].list_keys().iter().any(|key| matches!(key, BlobKey::Download { .. }));
@@ -345,12 +348,9 @@ async fn released_chunks_and_weights_are_deleted_and_refused() {
         shard.downloads.read_chunk(first_submission.id, EXPERT_STRIPE).await.unwrap_err().code,
         ErrorCode::Released
     );
-    let download = shard.downloads.read_weights(EXPERT_STRIPE, first_hash, None, WeightsFormat::F32).await;
+    let download = shard.downloads.read_weights(create_request(first_hash, None)).await;
     assert_eq!(download.unwrap_err().code, ErrorCode::Released);
-    let download = shard
-        .downloads
-        .read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), Some(first_hash), WeightsFormat::F32)
-        .await;
+    let download = shard.downloads.read_weights(create_request(cluster.get_expert_hash(), Some(first_hash))).await;
     assert!(!moefed_codec::requires_base(&download.unwrap()));
 }
 
@@ -359,12 +359,7 @@ async fn caches_hold_only_retained_versions() {
     let mut cluster = Cluster::start(NodeResources::default()).await;
     for _ in 0..12 {
         cluster.run_round().await;
-        let download = cluster.shards[0].downloads.read_weights(
-            EXPERT_STRIPE,
-            cluster.get_expert_hash(),
-            None,
-            WeightsFormat::F32,
-        );
+        let download = cluster.shards[0].downloads.read_weights(create_request(cluster.get_expert_hash(), None));
         download.await.unwrap();
     }
     // Two stripes change in each round, and the latest version has one download.
@@ -379,8 +374,7 @@ async fn caches_hold_only_retained_versions() {
 #[tokio::test]
 async fn futures_of_downloads_and_peer_requests_are_small() {
     let cluster = Cluster::start(NodeResources::default()).await;
-    let download =
-        cluster.shards[0].downloads.read_weights(EXPERT_STRIPE, cluster.get_expert_hash(), None, WeightsFormat::F32);
+    let download = cluster.shards[0].downloads.read_weights(create_request(cluster.get_expert_hash(), None));
     let no_stripes = Vec::<u32>::new();
     let peer_requests = [
         ("store/", Vec::new()),

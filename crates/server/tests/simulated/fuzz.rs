@@ -112,7 +112,8 @@ fn mutated_manifests_and_chunks_are_refused_or_stay_pending() {
                 let body = mutate_json(simulation, json!(submission.manifest));
                 node.call(&submission.manifest.site, "POST /v1/submissions", body).await
             } else {
-                let encoding = ["raw", "lossless", "bf16", "int8"][simulation.choose_index(4)].parse().unwrap();
+                let encoding =
+                    ["raw", "lossless", "bf16", "int8", "quantized"][simulation.choose_index(5)].parse().unwrap();
                 let deltas = moefed_test_cluster::create_values(1, Default::default(), 256);
                 let mut chunk = moefed_codec::encode_delta(&deltas, Some(&deltas), encoding);
                 mutate_bytes(simulation, &mut chunk);
@@ -180,12 +181,14 @@ fn mutated_operator_requests_are_refused_or_applied() {
 
 #[test]
 fn arbitrary_paths_and_queries_get_an_answer() {
-    const NAMES: [&str; 10] = [
+    const NAMES: [&str; 12] = [
         "base_version",
         "min_version",
         "experts",
         "held",
         "format",
+        "precision",
+        "held_precision",
         "from_version",
         "to_version",
         "first_index",

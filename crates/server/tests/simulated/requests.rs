@@ -32,6 +32,7 @@ impl RawSubmission {
                 .map(|stripe| ChunkInfo { stripe: *stripe, hash: Hash::default(), length: 0 })
                 .collect(),
             nonce: cluster.simulation.generate_random_u64(),
+            encoding: None,
         };
         let mut submission = Self { manifest, chunks: vec![Bytes::new(); stripes.len()] };
         for (index, stripe) in stripes.into_iter().enumerate() {

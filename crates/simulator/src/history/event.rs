@@ -4,6 +4,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use moefed_protocol::api::Roundings;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::{Encoding, Hash, Receipt, Settings, StripeIndex, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,8 @@ pub struct SyncRecord {
     pub version: Version,
     /// The hash of the hashes of the stripes that the site trained from, computed from their values.
     pub weights_digest: Hash,
+    #[serde(default, skip_serializing_if = "Roundings::is_empty")]
+    pub roundings: Roundings,
     /// The stripes for which weights arrived on the site's connection.
     pub downloaded_stripes: Vec<StripeIndex>,
     /// The encoded size of `downloaded_stripes`, each counted once.

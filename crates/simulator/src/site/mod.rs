@@ -13,6 +13,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, Version};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,7 @@ struct SitePlan {
     expert_bytes: u64,
     link: SiteLink,
     encoding: Encoding,
+    weights_format: WeightsFormat,
     timeout: Duration,
     /// The remaining submissions, each with its round.
     submissions: Vec<(Version, WorkloadSubmission)>,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use moefed_client::{ClientOptions, Event as ClientEvent, Observer, Site, SubmissionInput, load_site_config};
 use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem};
-use moefed_protocol::{ModelLayout, Receipt, Version};
+use moefed_protocol::{Encoding, ModelLayout, Receipt, Version};
 use parking_lot::Mutex;
 
 use super::training::{TrainedDeltas, TrainingInput, generate_deltas};
@@ -53,6 +53,8 @@ struct TimingObserver {
     version_seen_at: Mutex<(Version, Option<f64>)>,
     /// When the latest submission got its id.
     prepared_at: Mutex<Option<Instant>>,
+    /// That of the latest submission, which is lossless if the cluster lacks the requested one.
+    encoding: Mutex<Option<Encoding>>,
 }
 
 impl Observer for TimingObserver {
@@ -64,7 +66,10 @@ impl Observer for TimingObserver {
                     seen_at.get_or_insert_with(get_unix_seconds);
                 }
             }
-            ClientEvent::SubmissionPrepared { .. } => *self.prepared_at.lock() = Some(Instant::now()),
+            ClientEvent::SubmissionPrepared { manifest, .. } => {
+                *self.prepared_at.lock() = Some(Instant::now());
+                *self.encoding.lock() = manifest.encoding;
+            }
             _ => {}
         }
     }
@@ -157,10 +162,11 @@ impl<'a> SimulatedSite<'a> {
         *self.observer.version_seen_at.lock() = (min_version, None);
         let requested_at = get_unix_seconds();
         let experts: BTreeSet<_> = submission.tokens.iterate_experts().collect();
-        let outcome = self.client.wait_and_sync(min_version, Some(&experts)).await?;
+        let outcome = self.client.sync_in_format(min_version, Some(&experts), self.plan.weights_format).await?;
         let downloads = std::mem::take(&mut self.transport.exchange.lock().downloaded_bytes);
         Ok(SyncRecord {
             version: outcome.version,
+            roundings: self.client.list_synced_roundings(),
             downloaded_bytes: downloads.values().sum(),
             downloaded_stripes: downloads.into_keys().collect(),
             requested_at,
@@ -196,7 +202,7 @@ impl<'a> SimulatedSite<'a> {
         input: SubmissionInput,
         delta_bytes: u64,
     ) -> anyhow::Result<Decision> {
-        let (base_version, encoding) = (input.base_version, input.encoding);
+        let (base_version, requested_encoding) = (input.base_version, input.encoding);
         let deltas = input.deltas.clone();
         {
             let mut exchange = self.transport.exchange.lock();
@@ -212,6 +218,7 @@ impl<'a> SimulatedSite<'a> {
         let prepared_at = self.observer.prepared_at.lock().unwrap_or_else(Instant::now);
         // Releasing a gigabyte on this thread would stop the link.
         tokio::task::spawn_blocking(move || drop(deltas));
+        let encoding = self.observer.encoding.lock().unwrap_or(requested_encoding);
         let (submission_id, encoded_bytes) = (prepared.get_id(), prepared.get_encoded_bytes());
         emit_event(key, SiteEvent::Prepared(PrepareRecord { submission_id, base_version, encoding, encoded_bytes }));
         let encoded_expert_bytes = self.plan.expert_bytes as f64 * encoded_bytes as f64 / delta_bytes as f64;

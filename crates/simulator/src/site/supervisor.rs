@@ -12,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use moefed_client::load_site_config;
 use moefed_protocol::Encoding;
+use moefed_protocol::api::WeightsFormat;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{ChildStdin, ChildStdout};
@@ -26,6 +27,7 @@ pub struct SiteOptions {
     /// The `moefed` executable.
     pub binary: PathBuf,
     pub encoding: Encoding,
+    pub weights_format: WeightsFormat,
     /// How long a request may make no progress, and a round may overrun, before the run fails.
     pub timeout: Duration,
 }
@@ -98,6 +100,7 @@ impl SiteGroup {
                 expert_bytes: workload.model.expert_bytes,
                 link: workload.sites[site],
                 encoding: options.encoding,
+                weights_format: options.weights_format,
                 timeout: options.timeout,
                 submissions,
                 is_resuming: false,

@@ -3,11 +3,13 @@
 //! The arithmetic shares no code with the nodes' merge. Stripes are independent: each thread follows one stripe
 //! through all versions, so memory is a few stripes per core for any number of sites, and machines can divide them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use moefed_codec::WeightQuantizer;
+use moefed_protocol::api::{Precision, Roundings, WeightsFormat};
 use moefed_protocol::layout::Slice;
 use moefed_protocol::{Encoding, GateWeighting, Group, Hash, MergePolicy, StripeIndex, TokenCounts, Version};
 use moefed_record::{decode_record, encode_record};
@@ -15,18 +17,23 @@ use multiversion::multiversion;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{History, SubmissionKey};
+use crate::history::{History, SiteEvent, SubmissionKey, SyncRecord};
 use crate::share::Share;
 use crate::synthetic::SyntheticGenerator;
 
-const RECOMPUTATION_FORMAT: u32 = 1;
+const RECOMPUTATION_FORMAT: u32 = 2;
 const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
+
+/// Identifies a rounded copy of one stripe.
+type CopyKey = (Version, (WeightsFormat, Option<Precision>));
 
 #[derive(Serialize)]
 struct Contribution {
     key: SubmissionKey,
     base_version: Version,
     encoding: Encoding,
+    /// Those of the base that the site trained from.
+    roundings: Roundings,
     /// After the token cap.
     tokens: TokenCounts,
 }
@@ -40,6 +47,8 @@ struct Inputs {
     rounds: Vec<Vec<Contribution>>,
     /// The largest difference between a contribution's round and its base version.
     max_base_age: u64,
+    /// The rounded copies that sites have synced.
+    copies: BTreeMap<StripeIndex, BTreeSet<CopyKey>>,
 }
 
 impl Inputs {
@@ -47,7 +56,16 @@ impl Inputs {
         let policy = history.start.settings.policy;
         let mut rounds: Vec<Vec<Contribution>> = (0..history.get_last_version().0).map(|_| Vec::new()).collect();
         let mut max_base_age = 1;
+        let mut copies = BTreeMap::<_, BTreeSet<_>>::new();
         for (key, submission) in &history.submissions {
+            let mut roundings = Roundings::new();
+            for event in &submission.events {
+                let SiteEvent::Synced(sync) = event else { continue };
+                roundings = sync.roundings.clone();
+                for (stripe, rounding) in &roundings {
+                    copies.entry(*stripe).or_default().insert((sync.version, *rounding));
+                }
+            }
             let Some(receipt) = submission.find_decision().map(|decision| &decision.receipt) else { continue };
             let prepared =
                 submission.iterate_preparations().find(|record| record.submission_id == receipt.submission_id);
@@ -59,11 +77,11 @@ impl Inputs {
                 let tokens = submission.plan.tokens.clone();
                 let (base_version, encoding) = (prepared.base_version, prepared.encoding);
                 max_base_age = max_base_age.max(round.0 - base_version.0);
-                contributions.push(Contribution { key: *key, base_version, encoding, tokens });
+                contributions.push(Contribution { key: *key, base_version, encoding, roundings, tokens });
             }
         }
         rounds.iter_mut().for_each(|contributions| apply_token_cap(contributions, policy.site_token_cap));
-        Self { workload_hash: history.start.workload.compute_hash(), policy, rounds, max_base_age }
+        Self { workload_hash: history.start.workload.compute_hash(), policy, rounds, max_base_age, copies }
     }
 
     fn compute_hash(&self) -> Hash {
@@ -90,6 +108,8 @@ fn apply_token_cap(contributions: &mut [Contribution], cap: Option<u64>) {
 pub struct Recomputation {
     inputs_hash: Hash,
     stripe_hashes: BTreeMap<StripeIndex, Vec<Hash>>,
+    #[serde(default)]
+    copy_hashes: BTreeMap<StripeIndex, BTreeMap<CopyKey, Hash>>,
 }
 
 impl Recomputation {
@@ -97,8 +117,10 @@ impl Recomputation {
     pub fn compute(history: &History, share: Share) -> Self {
         let inputs = Inputs::collect(history);
         let stripes = history.layout.iterate_stripes().filter(|stripe| share.contains(stripe.to_usize()));
-        let stripe_hashes = stripes.par_bridge().map(|stripe| (stripe, recompute_stripe(history, &inputs, stripe)));
-        Self { stripe_hashes: stripe_hashes.collect(), inputs_hash: inputs.compute_hash() }
+        let results = stripes.par_bridge().map(|stripe| (stripe, recompute_stripe(history, &inputs, stripe)));
+        let (stripe_hashes, copy_hashes) =
+            results.map(|(stripe, (exact, copies))| ((stripe, exact), (stripe, copies))).unzip();
+        Self { stripe_hashes, copy_hashes, inputs_hash: inputs.compute_hash() }
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
@@ -113,16 +135,20 @@ impl Recomputation {
 }
 
 /// The stripe hashes of each version from 0 to [`History::get_last_version`].
-pub struct ExpectedVersions(Vec<Vec<Hash>>);
+pub struct ExpectedVersions {
+    stripe_hashes: Vec<Vec<Hash>>,
+    copy_hashes: BTreeMap<StripeIndex, BTreeMap<CopyKey, Hash>>,
+}
 
 impl ExpectedVersions {
     /// Fails unless `parts` were computed from `history` and cover every stripe.
     pub fn combine(history: &History, parts: Vec<Recomputation>) -> anyhow::Result<Self> {
         let inputs_hash = Inputs::collect(history).compute_hash();
-        let mut stripe_hashes = BTreeMap::new();
+        let (mut stripe_hashes, mut copy_hashes) = (BTreeMap::new(), BTreeMap::new());
         for part in parts {
             ensure!(part.inputs_hash == inputs_hash, "a recomputation was made from other histories");
             stripe_hashes.extend(part.stripe_hashes);
+            copy_hashes.extend(part.copy_hashes);
         }
         let stripe_count = history.layout.get_stripe_count();
         ensure!(
@@ -131,17 +157,23 @@ impl ExpectedVersions {
             stripe_hashes.len()
         );
         let list_hashes = |version: u64| stripe_hashes.values().map(|hashes| hashes[version as usize]).collect();
-        Ok(Self((0..=history.get_last_version().0).map(list_hashes).collect()))
+        Ok(Self { stripe_hashes: (0..=history.get_last_version().0).map(list_hashes).collect(), copy_hashes })
     }
 
     pub fn get_stripe_hashes(&self, version: Version) -> Option<&[Hash]> {
-        self.0.get(version.0 as usize).map(Vec::as_slice)
+        self.stripe_hashes.get(version.0 as usize).map(Vec::as_slice)
+    }
+
+    /// Returns `None` if `sync` has the exact weights of `stripe`.
+    pub fn get_copy_hash(&self, sync: &SyncRecord, stripe: StripeIndex) -> Option<Hash> {
+        self.copy_hashes.get(&stripe)?.get(&(sync.version, *sync.roundings.get(&stripe)?)).copied()
     }
 }
 
-fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> Vec<Hash> {
+/// Returns the hash in each version, and those of the rounded copies.
+fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> (Vec<Hash>, BTreeMap<CopyKey, Hash>) {
     let generator = SyntheticGenerator { seed: history.start.workload.seed };
-    let description = history.layout.get_stripe(stripe);
+    let (description, max_abs_delta) = (history.layout.get_stripe(stripe), history.start.settings.max_abs_delta);
     let uses_stripe = |contribution: &&Contribution| match description.group {
         Group::Expert(expert) => contribution.tokens.0.contains_key(&expert),
         _ => true,
@@ -149,11 +181,23 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
     let [mut weights, mut shared, mut delta] = [(); 3].map(|()| vec![0.0f32; description.parameter_count]);
     generator.fill_initial_weights(stripe, &mut weights);
     let mut hashes = vec![Hash::compute(bytemuck::cast_slice(&weights))];
-    let mut bases = BTreeMap::new();
+    let mut copy_hashes = BTreeMap::new();
+    let mut build_copies = |version: Version, weights: &[f32]| {
+        let mut copies = BTreeMap::from([(None, weights.to_vec())]);
+        for key in inputs.copies.get(&stripe).into_iter().flatten().filter(|key| key.0 == version) {
+            let copy = match key.1 {
+                (_, Some(precision)) => WeightQuantizer::new(&history.layout, stripe).round_weights(weights, precision),
+                (_, None) => moefed_codec::round_to_bf16_except(weights, &[]),
+            };
+            copy_hashes.insert(*key, Hash::compute(bytemuck::cast_slice(&copy)));
+            copies.insert(Some(key.1), copy);
+        }
+        copies
+    };
+    let mut bases = BTreeMap::from([(Version(0), build_copies(Version(0), &weights))]);
     let mut shared_round = None;
     for (round, contributions) in (1..).zip(&inputs.rounds) {
         bases.retain(|version: &Version, _| version.0 + inputs.max_base_age >= round);
-        bases.insert(Version(round - 1), weights.clone());
         let mut selected = contributions.iter().filter(uses_stripe).peekable();
         if selected.peek().is_some() {
             let mut sum = WeightedSum::new(description.parameter_count, &description.slices);
@@ -162,23 +206,24 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
                 if shared_round.replace(workload_round) != Some(workload_round) {
                     generator.fill_shared_update(workload_round, stripe, &mut shared);
                 }
-                let base = &bases[&contribution.base_version];
+                let base = &bases[&contribution.base_version][&contribution.roundings.get(&stripe).copied()];
                 generator.fill_delta(workload_round, site, stripe, base, &shared, &mut delta);
-                quantize_delta(&mut delta, contribution.encoding);
+                quantize_delta(&mut delta, contribution.encoding, &description.slices, max_abs_delta);
                 sum.add(&delta, |slice| get_weight(description.group, slice, &contribution.tokens, inputs.policy));
             }
             sum.add_mean_to(&mut weights);
         }
         hashes.push(Hash::compute(bytemuck::cast_slice(&weights)));
+        bases.insert(Version(round), build_copies(Version(round), &weights));
     }
-    hashes
+    (hashes, copy_hashes)
 }
 
 /// A lossy encoding's merge is defined over the decoded values. A lossless one is not passed through the codec, so a
 /// defect in it is detected.
-fn quantize_delta(delta: &mut [f32], encoding: Encoding) {
-    if matches!(encoding, Encoding::Bf16 | Encoding::Int8) {
-        let encoded = moefed_codec::encode_delta(delta, None, encoding);
+fn quantize_delta(delta: &mut [f32], encoding: Encoding, slices: &[Slice], max_abs_delta: f32) {
+    if !matches!(encoding, Encoding::Lossless | Encoding::Raw) {
+        let encoded = moefed_codec::encode_slices(delta, None, encoding, slices, max_abs_delta);
         moefed_codec::decode_delta(&encoded, None, delta).expect("the codec decodes its own output");
     }
 }

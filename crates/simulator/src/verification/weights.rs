@@ -87,7 +87,9 @@ fn check_sync(
         return report(Promise::ConsistentSnapshot, format!("downloaded version {version}, which was not published"));
     };
     let hashes: Vec<Hash> = stripes.iter().map(|stripe| version_hashes[stripe.to_usize()]).collect();
-    if compute_version_hash(&hashes) != sync.weights_digest {
+    let get_held_hash = |(stripe, hash): (&StripeIndex, &Hash)| expected.get_copy_hash(sync, *stripe).unwrap_or(*hash);
+    if compute_version_hash(&stripes.iter().zip(&hashes).map(get_held_hash).collect::<Vec<_>>()) != sync.weights_digest
+    {
         report(Promise::ConsistentSnapshot, format!("its weights differ from the recomputed version {version}"));
     }
     let is_needed = |stripe: &StripeIndex| {

@@ -69,6 +69,7 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
                 }
             }
             let sync = SyncRecord {
+                roundings: Default::default(),
                 version: base_version,
                 weights_digest: compute_version_hash(&base_hashes),
                 downloaded_stripes,
@@ -88,6 +89,7 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
                 encoded_bytes: 2_000_000,
                 committed_at_ms: 0,
                 magnitude: None,
+                encoding: None,
             });
         }
         weights = sums.iter().zip(&weights).map(|(sum, base)| sum.compute_weights(base)).collect();
@@ -112,6 +114,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
         reason: None,
         original: None,
         outlier: None,
+        encoding: None,
     };
     let decision = Decision {
         receipt: receipt.clone(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::builder::RangedU64ValueParser;
+use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, Settings};
 use moefed_simulator::local::{LocalOptions, LocalSimulation};
 use moefed_simulator::report::Report;
@@ -55,12 +56,21 @@ pub struct SimulateCommand {
     /// Close each round once all its submissions are decided
     #[arg(long)]
     close_early: bool,
-    /// The encoding of deltas: lossless, raw, bf16 or int8
-    #[arg(long, default_value = "lossless")]
-    encoding: Encoding,
+    #[command(flatten)]
+    encodings: EncodingOptions,
     /// Write the report as JSON to this file
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+}
+
+#[derive(clap::Args, Default)]
+pub(super) struct EncodingOptions {
+    /// The encoding of deltas: lossless, raw, bf16, int8 or quantized
+    #[arg(long, default_value = "lossless")]
+    encoding: Encoding,
+    /// The format of downloaded weights: f32, bf16 or quantized
+    #[arg(long, value_name = "FORMAT", default_value = "f32")]
+    weights_format: WeightsFormat,
 }
 
 impl SimulateCommand {
@@ -77,7 +87,7 @@ impl SimulateCommand {
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         check_report_path(self.report.as_deref())?;
         let options = LocalOptions {
-            sites: create_site_options(self.encoding, context)?,
+            sites: create_site_options(self.encodings, context)?,
             node_count: self.nodes,
             data_directory: self.data_dir,
             site_data_directory: self.site_data_dir,
@@ -97,8 +107,9 @@ fn get_timeout(context: &Context) -> Duration {
     context.timeout.unwrap_or(DEFAULT_TIMEOUT)
 }
 
-pub(super) fn create_site_options(encoding: Encoding, context: &Context) -> Result<SiteOptions> {
-    Ok(SiteOptions { binary: std::env::current_exe()?, encoding, timeout: get_timeout(context) })
+pub(super) fn create_site_options(encodings: EncodingOptions, context: &Context) -> Result<SiteOptions> {
+    let EncodingOptions { encoding, weights_format } = encodings;
+    Ok(SiteOptions { binary: std::env::current_exe()?, encoding, weights_format, timeout: get_timeout(context) })
 }
 
 pub(super) fn get_exit_status(report: &Report) -> ExitStatus {

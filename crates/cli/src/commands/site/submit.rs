@@ -39,7 +39,7 @@ pub struct SubmitCommand {
     /// privacy floors
     #[arg(long, value_name = "FILE")]
     records: Option<PathBuf>,
-    /// lossless, raw, or the lossy bf16 or int8
+    /// lossless, raw, or the lossy bf16, int8 or quantized; quantized takes a sixth of the bytes
     #[arg(long, default_value = "lossless")]
     encoding: Encoding,
 }

@@ -31,8 +31,11 @@ pub struct SyncCommand {
     /// Wait until this version is published
     #[arg(long, value_name = "VERSION")]
     min_version: Option<Version>,
-    /// Download the weights rounded to bf16, which takes about half the bytes
-    #[arg(long)]
+    /// f32, or a rounded copy: bf16 takes about half the bytes, and quantized a tenth
+    #[arg(long, value_name = "FORMAT", default_value = "f32")]
+    weights_format: WeightsFormat,
+    /// The same as --weights-format bf16
+    #[arg(long, conflicts_with = "weights_format")]
     bf16: bool,
     #[arg(long, value_enum, default_value_t)]
     dtype: ExportDtype,
@@ -45,7 +48,7 @@ fn parse_experts(list: &str) -> Result<BTreeSet<ExpertIndex>, String> {
 
 impl SyncCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let weights_format = if self.bf16 { WeightsFormat::Bf16 } else { WeightsFormat::F32 };
+        let weights_format = if self.bf16 { WeightsFormat::Bf16 } else { self.weights_format };
         let site = self.options.connect(ClientOptions { weights_format, ..create_client_options(context) }).await?;
         let outcome = site.wait_and_sync(self.min_version.unwrap_or_default(), self.experts.as_ref()).await?;
         let layout = site.get_layout().await?;

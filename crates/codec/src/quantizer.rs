@@ -1,0 +1,206 @@
+//! Chooses the steps and levels of quantized deltas, and of the rounded copy of weights. See journal/quantization.md.
+//!
+//! Invariants:
+//! - Results depend on the arguments alone: sums have a fixed order, and flush-to-zero mode does not affect them.
+//! - A zero stays zero.
+//! - The step of a delta is a multiple of 2^-40 and its level has at most 15 bits, so the merge rounds nothing more.
+
+use std::ops::{Range, RangeInclusive};
+
+use moefed_protocol::api::Precision;
+use moefed_protocol::layout::Slice;
+use moefed_protocol::{ModelLayout, StripeIndex, TensorRole};
+
+use crate::levels::{
+    LevelBlock, Levels, MAX_WEIGHT_LEVEL, MIN_BLOCK_LENGTH, STEP_RANGE, compute_weight_level, round_to_level,
+};
+use crate::lossy::{get_max_magnitude, round_to_bf16};
+use crate::simd::{LANE_COUNT, Simd, dispatch};
+use crate::{InstructionSet, frame};
+
+const MAX_BLOCK_LENGTH: usize = 8192;
+/// The mean magnitude of a delta's level. It bounds the entropy of any distribution at 3.5 bits.
+const MEAN_DELTA_LEVEL: f64 = 2.0;
+const MAX_DELTA_LEVEL: f64 = 32_766.0;
+/// The resolution of the merge.
+const MIN_DELTA_STEP: f64 = 1.0 / (1u64 << 40) as f64;
+/// The largest step of a weight, as a multiple of the mean magnitude of its tensor's last update.
+const MAX_STEP_PER_UPDATE: f64 = 2.0;
+/// The values that nodes select for a digit of [`Precision`].
+const DIGIT_RANGE: RangeInclusive<i32> = 4..=12;
+/// For a tensor whose last update is unknown or zero.
+const DEFAULT_DIGIT: i32 = 9;
+const DIGIT_COUNT: usize = 16;
+/// Vectors up to this length, such as biases and the gains of a normalization, are downloaded exactly.
+const MAX_EXACT_VECTOR_LENGTH: u64 = 8192;
+
+/// Routers decide which expert a token trains, and the merge recovers a statistic's value from its delta.
+pub fn is_quantizable(slice: &Slice) -> bool {
+    slice.router_row.is_none() && slice.statistic.is_none()
+}
+
+/// Splits `range` into blocks of nearly equal length. It yields none for a range that is too short.
+fn iterate_blocks(range: &Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
+    let (start, length) = (range.start, range.len());
+    let block_count = if length < MIN_BLOCK_LENGTH { 0 } else { length.div_ceil(MAX_BLOCK_LENGTH) };
+    (0..block_count).map(move |index| start + length * index / block_count..start + length * (index + 1) / block_count)
+}
+
+/// Returns the mean of `compute_term`, which is never negative, over `values`.
+#[inline(always)]
+fn compute_mean(values: &[f32], compute_term: impl Fn(f32) -> f32) -> f64 {
+    /// Adding a subnormal term to a sum of at least this value never changes it.
+    const INITIAL_SUM: f32 = 1.0 / (1u128 << 100) as f32;
+    let (groups, remainder) = values.as_chunks::<LANE_COUNT>();
+    let mut sums = [INITIAL_SUM; LANE_COUNT];
+    for group in groups {
+        for lane in 0..LANE_COUNT {
+            sums[lane] += compute_term(group[lane]);
+        }
+    }
+    let total: f64 = sums.into_iter().chain(remainder.iter().copied().map(compute_term)).map(f64::from).sum();
+    total / values.len() as f64
+}
+
+/// Leaves a block exact if a delta, before or after rounding, is not below `max_abs_delta` in magnitude.
+pub fn quantize_deltas(
+    instruction_set: InstructionSet,
+    deltas: &[f32],
+    tensor_ranges: &[Range<usize>],
+    max_abs_delta: f32,
+) -> Levels {
+    let mut levels = Levels { blocks: Vec::new(), words: Vec::with_capacity(deltas.len()) };
+    for range in tensor_ranges.iter().flat_map(iterate_blocks) {
+        dispatch!(instruction_set, |_simd| { quantize_block(deltas, range.clone(), max_abs_delta, &mut levels) });
+    }
+    levels
+}
+
+#[inline(always)]
+fn quantize_block(deltas: &[f32], range: Range<usize>, max_abs_delta: f32, levels: &mut Levels) {
+    let deltas = &deltas[range.clone()];
+    let max_magnitude = get_max_magnitude(deltas);
+    if max_magnitude.is_nan() || max_magnitude >= max_abs_delta {
+        return;
+    }
+    let min_interval = MIN_DELTA_STEP.max(f64::from(max_magnitude) / MAX_DELTA_LEVEL);
+    let scale = (compute_mean(deltas, f32::abs) / MEAN_DELTA_LEVEL).max(min_interval).recip() as f32;
+    let max_level = round_to_level(max_magnitude * scale);
+    let mut step = 0.0;
+    if max_level > 0 {
+        // Rounding shrinks or stretches deltas that lie on a grid, as those of bf16 weights do. With this step, the
+        // rounding error is orthogonal to the deltas, so the update keeps its length in their direction.
+        let mean_square = compute_mean(deltas, |delta| (delta * scale) * (delta * scale));
+        let mean_product = compute_mean(deltas, |delta| (delta * scale) * round_to_level(delta * scale) as f32);
+        let unit_count = (mean_square / mean_product).min(2.0) / f64::from(scale) / MIN_DELTA_STEP;
+        step = (unit_count.round_ties_even().max(1.0) * MIN_DELTA_STEP) as f32;
+        round_to_bf16(std::slice::from_mut(&mut step));
+    }
+    if max_level as f32 * step < max_abs_delta {
+        for (word, delta) in levels.append_block(LevelBlock { range, step }).iter_mut().zip(deltas) {
+            *word = round_to_level(delta * scale) as u32;
+        }
+    }
+}
+
+/// Returns `floor(log2(value))` of a positive normal value.
+fn get_exponent(value: f64) -> i32 {
+    (value.to_bits() >> 52 & 0x7ff) as i32 - 1023
+}
+
+/// Rounds the weights of one stripe. The rounded copy is a function of the weights and a [`Precision`].
+pub struct WeightQuantizer {
+    pub instruction_set: InstructionSet,
+    /// The parts of the tensors that are rounded, in order.
+    pub tensor_ranges: Vec<Range<usize>>,
+}
+
+impl WeightQuantizer {
+    pub fn new(layout: &ModelLayout, stripe: StripeIndex) -> Self {
+        let is_short_vector = |slice: &Slice| {
+            let tensor = &layout.get_tensors()[slice.tensor_index];
+            let shape = &tensor.shape[usize::from(matches!(tensor.role, TensorRole::FusedExperts { .. }))..];
+            shape.iter().filter(|extent| **extent > 1).count() <= 1
+                && shape.iter().all(|extent| *extent <= MAX_EXACT_VECTOR_LENGTH)
+        };
+        let slices = layout.get_stripe(stripe).slices.iter();
+        let slices = slices.filter(|slice| is_quantizable(slice) && !is_short_vector(slice));
+        Self {
+            instruction_set: InstructionSet::detect(),
+            tensor_ranges: slices.map(|slice| slice.stripe_range.clone()).collect(),
+        }
+    }
+
+    fn compute_mean_magnitude(&self, values: &[f32]) -> f64 {
+        dispatch!(self.instruction_set, |_simd| { compute_mean(values, f32::abs) })
+    }
+
+    /// Returns the precision at which the update from `previous` to `weights` takes about two bits a parameter.
+    pub fn select_precision(&self, weights: &[f32], previous: Option<&[f32]>) -> Precision {
+        let mut digits = [0; DIGIT_COUNT];
+        for (range, index) in self.tensor_ranges.iter().zip((0..DIGIT_COUNT).cycle()) {
+            let pairs = weights[range.clone()].iter().zip(&previous.unwrap_or(weights)[range.clone()]);
+            let update: Vec<f32> = pairs.map(|(weight, previous)| weight - previous).collect();
+            let digit = match update.iter().any(|change| *change != 0.0) {
+                true => {
+                    get_exponent(self.compute_mean_magnitude(&weights[range.clone()]))
+                        - get_exponent(MAX_STEP_PER_UPDATE * self.compute_mean_magnitude(&update))
+                }
+                false => DEFAULT_DIGIT,
+            };
+            digits[index] = digits[index].max(digit.clamp(*DIGIT_RANGE.start(), *DIGIT_RANGE.end()));
+        }
+        Precision(digits.into_iter().rfold(0, |number, digit| number << 4 | digit as u64))
+    }
+
+    /// A tensor stays exact if it is all zero or has a weight that is not finite, and a block if a level is too large.
+    fn list_blocks(&self, weights: &[f32], precision: Precision) -> Vec<LevelBlock> {
+        let mut blocks = Vec::new();
+        for (range, index) in self.tensor_ranges.iter().zip((0..DIGIT_COUNT).cycle()) {
+            let digit = (precision.0 >> (4 * index) & 15) as i32;
+            let exponent = get_exponent(self.compute_mean_magnitude(&weights[range.clone()])) - digit;
+            let step = f32::from_bits(((exponent + 127).clamp(0, 255) as u32) << 23);
+            let is_in_range = |range: &Range<usize>| {
+                STEP_RANGE.contains(&step)
+                    && dispatch!(self.instruction_set, |_simd| { get_max_magnitude(&weights[range.clone()]) })
+                        < MAX_WEIGHT_LEVEL * step
+            };
+            blocks.extend(iterate_blocks(range).filter(is_in_range).map(|range| LevelBlock { range, step }));
+        }
+        blocks
+    }
+
+    fn quantize_weights(&self, weights: &[f32], precision: Precision, held: Option<&[f32]>) -> (Vec<f32>, Levels) {
+        let mut copy = weights.to_vec();
+        let mut levels = Levels { blocks: Vec::new(), words: Vec::with_capacity(weights.len()) };
+        for block in self.list_blocks(weights, precision) {
+            let (step, inverse_step, copy) = (block.step, block.step.recip(), &mut copy[block.range.clone()]);
+            let held = held.map_or(&[0.0; MAX_BLOCK_LENGTH][..], |held| &held[block.range.clone()]);
+            let words = levels.append_block(block);
+            dispatch!(self.instruction_set, |_simd| { round_block(copy, held, step, inverse_step, words) });
+        }
+        (copy, levels)
+    }
+
+    pub fn round_weights(&self, weights: &[f32], precision: Precision) -> Vec<f32> {
+        self.quantize_weights(weights, precision, None).0
+    }
+
+    /// Returns the rounded copy and its encoding against `held`, which may be any values that the receiver has.
+    pub fn encode_weights(&self, weights: &[f32], precision: Precision, held: Option<&[f32]>) -> (Vec<f32>, Vec<u8>) {
+        let (copy, levels) = self.quantize_weights(weights, precision, held);
+        let encoded = frame::encode_levels(self.instruction_set, &levels, &copy, held);
+        let encoded = encoded.unwrap_or_else(|| self.instruction_set.encode_weights(&copy, held));
+        (copy, encoded)
+    }
+}
+
+/// Rounds `weights` in place, and writes the differences of their levels from those of `held` to `words`.
+#[inline(always)]
+fn round_block(weights: &mut [f32], held: &[f32], step: f32, inverse_step: f32, words: &mut [u32]) {
+    for ((weight, held), word) in weights.iter_mut().zip(held).zip(words) {
+        let level = round_to_level(*weight * inverse_step);
+        *weight = level as f32 * step;
+        *word = level.wrapping_sub(compute_weight_level(*held, inverse_step)) as u32;
+    }
+}
