@@ -31,13 +31,23 @@ fn round_closes_at_its_deadline_and_its_publication_wakes_long_polls() {
 
 #[test]
 fn disk_usage_and_running_sums_level_off_over_hundreds_of_rounds() {
+    // The series of old versions reaches its full length within the first 100 rounds.
+    check_disk_growth(Some(Duration::from_secs(3)), 0);
+}
+
+#[test]
+fn disk_usage_grows_by_two_versions_when_the_rounds_double_under_the_default_settings() {
+    check_disk_growth(moefed_protocol::Settings::default().version_history, 2);
+}
+
+fn check_disk_growth(version_history: Option<Duration>, added_version_count: u64) {
     let mut options = ClusterOptions { node_count: 3, parameter_count: 4096, ..Default::default() };
     options.tuning.store.segment_bytes = 256 << 10;
     options.tuning.consensus.segment_bytes = 32 << 10;
     options.tuning.consensus.snapshot_entry_count = 64;
     options.tuning.consensus.retained_entry_count = 16;
-    // The series of old versions reaches its full length within the first 100 rounds.
-    options.settings.version_history = Some(Duration::from_secs(3));
+    options.settings.version_history = version_history;
+    let segment_bytes = options.tuning.store.segment_bytes;
     run_with_cluster(options, async |cluster| {
         // Returns the peak disk usage and the last report of node 0, which holds every stripe.
         let run_100_rounds = async || {
@@ -53,6 +63,10 @@ fn disk_usage_and_running_sums_level_off_over_hundreds_of_rounds() {
         let (second_disk_bytes, second_report) = run_100_rounds().await;
         // Receipts and round records are permanent, and take a few kB a round.
         let max_growth_bytes = (second_report.received_chunk_bytes - first_report.received_chunk_bytes) / 20;
+        let model_bytes: u64 =
+            cluster.layout.get_tensors().iter().map(|tensor| 4 * tensor.shape.iter().product::<u64>()).sum();
+        // A version also retains the rest of its first and last segment.
+        let max_growth_bytes = max_growth_bytes + added_version_count * (model_bytes + 2 * segment_bytes);
         assert!(
             second_disk_bytes < first_disk_bytes + max_growth_bytes,
             "{first_disk_bytes}, then {second_disk_bytes}"
