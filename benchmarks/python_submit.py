@@ -104,7 +104,10 @@ def measure_torch(trial: Trial) -> Measurement:
     model.gate = torch.nn.Linear(WIDTH, trial.expert_count, bias=False)
     experts = (torch.nn.Linear(WIDTH, trial.row_count, bias=False) for _ in range(trial.expert_count))
     model.experts = torch.nn.ModuleList(experts)
-    with moefed.torch.Site(trial.site_config, model, routing="manual", max_uplink_mbps=trial.uplink_mbps) as site:
+    policy = moefed.torch.UploadPolicy(encoding="lossless")
+    with moefed.torch.Site(
+        trial.site_config, model, policy, routing="manual", weights_format="f32", max_uplink_mbps=trial.uplink_mbps
+    ) as site:
         training_round = next(site.iterate_rounds())
         site.record_routing(torch.arange(trial.expert_count), is_training=True)
         add_deltas(model, trial.directory / "deltas.safetensors")

@@ -80,6 +80,7 @@ class Site:
         """The format of a sync that names none. It may be changed between syncs."""
         self.name = self._native_site.get_name()
         self.state_directory = Path(self._native_site.get_state_directory())
+        self._max_downlink_mbps = max_downlink_mbps
         self._uploads: list[Upload] = []
 
     def __enter__(self) -> Self:

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -199,6 +200,27 @@ def test_early_close_ends_the_time_and_defers_the_submission(cluster, model):
         wait_until(lambda: not training_round.has_time_left())
         run_training_step(model, [0])
         assert (training_round.submit().status, next(rounds).base_version) == (Status.DEFERRED, 1)
+
+
+def test_site_that_is_deferred_twice_waits_for_the_version_with_its_submission(cluster, model, caplog):
+    other_model = create_plain_model(seed=2)
+    with (
+        ThreadPoolExecutor() as executor,
+        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+        moefed.torch.Site(cluster.get_site_config(1), other_model) as other_site,
+    ):
+        rounds = site.iterate_rounds()
+        for other_round in other_site.iterate_rounds(2):
+            training_round = next(rounds)
+            run_training_step(other_model, [0])
+            other_round.submit()
+            version = cluster.close_round()
+            run_training_step(model, [1])
+            assert training_round.submit().round == version + 1
+        next_round = executor.submit(next, rounds)
+        wait_until(lambda: next_round.done() or "waiting for version 3" in caplog.text)
+        assert not wait([next_round], timeout=1).done
+        assert cluster.close_round() == next_round.result(TIMEOUT_SECONDS).base_version == 3
 
 
 def test_ten_line_loop_follows_timed_rounds(start_cluster, model):

@@ -100,7 +100,7 @@ def test_slow_downlink_updates_the_used_experts_in_turns_across_restarts(cluster
     working_sets = []
     for _ in range(5):
         model = create_plain_model(seed=3)
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(0), model, weights_format="f32") as site:
             training_round = next(site.iterate_rounds())
             run_training_step(model, [5] * 5 + [3] * 4 + [4] * 3)
             assert training_round.submit().selection.tokens.keys() == training_round.working_set & {3, 4, 5}

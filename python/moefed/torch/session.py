@@ -10,19 +10,20 @@ import time
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from datetime import timedelta
+from typing import Literal
 
 from moefed._arguments import InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
 from moefed.errors import InvalidInputError
-from moefed.receipts import Receipt
+from moefed.receipts import Receipt, Status
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.deadline import wait_for_deadline
 from moefed.torch.stale_copy import StaleCopyDetector
 from moefed.torch.upload_planner import UploadPlanner
 from moefed.torch.working_copy import Arrays, WorkingCopy
-from moefed.torch.working_set import RoutingHistory, download_working_set
+from moefed.torch.working_set import RoutingHistory, download_working_set, select_weights_format
 from moefed.upload import Upload
 
 UPLOAD_POLL_INTERVAL = timedelta(seconds=0.5)
@@ -32,11 +33,17 @@ MIN_REMAINING_SHARE = 0.25
 
 class ClusterSession:
     def __init__(
-        self, client: Site, working_copy: WorkingCopy, planner: UploadPlanner, working_set: Iterable[int] | None
+        self,
+        client: Site,
+        working_copy: WorkingCopy,
+        planner: UploadPlanner,
+        working_set: Iterable[int] | None,
+        weights_format: WeightsFormat | Literal["auto"],
     ) -> None:
         self.client = client
         self.working_copy = working_copy
         self.planner = planner
+        self.weights_format = weights_format
         self.carry = CarryStore(client.state_directory)
         self.history = RoutingHistory(client)
         self.detector = StaleCopyDetector(working_copy.get_merged_parameters, client.state_directory)
@@ -74,8 +81,10 @@ class ClusterSession:
         """Wait for a round that the site can take part in, and load its version."""
         if self._upload is not None and self._wait_for_upload_or_version(self._upload):
             self.finish_upload()
-        snapshot = self.client.sync(self.client.list_missing_experts(), min_version=self._min_version)
         self.planner.measure_unknown_uplink()
+        missing_experts = self.client.list_missing_experts()
+        self.client.weights_format = self._select_weights_format(missing_experts)
+        snapshot = self.client.sync(missing_experts, min_version=self._select_min_version())
         round_info, round_number = self.client.get_round(), snapshot.version + 1
         self.carry.max_abs_delta = round_info.max_abs_delta
         is_ending = round_info.get_remaining_seconds(round_number) < MIN_REMAINING_SHARE * round_info.duration_seconds
@@ -91,6 +100,23 @@ class ClusterSession:
         self._load_snapshot(snapshot, working_set)
         self._min_version, self._withheld_version = snapshot.version + 1, None
         return snapshot
+
+    def _select_min_version(self) -> int:
+        """A site that is always deferred would correct each error twice, and its rare experts would oscillate."""
+        receipts = [receipt for receipt in self.client.list_receipts() if receipt.is_acknowledged][-2:]
+        if [it.status for it in receipts] != [Status.DEFERRED] * 2:
+            return self._min_version
+        version = receipts[-1].round or 0
+        if version > self._min_version:
+            message = "two submissions in a row were deferred; waiting for version %d, which includes the second"
+            LOGGER.warning(message, version)
+        return max(version, self._min_version)
+
+    def _select_weights_format(self, missing_experts: Iterable[int]) -> WeightsFormat:
+        if self.weights_format != "auto":
+            return self.weights_format
+        experts = self._all_experts if self._fixed_working_set is None else self._fixed_working_set
+        return select_weights_format(self.client, self.planner.count_bytes({*experts, *missing_experts}))
 
     def _wait_for_upload_or_version(self, upload: Upload) -> bool:
         """Return True if the upload ended first. The version may depend on it, so its failure must end the wait."""

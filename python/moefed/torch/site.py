@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
+from dataclasses import replace
 from os import PathLike
 from typing import Any, Literal, Self, cast
 
@@ -34,7 +35,8 @@ class Site:
         keep_local: Keeps the model's local tensors, as restored by the caller, in place of the imported values.
         working_set: The experts to update before each round. By default, recent routing and the link decide.
         process_group: The ranks that are this site, by default all. Each opens a `Site` and makes the same calls.
-        timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps: As in `moefed.Site`.
+        weights_format: By default "f32" if that download takes a small part of the round, and else "quantized".
+        timeout_seconds, max_uplink_mbps, max_downlink_mbps: As in `moefed.Site`.
     """
 
     def __init__(
@@ -48,7 +50,7 @@ class Site:
         working_set: Iterable[int] | None = None,
         process_group: "torch.distributed.ProcessGroup | None" = None,
         timeout_seconds: float = 600,
-        weights_format: WeightsFormat = "f32",
+        weights_format: WeightsFormat | Literal["auto"] = "auto",
         max_uplink_mbps: float | None = None,
         max_downlink_mbps: float | None = None,
     ) -> None:
@@ -75,7 +77,7 @@ class Site:
             client = moefed.Site(
                 config_path,
                 timeout_seconds=timeout_seconds,
-                weights_format=weights_format,
+                weights_format="f32" if weights_format == "auto" else weights_format,
                 max_uplink_mbps=max_uplink_mbps,
                 max_downlink_mbps=max_downlink_mbps,
             )
@@ -83,7 +85,7 @@ class Site:
             planner = UploadPlanner(client, policy or UploadPolicy(), max_uplink_mbps)
             bind_model(client.layout, client._floors.min_records, client._floors.min_positions)
             working_copy = WorkingCopy(self._binding, self._site_counter, keep_local)
-            self._session = ClusterSession(client, working_copy, planner, working_set)
+            self._session = ClusterSession(client, working_copy, planner, working_set, weights_format)
 
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
@@ -127,12 +129,14 @@ class Site:
                 yield start_round()
         ranks.run_call("iterate_rounds", lambda: self._session.finish_upload())
 
-    def set_encodings(self, *, encoding: Encoding, weights_format: WeightsFormat) -> None:
+    def set_encodings(
+        self, *, encoding: Encoding | Literal["auto"], weights_format: WeightsFormat | Literal["auto"]
+    ) -> None:
         """Select the encoding of the next submissions, and the format of the next rounds' downloads."""
 
         def update_session() -> None:
-            self._session.planner.set_encoding(encoding)
-            self._session.client.weights_format = weights_format
+            self._session.planner.policy = replace(self._session.planner.policy, encoding=encoding)
+            self._session.weights_format = weights_format
 
         self._ranks.run_call("set_encodings", update_session)
 

@@ -2,13 +2,14 @@
 
 import functools
 import itertools
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
-from moefed._arguments import MAX_UINT32, InputArgument
+from moefed._arguments import MAX_UINT32, InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.privacy import RecordCount
@@ -29,6 +30,8 @@ STEP_TIME_DECAY = 0.9
 class RoundReceipt(Receipt):
     selection: Selection
     """What was uploaded, and what was left out."""
+    weights_format: WeightsFormat
+    """How the round's version was downloaded."""
 
 
 class TrainingRound:
@@ -95,26 +98,32 @@ class TrainingRound:
         session, usage = self._session, self._session.working_copy.counter.read_usage()
         return Withholding(session.client, usage, session.carry, session.trained_branches)
 
-    def _rank_experts(self, token_counts: Mapping[int, int], is_background: bool) -> tuple[list[int], float]:
-        """Return the experts that can be uploaded, by their tokens since their last upload, and the planned bytes."""
+    def _rank_experts(self, token_counts: Mapping[int, int]) -> tuple[list[int], int]:
+        """Return the experts that can be uploaded, by their tokens since their last upload, and all used bytes."""
         carried_tokens, planner = self._session.get_carried_tokens(), self._planner
         used_experts = (token_counts.keys() | carried_tokens.keys()) - planner.excluded_experts
         waiting_tokens = self._session.history.waiting_tokens | carried_tokens
         waiting_tokens.update(token_counts)
         experts = sorted(used_experts & self.working_set, key=lambda expert: (-waiting_tokens[expert], expert))
-        round_seconds = self._deadline.round_info.duration_seconds
-        used_bytes = planner.count_bytes(used_experts)
-        return experts, planner.plan_bytes(used_bytes, round_seconds, self._window_seconds, is_background)
+        return experts, planner.count_bytes(used_experts)
+
+    def _plan_upload(self, experts: list[int], used_bytes: int, is_background: bool, remaining_seconds: float) -> float:
+        """Select the encoding for `experts`, and return the planned bytes in that encoding."""
+        round_info = self._deadline.round_info
+        self._planner.select_encoding(experts, round_info, math.inf if is_background else remaining_seconds)
+        return self._planner.plan_bytes(used_bytes, round_info.duration_seconds, self._window_seconds, is_background)
 
     def _select_experts(
         self, withholding: Withholding, is_background: bool, has_progress: Callable[[int], bool] = lambda _: True
     ) -> Selection:
         planner, carried_tokens = self._planner, self._session.get_carried_tokens()
         token_counts = withholding.token_counts
-        candidates, max_bytes = self._rank_experts(token_counts, is_background)
+        candidates, used_bytes = self._rank_experts(token_counts)
         eligible_experts = [it for it in candidates if not (it in withholding.shortfalls and has_progress(it))]
+        remaining_seconds = self._get_available_seconds()
+        max_bytes = self._plan_upload(eligible_experts, used_bytes, is_background, remaining_seconds)
         if not is_background:
-            max_bytes = planner.adjust_bytes(max_bytes, self._get_available_seconds())
+            max_bytes = planner.adjust_bytes(max_bytes, remaining_seconds)
         experts = planner.take_experts(filter(has_progress, eligible_experts), max_bytes)
         examined_experts = set(eligible_experts[: eligible_experts.index(experts[-1]) + 1 if experts else None])
         experts.sort()
@@ -154,11 +163,11 @@ class TrainingRound:
             return True
         self._step_seconds = max(now - checked_at, STEP_TIME_DECAY * self._step_seconds)
         planner, token_counts = self._planner, self._session.working_copy.counter.peek_counts()
-        candidates, max_bytes = self._rank_experts(token_counts, background)
+        candidates, used_bytes = self._rank_experts(token_counts)
         # No time is reserved for an expert that, at its present rate, stays below the floors until the deadline.
         elapsed_share = 1 - self._get_available_seconds() / (self._window_seconds or 1)
         candidates = [it for it in candidates if token_counts.get(it, 0) >= elapsed_share * self._missing_tokens[it]]
-        experts = planner.take_experts(candidates, max_bytes)
+        experts = planner.take_experts(candidates, self._plan_upload(candidates, used_bytes, background, math.inf))
         reserved_seconds = planner.estimate_reserved_seconds(planner.count_bytes(experts), background)
         return self._deadline.get_remaining_seconds() > self._step_seconds + reserved_seconds
 
@@ -167,7 +176,9 @@ class TrainingRound:
         receipt = self._start_upload(bool(self._is_background)).wait()
         if self._session.snapshot is self.snapshot:
             self._session.finish_upload()
-        return RoundReceipt(**vars(receipt), selection=self.get_selection())
+        return RoundReceipt(
+            **vars(receipt), selection=self.get_selection(), weights_format=self.snapshot.weights_format
+        )
 
     def submit_in_background(self) -> Upload:
         """Spool the deltas and return, so that the site can train on the next version while they upload.
@@ -254,11 +265,13 @@ class TrainingRound:
                 f"training changed none of the experts that have tokens: {selection.unchanged_tokens}; check that they "
                 "are in the optimizer and not frozen, that it took a step, and that adapters are merged"
             )
-        if selection.tokens:
+        measured_encodings: set[str] = set()
+        while selection.tokens and (encoding := self._planner.encoding) not in measured_encodings:
             # Clipping and noise, which the samples lack, leave the lossless encoding little to compress.
-            is_incompressible = policy.privacy is not None and policy.encoding == "lossless"
-            encoding = "raw" if is_incompressible else policy.encoding
-            self._planner.encoded_fraction = builder.measure_encoded_fraction(list(selection.tokens), encoding)
+            sampled_encoding = "raw" if policy.privacy is not None and encoding == "lossless" else encoding
+            fraction = builder.measure_encoded_fraction(list(selection.tokens), sampled_encoding)
+            self._planner.encoded_fractions[encoding] = fraction
+            measured_encodings.add(encoding)
             selection = self._select_experts(withholding, is_background, has_progress)
         self._selected_at = time.monotonic()
         self._planner.selection_seconds = self._selected_at - started_at
@@ -272,7 +285,7 @@ class TrainingRound:
             self.base_version,
             tensors,
             selection.tokens,
-            policy.encoding,
+            self._planner.encoding,
             policy.privacy,
             subtracts_base=True,
             expert_records=withholding.expert_counts,

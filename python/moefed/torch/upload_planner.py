@@ -1,19 +1,24 @@
 """Chooses the experts to upload, and estimates how long their upload takes. See journal/link-budget.md."""
 
+import math
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, replace
-from typing import get_args
+from dataclasses import dataclass
+from typing import Literal, get_args
 
 from moefed._arguments import Encoding, check_integer, check_positive
 from moefed.errors import InvalidInputError
 from moefed.privacy import Privacy
+from moefed.rounds import RoundInfo
 from moefed.site import BYTES_PER_MEGABIT, Site
 
 INITIAL_PREPARATION_BYTES_PER_SECOND = 100e6
 """The rate of computing and encoding deltas until it is measured: a deliberately slow single core."""
 TYPICAL_ENCODED_FRACTION = 0.68
 """The lossless size of fine-tuning deltas as a fraction of their float32 size, until it is measured."""
-ENCODED_FRACTIONS = {"raw": 1.0, "quantized": 0.12}
+ENCODED_FRACTIONS = {"raw": 1.0, "quantized": 0.125}
+MAX_LOSSLESS_ROUND_SHARE = 0.1
+"""With "auto", a transfer is quantized if it would otherwise take longer. See journal/quantization-quality.md."""
+QUANTIZATION_FEATURE_LEVEL = 2
 ASSUMED_UPLINK_MBPS = 20.0
 MIN_LINK_TEST_MODEL_BYTES = 1 << 20
 """A smaller model would take less time to upload than the test of the uplink."""
@@ -30,6 +35,12 @@ PARTIAL_WINDOW_SHARE = 0.4
 """The share of the time from the load to the round's end that is reserved if the used experts take turns."""
 
 
+def should_quantize(lossless_seconds: float, round_info: RoundInfo, max_seconds: float = math.inf) -> bool:
+    """Return whether a lossless transfer exceeds its share of a round or `max_seconds`, and can be quantized."""
+    max_seconds = max(MIN_BUDGET_SECONDS, min(max_seconds, MAX_LOSSLESS_ROUND_SHARE * round_info.duration_seconds))
+    return lossless_seconds > max_seconds and round_info.feature_level >= QUANTIZATION_FEATURE_LEVEL
+
+
 @dataclass(frozen=True, kw_only=True)
 class UploadPolicy:
     max_experts: int | None = None
@@ -42,7 +53,8 @@ class UploadPolicy:
     """`has_time_left` aims to have the upload acknowledged this long before the deadline."""
     assumed_uplink_mbps: float | None = None
     """The link rate until an upload has measured it. By default the site tests its uplink before its first round."""
-    encoding: Encoding = "lossless"
+    encoding: Encoding | Literal["auto"] = "auto"
+    """By default an upload is lossless if that is on time and takes a small part of the round, and else quantized."""
     privacy: Privacy | None = None
 
     def __post_init__(self) -> None:
@@ -50,8 +62,8 @@ class UploadPolicy:
             check_integer("max_experts", self.max_experts, 1)
         for name in ("max_upload_seconds", "margin_seconds", "assumed_uplink_mbps"):
             check_positive(name, getattr(self, name))
-        if self.encoding not in get_args(Encoding):
-            raise InvalidInputError(f"encoding is {self.encoding!r}, expected one of {get_args(Encoding)}")
+        if self.encoding not in (encodings := ("auto", *get_args(Encoding))):
+            raise InvalidInputError(f"encoding is {self.encoding!r}, expected one of {encodings}")
 
 
 @dataclass(frozen=True)
@@ -82,17 +94,27 @@ class UploadPlanner:
     def __init__(self, site: Site, policy: UploadPolicy, max_uplink_mbps: float | None) -> None:
         self.policy = policy
         self.excluded_experts = {site.layout.check_expert(expert) for expert in policy.excluded_experts}
-        self.encoded_fraction = ENCODED_FRACTIONS.get(policy.encoding, TYPICAL_ENCODED_FRACTION)
+        self.encoding: Encoding = "lossless"
+        """The result of the last `select_encoding`, which the estimates assume."""
+        self.encoded_fractions = dict(ENCODED_FRACTIONS)
         self.selection_seconds = 0.0
         """How long the last submission took to choose its experts, which does not depend on how many it sent."""
         self._site = site
         self._max_uplink_mbps = max_uplink_mbps
         self._preparation_seconds_per_byte = 1 / INITIAL_PREPARATION_BYTES_PER_SECOND
 
-    def set_encoding(self, encoding: Encoding) -> None:
-        if encoding != self.policy.encoding:
-            self.policy = replace(self.policy, encoding=encoding)
-            self.encoded_fraction = ENCODED_FRACTIONS.get(encoding, TYPICAL_ENCODED_FRACTION)
+    def select_encoding(self, experts: list[int], round_info: RoundInfo, remaining_seconds: float) -> None:
+        """Set `encoding` for an upload of `experts` that begins `remaining_seconds` before the deadline."""
+        if self.policy.encoding == "auto":
+            byte_count = self.count_bytes(experts[: self.policy.max_experts])
+            max_seconds = (remaining_seconds - self.policy.margin_seconds / 2) / MIN_UPLOAD_TIME_FACTOR
+            max_seconds -= byte_count * self._preparation_seconds_per_byte
+            is_quantized = should_quantize(self.estimate_link_seconds(byte_count, "lossless"), round_info, max_seconds)
+            self.encoding = "quantized" if is_quantized else "lossless"
+        elif self.policy.encoding == "quantized" and round_info.feature_level < QUANTIZATION_FEATURE_LEVEL:
+            self.encoding = "lossless"
+        else:
+            self.encoding = self.policy.encoding
 
     def measure_unknown_uplink(self) -> None:
         is_small = self.count_bytes(range(len(self._site.layout.experts))) < MIN_LINK_TEST_MODEL_BYTES
@@ -107,8 +129,9 @@ class UploadPlanner:
         layout = self._site.layout
         return 4 * (layout.gate.word_count + sum(layout.experts[expert].word_count for expert in experts))
 
-    def estimate_link_seconds(self, byte_count: float) -> float:
-        return byte_count * self.encoded_fraction / (self.get_uplink_mbps() * BYTES_PER_MEGABIT)
+    def estimate_link_seconds(self, byte_count: float, encoding: Encoding | None = None) -> float:
+        encoded_fraction = self.encoded_fractions.get(encoding or self.encoding, TYPICAL_ENCODED_FRACTION)
+        return byte_count * encoded_fraction / (self.get_uplink_mbps() * BYTES_PER_MEGABIT)
 
     def estimate_reserved_seconds(self, byte_count: float, is_background: bool) -> float:
         """Return how long before the deadline training must end for an upload of `byte_count`."""
@@ -162,5 +185,5 @@ class UploadPlanner:
     def record_preparation(self, selection: Selection, encoded_bytes: int, elapsed_seconds: float) -> None:
         # A submission that was decided earlier has no spool to measure.
         if encoded_bytes > 0:
-            self.encoded_fraction = encoded_bytes / selection.delta_bytes
+            self.encoded_fractions[self.encoding] = encoded_bytes / selection.delta_bytes
             self._preparation_seconds_per_byte = elapsed_seconds / selection.delta_bytes

@@ -4,10 +4,11 @@ import time
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+from moefed._arguments import WeightsFormat
 from moefed._state_files import read_record, write_record
 from moefed.site import BYTES_PER_MEGABIT, Site
 from moefed.snapshot import Snapshot
-from moefed.torch.upload_planner import MIN_BUDGET_SECONDS, TYPICAL_ENCODED_FRACTION
+from moefed.torch.upload_planner import MIN_BUDGET_SECONDS, TYPICAL_ENCODED_FRACTION, should_quantize
 
 HISTORY_FORMAT_VERSION = 1
 MIN_DOWNLOAD_SHARE = 0.15
@@ -48,6 +49,18 @@ class RoutingHistory:
         write_record(self._path, HISTORY_FORMAT_VERSION, fields)
 
 
+def estimate_downlink_mbps(site: Site) -> float:
+    """Until it is measured, the downlink is assumed to be no slower than the uplink."""
+    downlink_mbps = site.get_downlink_mbps() or max(ASSUMED_DOWNLINK_MBPS, site.get_uplink_mbps() or 0)
+    return min(downlink_mbps, site._max_downlink_mbps or downlink_mbps)
+
+
+def select_weights_format(site: Site, byte_count: int) -> WeightsFormat:
+    """`byte_count` includes unchanged experts, because a return to "f32" downloads every rounded expert again."""
+    lossless_seconds = byte_count * TYPICAL_ENCODED_FRACTION / (estimate_downlink_mbps(site) * BYTES_PER_MEGABIT)
+    return "quantized" if should_quantize(lossless_seconds, site.get_round()) else "f32"
+
+
 def download_working_set(
     site: Site, snapshot: Snapshot, priorities: Counter[int], round_seconds: float, uplink_mbps: float
 ) -> set[int]:
@@ -56,7 +69,7 @@ def download_working_set(
     If not all fit, experts come in order of `priorities`. One without a priority is skipped, unless none has one.
     """
     groups = site.layout.experts
-    downlink_mbps = site.get_downlink_mbps() or ASSUMED_DOWNLINK_MBPS
+    downlink_mbps = estimate_downlink_mbps(site)
     round_share = max(MIN_DOWNLOAD_SHARE, TRANSFER_SHARE * uplink_mbps / (uplink_mbps + downlink_mbps))
     due_at = time.monotonic() + max(MIN_BUDGET_SECONDS, round_share * round_seconds)
     fraction = QUANTIZED_DOWNLOAD_FRACTION if snapshot.weights_format == "quantized" else TYPICAL_ENCODED_FRACTION
