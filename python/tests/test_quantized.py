@@ -132,3 +132,30 @@ def test_delta_is_trained_minus_the_held_copy_while_the_encodings_change(cluster
                 assert_rounded(published - base, delta, 0.15)
         site.load_latest(len(choices))
         assert torch.equal(model.state_dict()[MATRIX], published.to(dtype))
+
+
+def test_floors_withhold_an_expert_and_its_carried_progress_is_quantized_once(start_cluster):
+    cluster = start_cluster(model := create_plain_model(0, 256), has_floors=True)
+    policy, deltas = moefed.torch.UploadPolicy(encoding="quantized"), []
+    with moefed.torch.Site(cluster.get_site_config(0), model, policy, weights_format="quantized") as site:
+        for record_count, training_round in zip([63, 1], site.iterate_rounds(2), strict=True):
+            held, choices = model.state_dict()[MATRIX].clone(), [0] * record_count + [1] * 64
+            training_round.add_records([f"{record_count}-{index}" for index in range(len(choices))])
+            run_training_step(model, choices)
+            deltas.append(model.state_dict()[MATRIX] - held)
+            assert (0 in training_round.submit().withheld_experts) == (record_count == 63)
+            cluster.close_round()
+    initial, first, second = (export_tensors(cluster, version) for version in range(3))
+    assert torch.equal(first[MATRIX], initial[MATRIX])
+    assert torch.equal(first["gate.weight"][0], initial["gate.weight"][0])
+    # The carry store may shorten the sum, so only the directions are compared.
+    assert_rounded(*(update / update.norm() for update in (second[MATRIX] - first[MATRIX], sum(deltas))), 0.15)
+
+
+def test_quantized_outlier_is_refused_with_its_magnitude(start_cluster):
+    cluster = start_cluster(create_plain_model(0, HIDDEN_WIDTH), site_count=6)
+    for site_index, scale in enumerate([1, 1, 1, 1, 1, 1000]):
+        with moefed.Site(cluster.get_site_config(site_index)) as site:
+            deltas = {name: scale * it for name, it in generate_deltas(site.sync([0]).read_weights([0])).items()}
+            receipt = site.submit(0, deltas, {0: 1}, encoding="quantized")
+    assert (receipt.outlier.value, receipt.outlier.reference) == pytest.approx((1, 1e-3), rel=0.02)

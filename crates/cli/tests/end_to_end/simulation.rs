@@ -71,7 +71,8 @@ fn every_encoding_is_verified_and_the_report_counts_its_bytes() {
         previous_bits = bits;
         downloaded_bytes.push(report["downloaded_bytes"].as_u64().unwrap());
     }
-    assert!(downloaded_bytes[4] < downloaded_bytes[1] / 3, "{downloaded_bytes:?}");
+    // In two rounds, most bytes are those of whole experts, at 12 bits against 27.
+    assert!(downloaded_bytes[4] < downloaded_bytes[1] / 2, "{downloaded_bytes:?}");
 }
 
 #[test]
