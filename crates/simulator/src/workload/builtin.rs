@@ -4,8 +4,10 @@
 use std::str::FromStr;
 
 use anyhow::ensure;
-use moefed_protocol::{ExpertIndex, TokenCounts};
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{Encoding, ExpertIndex, TokenCounts};
 
+use super::token_routing::{RoutedSite, route_tokens};
 use super::validation::{MAX_SITE_COUNT, check_range, validate_model};
 use super::{
     Crash, Fault, FaultAction, FaultTarget, ModelShape, SiteLink, WORKLOAD_FORMAT, Workload, WorkloadRound,
@@ -13,7 +15,7 @@ use super::{
 };
 use crate::random::RandomStream;
 
-/// Except in `hot-experts`, the last `CLINIC_COUNT` sites are small clinics, and only they use the last expert.
+/// The last `CLINIC_COUNT` sites are small clinics. In `meridale` and its variants, only they use the last expert.
 pub const CLINIC_COUNT: usize = 3;
 const HOT_EXPERT_COUNT: usize = 5;
 const MAX_SUBMISSION_COUNT: usize = 2_000_000;
@@ -24,20 +26,23 @@ pub enum BuiltinWorkload {
     Meridale,
     HotExperts,
     DeadlineBurst,
+    /// Every site trains most experts, and transfers as many as its link's budget allows.
+    TokenRouting,
     Failures,
     /// `meridale` with random site crashes, lost acknowledgements and node faults of every action, for soak tests.
     RandomFaults,
 }
 
 impl BuiltinWorkload {
-    pub const ALL: [Self; 5] =
-        [Self::Meridale, Self::HotExperts, Self::DeadlineBurst, Self::Failures, Self::RandomFaults];
+    pub const ALL: [Self; 6] =
+        [Self::Meridale, Self::HotExperts, Self::DeadlineBurst, Self::TokenRouting, Self::Failures, Self::RandomFaults];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Meridale => "meridale",
             Self::HotExperts => "hot-experts",
             Self::DeadlineBurst => "deadline-burst",
+            Self::TokenRouting => "token-routing",
             Self::Failures => "failures",
             Self::RandomFaults => "random-faults",
         }
@@ -82,6 +87,9 @@ pub struct BuiltinOptions {
     pub seed: u64,
     /// The nodes among which `random-faults` chooses.
     pub node_count: usize,
+    /// With `weights_format`, it determines how many experts fit the link budgets of `token-routing`.
+    pub encoding: Encoding,
+    pub weights_format: WeightsFormat,
 }
 
 impl Default for BuiltinOptions {
@@ -95,6 +103,8 @@ impl Default for BuiltinOptions {
             round_seconds: None,
             seed: 1,
             node_count: 5,
+            encoding: Encoding::Lossless,
+            weights_format: WeightsFormat::F32,
         }
     }
 }
@@ -105,6 +115,7 @@ struct SiteProfile {
     /// Indexes into the popularity ranking.
     ranks: Vec<usize>,
     is_clinic: bool,
+    routing: RoutedSite,
 }
 
 struct Generator {
@@ -139,7 +150,8 @@ impl Generator {
             let min_used_count = max_used_count.div_ceil(4);
             let used_count =
                 if is_clinic { min_used_count - 1 } else { random.draw_integer(min_used_count..=max_used_count) };
-            SiteProfile { size, ranks: random.draw_by_rank(&ranks, used_count), is_clinic }
+            let routing = RoutedSite::new(model, HOSPITAL_LINK, options.encoding, options.weights_format);
+            SiteProfile { size, ranks: random.draw_by_rank(&ranks, used_count), is_clinic, routing }
         };
         let sites = (0..options.site_count).map(create_site).collect();
         Ok(Self {
@@ -156,13 +168,14 @@ impl Generator {
         let submissions = (0..self.sites.len()).map(|site| {
             let experts = match workload {
                 BuiltinWorkload::HotExperts => self.select_hot_experts(site, round_index),
+                BuiltinWorkload::TokenRouting => return self.create_routed_submission(site),
                 _ => self.select_popular_experts(site),
             };
             self.create_submission(site, &experts)
         });
         let mut round = WorkloadRound { submissions: submissions.collect(), faults: Vec::new() };
         match workload {
-            BuiltinWorkload::Meridale | BuiltinWorkload::HotExperts => {}
+            BuiltinWorkload::Meridale | BuiltinWorkload::HotExperts | BuiltinWorkload::TokenRouting => {}
             BuiltinWorkload::DeadlineBurst => self.align_with_deadline(&mut round),
             BuiltinWorkload::Failures => self.add_scripted_faults(&mut round, round_index),
             BuiltinWorkload::RandomFaults => self.add_random_faults(&mut round),
@@ -198,7 +211,6 @@ impl Generator {
         }
     }
 
-    /// Trains for a random part of the time that uncompressed transfers leave, less a twentieth of the round.
     fn create_submission(&mut self, site: usize, experts: &[ExpertIndex]) -> WorkloadSubmission {
         let size = self.sites[site].size;
         let tokens = experts.iter().enumerate().map(|(index, expert)| {
@@ -207,7 +219,19 @@ impl Generator {
         });
         let tokens = TokenCounts(tokens.collect());
         let bytes = self.model.get_submission_bytes(experts.len());
-        let slack_seconds = 0.95 * self.round_seconds - HOSPITAL_LINK.get_transfer_seconds(bytes, bytes) - 0.5;
+        self.schedule_submission(site, tokens, HOSPITAL_LINK.get_transfer_seconds(bytes, bytes))
+    }
+
+    fn create_routed_submission(&mut self, site: usize) -> WorkloadSubmission {
+        let experts = self.ranking.iter().copied().chain([ExpertIndex(self.model.expert_count - 1)]);
+        let trained_tokens = route_tokens(&mut self.random, experts, self.sites[site].size);
+        let (tokens, transfer_seconds) = self.sites[site].routing.select_experts(trained_tokens, self.round_seconds);
+        self.schedule_submission(site, tokens, transfer_seconds)
+    }
+
+    /// Trains for a random part of the time that `transfer_seconds` leaves, less a twentieth of the round.
+    fn schedule_submission(&mut self, site: usize, tokens: TokenCounts, transfer_seconds: f64) -> WorkloadSubmission {
+        let slack_seconds = 0.95 * self.round_seconds - transfer_seconds - 0.5;
         let train_seconds = Some(self.random.draw_seconds(0.0..slack_seconds.max(0.0)));
         WorkloadSubmission { site, train_seconds, tokens, ..WorkloadSubmission::default() }
     }

@@ -4,6 +4,7 @@
 //! that they publish.
 
 mod builtin;
+mod token_routing;
 mod validation;
 
 use std::fmt;

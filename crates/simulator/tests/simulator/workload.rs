@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::ExpertIndex;
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{Encoding, ExpertIndex};
 use moefed_simulator::workload::*;
 
 const EXAMPLE: &str = r#"{"format": 1, "name": "example", "seed": 7,
@@ -117,6 +118,36 @@ fn deadline_burst_ends_most_uploads_just_before_the_close_and_some_after() {
     let margins = workload.rounds[0].submissions.iter().map(|entry| entry.finish_before_close_seconds.unwrap());
     assert_eq!(margins.clone().filter(|margin| (1.0..2.0).contains(margin)).count(), 380);
     assert_eq!(margins.filter(|margin| (-1.0..0.0).contains(margin)).count(), 20);
+}
+
+#[test]
+fn token_routing_gives_the_top_25_of_over_200_experts_two_fifths_of_the_tokens() {
+    let options = BuiltinOptions { round_seconds: Some(900.0), ..BuiltinOptions::default() };
+    for (_, submission) in BuiltinWorkload::TokenRouting.generate(&options).unwrap().iterate_submissions() {
+        let mut counts: Vec<u32> = submission.tokens.0.values().copied().collect();
+        counts.sort_unstable();
+        let top_share = f64::from(counts.iter().rev().take(25).sum::<u32>()) / submission.tokens.get_total() as f64;
+        assert!((200..=256).contains(&counts.len()), "{} experts", counts.len());
+        assert!((0.37..0.43).contains(&top_share), "top_share is {top_share}");
+    }
+}
+
+#[test]
+fn token_routing_rotates_the_experts_that_fit_the_link_budgets() {
+    let list_expert_counts = |round: &WorkloadRound| -> BTreeSet<usize> {
+        round.submissions.iter().map(|submission| submission.tokens.0.len()).collect()
+    };
+    let lossless = generate_default(BuiltinWorkload::TokenRouting);
+    assert!(lossless.rounds.iter().all(|round| list_expert_counts(round) == [28].into()));
+    let sent_experts = lossless.rounds.iter().flat_map(|round| round.submissions[0].tokens.iterate_experts());
+    assert!(sent_experts.collect::<BTreeSet<_>>().len() > 50);
+
+    let (encoding, weights_format) = (Encoding::Quantized, WeightsFormat::Quantized);
+    let options = BuiltinOptions { encoding, weights_format, ..BuiltinOptions::default() };
+    let quantized = BuiltinWorkload::TokenRouting.generate(&options).unwrap();
+    // An empty cache makes the downlink the limit.
+    assert_eq!(list_expert_counts(&quantized.rounds[0]), [117].into());
+    assert!(list_expert_counts(&quantized.rounds[2]).iter().all(|count| *count > 160));
 }
 
 #[test]

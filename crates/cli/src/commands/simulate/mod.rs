@@ -56,14 +56,12 @@ pub struct SimulateCommand {
     /// Close each round once all its submissions are decided
     #[arg(long)]
     close_early: bool,
-    #[command(flatten)]
-    encodings: EncodingOptions,
     /// Write the report as JSON to this file
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
 }
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args, Clone, Copy, Default)]
 pub(super) struct EncodingOptions {
     /// The encoding of deltas: lossless, raw, bf16, int8 or quantized
     #[arg(long, default_value = "lossless")]
@@ -87,7 +85,7 @@ impl SimulateCommand {
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         check_report_path(self.report.as_deref())?;
         let options = LocalOptions {
-            sites: create_site_options(self.encodings, context)?,
+            sites: create_site_options(self.workload.encodings, context)?,
             node_count: self.nodes,
             data_directory: self.data_dir,
             site_data_directory: self.site_data_dir,

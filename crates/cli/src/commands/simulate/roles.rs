@@ -12,7 +12,7 @@ use moefed_simulator::site::run_site_process;
 use moefed_simulator::verification::Recomputation;
 
 use super::workload_options::WorkloadOptions;
-use super::{EncodingOptions, check_report_path, create_site_options, get_timeout, publish_report};
+use super::{check_report_path, create_site_options, get_timeout, publish_report};
 use crate::commands::block_on;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
@@ -62,8 +62,6 @@ pub enum RoleCommand {
         /// Run the sites whose index is INDEX modulo COUNT
         #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
         share: Share,
-        #[command(flatten)]
-        encodings: EncodingOptions,
         /// The file to record into
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
@@ -125,8 +123,8 @@ impl RoleCommand {
                 run.open_run(context)?.create_cluster().await?;
                 print_state("created")
             }),
-            Self::Sites { run, share, encodings, history } => run_role(async {
-                let options = create_site_options(encodings, context)?;
+            Self::Sites { run, share, history } => run_role(async {
+                let options = create_site_options(run.workload.encodings, context)?;
                 run.open_run(context)?.run_sites(share, &options, &history, || print_state("ready")).await
             }),
             Self::Observe { run, close_early, history } => run_role(async {

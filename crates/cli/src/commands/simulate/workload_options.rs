@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use moefed_simulator::workload::{BuiltinOptions, BuiltinWorkload, Workload};
 
+use super::EncodingOptions;
 use crate::exit::{ExitStatus, create_error};
 
 #[derive(clap::Args)]
 pub struct WorkloadOptions {
-    /// meridale, hot-experts, deadline-burst, failures, random-faults, or a workload file
+    /// meridale, hot-experts, deadline-burst, token-routing, failures, random-faults, or a workload file
     #[arg(long, value_name = "NAME|FILE", required = true)]
     workload: Option<String>,
     /// Replace the workload's round length
@@ -27,6 +28,8 @@ pub struct WorkloadOptions {
     no_training: bool,
     #[command(flatten)]
     shape: ShapeOptions,
+    #[command(flatten)]
+    pub(super) encodings: EncodingOptions,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
@@ -69,6 +72,8 @@ impl WorkloadOptions {
                     round_seconds,
                     seed: self.seed.unwrap_or(defaults.seed),
                     node_count,
+                    encoding: self.encodings.encoding,
+                    weights_format: self.encodings.weights_format,
                 })?
             }
             Err(builtin_names) => {
