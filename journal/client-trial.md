@@ -35,13 +35,28 @@ The table has the held-out loss of `training_techniques.Mixture` after a multipl
 | Skip rounds without new records | Not built. Routing drifts, so nearly every round has a new (record, position) pair. |
 | Scale a sum above 8 times its largest round's norm to that norm | Chosen. Up to 8 rounds are always exact, and so are about 64 unrelated ones. |
 
-This removes the unbounded case only. Two to eight rounds that each converge on the same records still overshoot (second row),
-in proportion to the site's share of the expert's tokens. Training on from the carried weights would avoid that, but the model
-would then not hold the round's version.
+That removes the unbounded case only. Two to eight rounds that each converge on the same records still overshot (second row).
+Training on from the carried weights would avoid that, but the model would then not hold the round's version. The deltas alone
+cannot tell the two rows apart, because they are parallel in both. The number of passes over the records can. The next table is
+for a two-layer regression network on synthetic data: four rounds on 58, 60, 62 and 64 patients of one cohort, full-batch AdamW at
+0.003, mean held-out loss of three seeds, 1.13 before training.
+
+| Passes a round | 2 | 8 | 16 | 32 | 100 |
+|---|---|---|---|---|---|
+| Sum | 0.80 | 0.43 | 1.37 | 7.38 | 12.3 |
+| Sum scaled to the largest round's norm | 1.04 | 0.79 | 0.53 | 0.22 | 0.02 |
+
+The first guess for the limit was 32 passes. The sum is now also scaled once a round makes 16 passes over records that include most
+of the carried ones. A much higher learning rate converges in fewer passes, and converged rounds on disjoint patients share a
+direction too; both are still bounded only by the factor of 8.
+
+## Reverts
+
+No response told a site of a revert, so it sent progress that it had carried from the reverted versions. The round's state now
+names the latest version that a revert or restore published, and the carry store empties itself once for each.
 
 ## Left as it is
 
 - Withheld experts are written after the spool. A process that is killed during that write loses their training of that round,
   which no receipt has reported as carried. Writing them first would leave the same interval, and lose the submission in it too.
-- No response tells a site of a revert, so progress that was carried from reverted versions is still sent.
 - A batch with as many rows as positions does not show which axis is the sequence.

@@ -24,6 +24,8 @@ from moefed.errors import InvalidInputError, StorageError
 FORMAT_VERSION = 1
 MAX_NORM_RATIO = 8
 """A sum with more than this multiple of its largest round's norm repeats one update. See journal/client-trial.md."""
+CONVERGED_EPOCH_COUNT = 16
+"""A round with this many passes over the carried records converges on them, so it too repeats their update."""
 
 Key: TypeAlias = int | str
 """An expert's index, or a name for a part of the gate."""
@@ -39,6 +41,8 @@ class Progress:
     """Named sets of what shaped the deltas, each a sorted array without duplicates."""
     max_round_norm: float = 0.0
     """The largest L2 norm of one round's deltas in the sum."""
+    is_repeated: bool = False
+    """Whether a round converged on records that had shaped an earlier one."""
 
     def __add__(self, other: "Progress") -> "Progress":
         deltas, record_sets = self.deltas | other.deltas, self.record_sets | other.record_sets
@@ -47,7 +51,14 @@ class Progress:
         for name in self.record_sets.keys() & other.record_sets.keys():
             record_sets[name] = np.union1d(self.record_sets[name], other.record_sets[name])
         max_round_norm = max(self.max_round_norm, other.max_round_norm)
-        return Progress(deltas, self.token_count + other.token_count, record_sets, max_round_norm)
+        is_repeated = self.is_repeated or other.is_repeated
+        return Progress(deltas, self.token_count + other.token_count, record_sets, max_round_norm, is_repeated)
+
+    def has_converged_on(self, earlier: "Progress") -> bool:
+        """Return whether this round made many passes over its records, and they include most of `earlier`'s."""
+        key_count = max(map(len, self.record_sets.values()), default=0)
+        is_shared = np.isin(earlier.record_sets.get("records", ()), self.record_sets.get("records", ()))
+        return bool(self.token_count >= CONVERGED_EPOCH_COUNT * key_count and 2 * is_shared.sum() > len(is_shared))
 
     def has_changes(self) -> bool:
         return any(delta.any() for delta in self.deltas.values())
@@ -65,6 +76,7 @@ class CarryStore:
         index = read_record(self._index_path, FORMAT_VERSION)
         self.pending_base_version: int | None = index.get("pending_base_version")
         """The base version of the submission that awaits `settle_submission`."""
+        self._republished_version: int = index.get("republished_version", 0)
         self._entries = self._verify_entries(index.get("entries", []))
         self._previous_entries = self._verify_entries(index.get("previous_entries", []))
 
@@ -85,7 +97,7 @@ class CarryStore:
         if key not in self._entries:
             return Progress()
         file_name, token_count = self._entries[key]
-        groups: dict[str, dict[str, NDArray[Any]]] = {"deltas": {}, "record_sets": {}, "norms": {}}
+        groups: dict[str, dict[str, NDArray[Any]]] = {"deltas": {}, "record_sets": {}, "sum": {}}
         try:
             with np.load(self._directory / file_name) as archive:
                 for member in archive:
@@ -94,8 +106,8 @@ class CarryStore:
                         groups[group][name] = archive[member]
         except (OSError, EOFError, ValueError, zipfile.BadZipFile) as error:
             raise StorageError(f"cannot read {self._directory / file_name} ({error}); open the site again") from error
-        max_round_norm = float(groups["norms"].get("max_round", math.inf))
-        return Progress(groups["deltas"], token_count, groups["record_sets"], max_round_norm)
+        max_round_norm, is_repeated = float(groups["sum"]["max_round_norm"]), bool(groups["sum"]["is_repeated"])
+        return Progress(groups["deltas"], token_count, groups["record_sets"], max_round_norm, is_repeated)
 
     def compute_total(self, key: Key, progress: Progress) -> Progress:
         """Return the carried progress plus one round's, whose tokens and records count only if it changed something."""
@@ -106,20 +118,30 @@ class CarryStore:
                     f"below {self.max_abs_delta}"
                 )
         norm, carried = progress.compute_norm(), self.read_progress(key)
-        return carried + replace(progress, max_round_norm=norm) if norm else carried
+        progress = replace(progress, max_round_norm=norm, is_repeated=progress.has_converged_on(carried))
+        return carried + progress if norm else carried
 
-    def bound_deltas(self, key: Key, total: Progress) -> dict[str, NDArray[np.float32]]:
-        """Return the deltas to send.
+    def compute_scale(self, total: Progress) -> float:
+        """Return the factor of the deltas to send, which is 1 unless their sum would overshoot.
 
-        Each round starts from the published weights, so rounds on the same few records repeat one update. A sum that
-        would overshoot is scaled as a whole, which keeps each record's share of it.
+        Each round starts from the published weights, so rounds on the same few records repeat one update. Scaling
+        the sum as a whole keeps each record's share of it.
         """
         norm, magnitude = total.compute_norm(), max(map(_compute_magnitude, total.deltas.values()), default=0.0)
-        if norm <= MAX_NORM_RATIO * total.max_round_norm and magnitude < self.max_abs_delta:
-            return total.deltas
-        scale = min(total.max_round_norm / norm, self.max_abs_delta / magnitude / 2)
-        LOGGER.warning("scaling the carried progress of %r by %.3g, to the size of one round's update", key, scale)
-        return {name: delta * np.float32(scale) for name, delta in total.deltas.items()}
+        max_norm = total.max_round_norm * (1 if total.is_repeated else MAX_NORM_RATIO)
+        if norm <= max_norm and magnitude < self.max_abs_delta:
+            return 1.0
+        return min(total.max_round_norm / norm, self.max_abs_delta / magnitude / 2)
+
+    def discard_stale_progress(self, republished_version: int) -> None:
+        """Discard everything, once, before the site trains on `republished_version` or a later one."""
+        if republished_version > self._republished_version:
+            self._republished_version = republished_version
+            if self._entries or self._previous_entries:
+                LOGGER.warning(
+                    "discarding the carried progress: version %d is a revert or restore", republished_version
+                )
+                self._write_index({}, {}, self.pending_base_version)
 
     def write_progress(self, updates: Iterable[tuple[Key, Progress | None]], base_version: int | None = None) -> None:
         """Replace the progress of each key, or remove it for None, atomically. `updates` is consumed one at a time.
@@ -151,7 +173,7 @@ class CarryStore:
     def _write_file(self, progress: Progress) -> str:
         members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}
         members |= {f"deltas/{name}": delta for name, delta in progress.deltas.items()}
-        members["norms/max_round"] = progress.max_round_norm
+        members |= {"sum/max_round_norm": progress.max_round_norm, "sum/is_repeated": progress.is_repeated}
         if not self._directory.exists():
             with convert_os_errors():
                 self._directory.mkdir(mode=0o700)
@@ -163,7 +185,8 @@ class CarryStore:
 
     def _write_index(self, entries: Entries, previous_entries: Entries, base_version: int | None) -> None:
         fields = {"entries": list(entries.items()), "previous_entries": list(previous_entries.items())}
-        write_record(self._index_path, FORMAT_VERSION, {**fields, "pending_base_version": base_version})
+        versions = {"pending_base_version": base_version, "republished_version": self._republished_version}
+        write_record(self._index_path, FORMAT_VERSION, {**fields, **versions})
         self._entries, self._previous_entries, self.pending_base_version = entries, previous_entries, base_version
         file_names = {file_name for file_name, _ in [*entries.values(), *previous_entries.values()]}
         with convert_os_errors():

@@ -17,6 +17,8 @@ class RoundInfo:
     duration_seconds: float
     max_abs_delta: float
     feature_level: int
+    republished_version: int
+    """The latest version that a revert or a restore published, or 0."""
 
     @classmethod
     def from_json(cls, text: str) -> Self:
@@ -24,7 +26,14 @@ class RoundInfo:
         remaining_seconds = None if value["remaining_ms"] is None else value["remaining_ms"] / 1000
         settings = value["settings"]
         limits = settings["max_token_count"], value["duration_seconds"], settings["max_abs_delta"]
-        return cls(value["version"], value["open_round"], remaining_seconds, *limits, value["feature_level"] or 1)
+        return cls(
+            value["version"],
+            value["open_round"],
+            remaining_seconds,
+            *limits,
+            value["feature_level"] or 1,
+            value["republished_version"],
+        )
 
     def get_remaining_seconds(self, round_number: int) -> float:
         """Return zero if that round has closed, and infinity while rounds are paused."""

@@ -182,6 +182,9 @@ class RoundUsage:
                     indexes.setdefault(key, []).append((usage, index))
         return indexes
 
+    def count_tokens(self, branch: Branch) -> int:
+        return sum(int(usage.token_counts[index]) for usage, index in self._indexes.get(branch, ()))
+
     def get_record_sets(self, *keys: int | Branch) -> RecordSets:
         """Return the records, and the (record, position) pairs, that reached any of the experts or branches `keys`."""
         indexes = [entry for key in keys for entry in self._indexes.get(key, ())]

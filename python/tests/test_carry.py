@@ -69,7 +69,17 @@ def test_sum_of_repeated_updates_is_scaled_to_one_update(tmp_path, round_count, 
         store = CarryStore(tmp_path)
         store.max_abs_delta = max_abs_delta
         store.write_progress([(2, store.compute_total(2, create_progress(1, [4, 7])))])
-    np.testing.assert_allclose(store.bound_deltas(2, store.read_progress(2))["bank[2]"], expected, rtol=1e-6)
+    total = store.read_progress(2)
+    np.testing.assert_allclose(store.compute_scale(total) * total.deltas["bank[2]"], expected, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("token_count", "records", "expected"), [(32, [4, 7], 0.5), (31, [4, 7], 1), (32, [4, 8], 1)])
+def test_second_round_is_a_repetition_if_it_converges_on_the_same_records(tmp_path, token_count, records, expected):
+    for round_records in ([4, 7], records):
+        store = CarryStore(tmp_path)
+        progress = Progress({"weight": np.ones(3, np.float32)}, token_count, {"records": np.array(round_records)})
+        store.write_progress([(2, store.compute_total(2, progress))])
+    assert store.compute_scale(store.read_progress(2)) == pytest.approx(expected)
 
 
 def test_damaged_progress_is_discarded_with_its_tokens_and_a_warning(store, tmp_path, caplog):

@@ -84,6 +84,24 @@ def test_withheld_progress_survives_restarts_and_is_sent_once_with_its_tokens(cl
     assert not any(b"patient-" in path.read_bytes() for path in paths)
 
 
+def test_rounds_that_converge_on_the_same_patients_publish_one_rounds_norm(cluster):
+    rounds = [train_round(cluster, {1: [*range(patient_count)] * 16}) for patient_count in (62, 63, 64)]
+    assert rounds[-1][0].selection.carry_scales == pytest.approx(
+        {1: 1 / 3, "stem": 1 / 3, "shared tensors": 1 / 3}, rel=0.2
+    )
+    name = "experts.1.0.weight"
+    expected = rounds[-1][0].selection.carry_scales[1] * sum(deltas[name] for _, deltas in rounds)
+    torch.testing.assert_close(publish_deltas(cluster)[name], expected)
+
+
+def test_revert_discards_only_the_progress_from_before_it(cluster):
+    train_round(cluster, {0: range(64), 1: range(40)})
+    cluster.close_round()
+    cluster.run_command("model", "revert", "--version=0")
+    assert train_round(cluster, {1: range(40, 80)})[0].selection.carried_tokens == {1: 40}
+    assert train_round(cluster, {1: range(80, 110)})[0].selection.tokens == {1: 70}
+
+
 def test_shared_tensors_wait_while_a_carried_expert_is_sent(cluster):
     train_round(cluster, {0: range(64), 1: range(62)})
     cluster.close_round()

@@ -274,9 +274,16 @@ impl Ledger {
         }
     }
 
+    pub fn get_republished_version(&self) -> Version {
+        self.republished_version
+    }
+
     /// Publishes the weights of `target` as the open round, which is empty.
     pub(crate) fn republish_version(&mut self, target: Version, time_ms: u64, archive: &mut ArchiveRecords) {
         let round = self.open_round;
+        if self.get_feature_level() >= FeatureLevel::V2 {
+            self.republished_version = round;
+        }
         let state = self.get_open_round_mut();
         assert!(state.submissions.is_empty(), "round {round} republishes version {target} but has submissions");
         state.deadline_ms = time_ms;

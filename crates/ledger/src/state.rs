@@ -47,6 +47,9 @@ pub struct Ledger {
     pub(crate) latest_version: Version,
     pub(crate) is_paused: bool,
     pub(crate) revert: Option<Revert>,
+    /// The latest version that a revert or a restore published at feature level 2, or 0.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) republished_version: Version,
     /// Versions that clients are downloading. Unlike pinned ones, they yield when the disks are full.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) held_versions: BTreeSet<Version>,

@@ -83,6 +83,9 @@ pub struct RoundInfo {
     /// For each restore, the version that it published and the version of its backup. It discarded the rounds between.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub restores: BTreeMap<Version, Version>,
+    /// The latest version that a revert or a restore published, or 0. Training on any earlier version is stale.
+    #[serde(default)]
+    pub republished_version: Version,
 }
 
 impl RoundInfo {

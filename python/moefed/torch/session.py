@@ -91,6 +91,9 @@ class ClusterSession:
         must_wait = is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)
         if must_wait and wait_for_deadline(self.client, round_number, round_info):
             snapshot = self.client.sync([], min_version=round_number)
+            round_info = self.client.get_round()
+        if round_info.republished_version <= snapshot.version:
+            self.carry.discard_stale_progress(round_info.republished_version)
         working_set = self._fixed_working_set
         if working_set is None:
             priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())

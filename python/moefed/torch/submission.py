@@ -129,7 +129,7 @@ class SubmissionBuilder:
             names = (part.name for part in self._site.layout.experts[expert].parts)
             if expert not in carried_keys and self._edited_names.isdisjoint(names):
                 continue
-            deltas = self._carry.bound_deltas(expert, self._read_progress(expert))
+            deltas = self._withholding.bound_deltas(expert, self._read_progress(expert))
             base = self._snapshot.read_expert(expert)
             if self._withholding.withholds_statistics(expert):
                 weights |= base

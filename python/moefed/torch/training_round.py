@@ -276,6 +276,7 @@ class TrainingRound:
         self._selected_at = time.monotonic()
         self._planner.selection_seconds = self._selected_at - started_at
         tensors, updates = builder.export_tensors(selection)
+        selection = replace(selection, carry_scales=withholding.scales)
         if selection.tokens:
             session.carry.write_progress(updates.items(), self.base_version)
         else:

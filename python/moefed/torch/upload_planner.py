@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 from moefed._arguments import Encoding, check_integer, check_positive
@@ -86,6 +86,8 @@ class Selection:
     """The estimated time on the link."""
     outside_token_share: float
     """The share of this round's tokens that went to experts outside the working set."""
+    carry_scales: dict[int | str, float] = field(default_factory=dict)
+    """For each expert or shared module whose carried rounds repeated one update, the factor that scaled their sum."""
 
 
 class UploadPlanner:

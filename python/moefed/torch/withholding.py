@@ -26,6 +26,9 @@ class Withholding:
         self.record_sets: dict[Key, RecordSets] = {it: usage.get_record_sets(it) for it in self.token_counts}
         """This round's records, of each expert and of each group of shared tensors."""
         self.record_sets[SHARED_KEY] = usage.get_record_sets(*self.token_counts)
+        self.scales: dict[Key, float] = {}
+        """The factors below 1 that `bound_deltas` has applied."""
+        self._shared_tokens = {SHARED_KEY: max(self.token_counts.values(), default=0)}
         self._shared_keys = {part.name: SHARED_KEY for part in site.layout.gate.parts if part.role == "shared"}
         self._statistics = {part.name for part in site.layout.gate.parts if part.is_statistic}
         for branch in {subject for subject, _ in usage.usages if isinstance(subject, Branch)}:
@@ -36,6 +39,7 @@ class Withholding:
             is_observable = branch.path in trained_branches or branch.path in self._carried_keys
             if names := [name for name in branch.names if is_observable or name in self._statistics]:
                 self.record_sets[branch.path] = record_sets
+                self._shared_tokens[branch.path] = usage.count_tokens(branch)
                 self._shared_keys |= dict.fromkeys(names, branch.path)
         counts = {key: self._count_records(key) for key in self.record_sets.keys() | self._carried_keys}
         self.expert_counts = {key: count for key, count in counts.items() if isinstance(key, int)}
@@ -69,6 +73,12 @@ class Withholding:
             for axis, is_rare in self.rare_words[name].items():
                 np.moveaxis(deltas[name], axis, 0)[is_rare] = 0
 
+    def bound_deltas(self, key: Key, total: Progress) -> Arrays:
+        if (scale := self._carry.compute_scale(total)) == 1:
+            return total.deltas
+        self.scales[key] = scale
+        return {name: delta * np.float32(scale) for name, delta in total.deltas.items()}
+
     def split_shared_deltas(
         self, compute_deltas: Callable[[Iterable[str]], Arrays], has_submission: bool
     ) -> tuple[Arrays, dict[Key, Progress | None]]:
@@ -84,13 +94,14 @@ class Withholding:
             is_withheld = key in self.shortfalls or not has_submission
             if not (is_withheld or key in self._carried_keys):
                 continue
-            progress = Progress(compute_deltas(names - self._statistics), record_sets=self.record_sets.get(key, {}))
+            deltas = compute_deltas(names - self._statistics)
+            progress = Progress(deltas, self._shared_tokens.get(key, 0), self.record_sets.get(key, {}))
             removed_deltas |= progress.deltas
             if is_withheld and progress.has_changes():
                 updates[key] = self._carry.compute_total(key, progress)
             elif not is_withheld and (progress.has_changes() or not self.needs_records(key)):
                 updates[key] = None
-                released_deltas.append(self._carry.bound_deltas(key, self._carry.compute_total(key, progress)))
+                released_deltas.append(self.bound_deltas(key, self._carry.compute_total(key, progress)))
         sent_deltas = {name: np.zeros_like(delta) for name, delta in removed_deltas.items()}
         for deltas in released_deltas:
             sent_deltas |= compute_deltas(deltas.keys() - sent_deltas.keys())

@@ -99,6 +99,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         pending_count: ledger.get_pending_count(),
         settings: ledger.get_settings().restrict_to(caller.feature_level),
         feature_level: Some(ledger.get_feature_level().into()),
+        republished_version: ledger.get_republished_version(),
         restores: ledger.get_restores().clone(),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: context.view.get_current().down_nodes.clone(),
