@@ -4,7 +4,7 @@
 
 Every earlier measurement of a round used small or synthetic models. The example had to show the default loop on a pretrained model
 and real text: no late upload, a third of each round for training, and a lower loss over all domains than any site reaches alone.
-examples/language_model/README.md has the figures.
+examples/language_model/README.md has the figures, of commit 157b846.
 
 ## Upcycling
 
@@ -22,6 +22,16 @@ give each expert an eighth of the tokens. With four layers of 64, an expert woul
   core. A step took 14.6 to 15.7 core-seconds, 14.0 to 15.8 with an allocator that returns no memory, and 18 to 21 with huge pages.
 - **The lowest training share, 34%, comes from the step's length.** `has_time_left` reserves one step, which here is a fifth of the round.
 
+Two sites lost a round: a withheld round ended just after its deadline, and the client then waited for a whole further period.
+That is fixed, and the figures are from before the fix.
+
+## The learning rate
+
+A rate that is too low for the local-only models would favour the federation. For the best of them, law, the loss over all domains
+was 2.730 at 0.001, 2.756 at 0.003 and 2.904 at 0.01, and on its own domain 2.808, 2.743 and 2.944. The rate stays at 0.001.
+Lower rates, and other rates for the federation, were not measured.
+
 ## The test
 
-With all 30 layers and four experts, the test did not finish in 150 s on 32 cores. It now keeps SmolLM2's first two layers.
+With all 30 layers and four experts, the test did not finish in 150 s on 32 cores. It now keeps SmolLM2's first two layers,
+and takes 98 s. Two thirds of its 96 steps train the baselines.
