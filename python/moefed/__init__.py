@@ -15,6 +15,7 @@ from moefed.errors import (
     VersionReleasedError,
 )
 from moefed.layout import Group, Layout, TensorPart
+from moefed.metrics import Evaluation
 from moefed.privacy import Privacy, RecordCount
 from moefed.receipts import Outlier, Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
@@ -25,6 +26,7 @@ from moefed.upload import Upload
 __all__ = [
     "AuthenticationError",
     "Encoding",
+    "Evaluation",
     "Group",
     "InvalidInputError",
     "Layout",

@@ -23,6 +23,7 @@ class RefusalReason(StrEnum):
     SUPERSEDED = "superseded"
     EXPIRED = "expired"
     OUTLIER = "outlier"
+    RESERVED_EXPERT = "reserved_expert"
 
 
 NEXT_STEPS = {
@@ -33,6 +34,7 @@ NEXT_STEPS = {
     RefusalReason.SUPERSEDED: "A later submission for this base replaced this one. Use that submission's receipt.",
     RefusalReason.EXPIRED: "The upload outlasted its base. Sync, train again, and upload fewer experts.",
     RefusalReason.OUTLIER: "Check the training and the counts (see `outlier`). If they are right, tell the operator.",
+    RefusalReason.RESERVED_EXPERT: "Submit again without `get_round().excluded_experts`, which other sites train.",
 }
 
 

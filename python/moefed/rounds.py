@@ -2,8 +2,8 @@
 
 import json
 import math
-from dataclasses import dataclass
-from typing import Self
+from dataclasses import dataclass, field
+from typing import Any, Self
 
 
 @dataclass(frozen=True)
@@ -19,6 +19,12 @@ class RoundInfo:
     feature_level: int
     republished_version: int
     """The latest version that a revert or a restore published, or 0."""
+    training_config: dict[str, Any] = field(hash=False)
+    """The operator's JSON object for the open round."""
+    reserved_experts: frozenset[int]
+    """The experts that the open round reserves for this site."""
+    excluded_experts: frozenset[int]
+    """The experts that it reserves for other sites. A submission with one of them is refused."""
 
     @classmethod
     def from_json(cls, text: str) -> Self:
@@ -33,6 +39,9 @@ class RoundInfo:
             *limits,
             value["feature_level"] or 1,
             value["republished_version"],
+            value.get("training_config", {}),
+            frozenset(value.get("reserved_experts", ())),
+            frozenset(value.get("excluded_experts", ())),
         )
 
     def get_remaining_seconds(self, round_number: int) -> float:

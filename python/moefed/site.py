@@ -9,7 +9,7 @@ from datetime import timedelta
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import Self, SupportsFloat
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -25,7 +25,9 @@ from moefed._arguments import (
     convert_delta,
     convert_tokens,
 )
+from moefed._state_files import LOGGER
 from moefed.layout import Layout
+from moefed.metrics import Evaluation, convert_metrics
 from moefed.privacy import Privacy, RecordCount, RecordCounts
 from moefed.receipts import Receipt, Status, parse_receipt
 from moefed.rounds import RoundInfo
@@ -202,6 +204,25 @@ class Site:
     def _find_shortfall(self, key: int | str, count: RecordCount) -> str | None:
         """Return the floor that `count` misses for the expert `key`, or for shared tensors if `key` is a name."""
         return self._floors.find_shortfall(key if isinstance(key, int) else None, count)
+
+    def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, version: int, record_count: int) -> Status:
+        """Report the scores of `version` on `record_count` records. A repeated name replaces its earlier value.
+
+        It is withheld below the kit's `min_records`, and refused once four later versions are published.
+        """
+        version = check_integer("version", version, 0, MAX_VERSION)
+        record_count = check_integer("record_count", record_count, 1)
+        response = self._native_site.report_metrics(version, record_count, convert_metrics(metrics))
+        status = Status(json.loads(response)["status"])
+        if status != Status.ACCEPTED:
+            cause = "it is too old" if status == Status.REFUSED else f"record_count {record_count} is below min_records"
+            LOGGER.warning("the metrics of version %d are %s: %s", version, status, cause)
+        return status
+
+    def list_metrics(self, from_version: int = 0) -> list[Evaluation]:
+        """Return the means over all sites and this site's own values, by version."""
+        page = self._native_site.list_evaluations(check_integer("from_version", from_version, 0, MAX_VERSION))
+        return [Evaluation.from_json(value, self.name) for value in json.loads(page)["versions"]]
 
     def resume_submissions(self) -> list[Receipt]:
         """Finish every spooled submission that has no receipt, as after a crash or an `UnavailableError`."""

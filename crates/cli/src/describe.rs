@@ -48,7 +48,12 @@ pub fn format_receipts(receipts: &[Receipt]) -> String {
     format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], rows)
 }
 
-pub fn list_settings(settings: &Settings) -> [[String; 2]; 11] {
+pub fn format_reservations(settings: &Settings) -> String {
+    let reservations = settings.reservations.iter().flatten();
+    format_list(reservations.map(|it| format!("experts {} ({})", format_list(&it.experts), format_list(&it.sites))))
+}
+
+pub fn list_settings(settings: &Settings) -> [[String; 2]; 14] {
     let format_factor =
         |factor: Option<f64>| factor.filter(|factor| *factor > 0.0).map_or("off".into(), |factor| factor.to_string());
     [
@@ -63,6 +68,9 @@ pub fn list_settings(settings: &Settings) -> [[String; 2]; 11] {
         ("outlier_rms_factor", format_factor(settings.outlier_rms_factor)),
         ("max_abs_delta", settings.max_abs_delta.to_string()),
         ("replace_node_after", humantime::format_duration(settings.replace_node_after).to_string()),
+        ("best_metric", format_optional(settings.best_metric.as_ref())),
+        ("training_config", format_optional(settings.training_config.as_ref().map(|config| serde_json::json!(config)))),
+        ("reservations", format_reservations(settings)),
     ]
     .map(|(name, value)| [name.to_owned(), value])
 }

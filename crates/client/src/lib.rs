@@ -7,6 +7,7 @@
 mod admin;
 mod connection;
 mod error;
+mod evaluations;
 mod options;
 mod receipts;
 mod site;
@@ -20,8 +21,9 @@ pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use site::{
     AddressCheck, CheckReport, CheckStage, ExpertSummary, Floors, LinkCheck, LinkRates, PreparedSubmission, PrivacyLog,
-    PrivacyLogEntry, PrivacyLogSummary, RETAINED_BASE_COUNT, RecordCount, RecordCounts, Site, SubmissionInput,
-    SyncOutcome, Withheld, check_site, fetch_receipts, load_site_config, read_privacy_log, read_receipts,
+    PrivacyLogEntry, PrivacyLogSummary, RETAINED_BASE_COUNT, RecordCount, RecordCounts, ReportLogEntry, Site,
+    SubmissionInput, SyncOutcome, Withheld, check_site, fetch_receipts, load_site_config, read_privacy_log,
+    read_receipts,
 };
 pub use stripe_io::{StripeSink, StripeSource};
 pub use weights::list_model_stripes;

@@ -91,7 +91,10 @@ impl Ledger {
             }
             AdminAction::UpdateSettings { settings } => {
                 settings.validate()?;
-                self.settings = settings.convert_to(self.feature_level, &self.settings);
+                self.check_reservations(settings)?;
+                let settings = settings.convert_to(self.feature_level, &self.settings);
+                self.evaluations.final_best.take_if(|_| settings.best_metric != self.settings.best_metric);
+                self.settings = settings;
                 self.expire_pending_submissions();
                 self.release_expired_data();
             }

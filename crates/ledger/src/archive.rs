@@ -32,6 +32,15 @@ pub fn format_round_key(round: Version) -> String {
     format!("round-{round}")
 }
 
+/// The key of a version's final [`moefed_protocol::evaluation::SiteMetrics`]. A version without reports has no record.
+pub fn format_evaluation_key(version: Version) -> String {
+    format!("metrics-{version}")
+}
+
+pub fn parse_evaluation_key(key: &str) -> Option<Version> {
+    key.strip_prefix("metrics-")?.parse().ok()
+}
+
 /// The key of an [`moefed_protocol::admin::ActionRecord`]. Actions are numbered from zero.
 pub fn format_action_key(action_index: u64) -> String {
     format!("action-{action_index}")

@@ -6,8 +6,8 @@ use moefed_protocol::{ApiError, Receipt, RefusalReason, Version};
 use moefed_record::RecordError;
 
 use crate::archive::{
-    ArchiveRecords, SiteHistories, decode_value, encode_value, format_action_key, format_history_key, format_round_key,
-    parse_history_key,
+    ArchiveRecords, SiteHistories, decode_value, encode_value, format_action_key, format_evaluation_key,
+    format_history_key, format_round_key, parse_history_key,
 };
 use crate::receipts::create_refusal;
 use crate::state::create_conflict;
@@ -27,13 +27,18 @@ impl Ledger {
     pub(crate) fn iterate_archive_keys(&self, last_version: Version) -> impl Iterator<Item = String> {
         let rounds = self.iterate_published_versions(last_version);
         let history_keys = self.iterate_published_versions(last_version).map(format_history_key);
-        history_keys.chain(rounds.map(format_round_key)).chain((0..self.get_action_count()).map(format_action_key))
+        history_keys
+            .chain(rounds.map(format_round_key))
+            .chain((0..self.get_action_count()).map(format_action_key))
+            .chain(self.iterate_evaluated_versions(last_version).map(format_evaluation_key))
     }
 
     pub fn create_backup(&self, time_ms: u64) -> Result<Backup, ApiError> {
         self.check_open()?;
         let revert_target = self.revert.map(|revert| revert.target);
+        let best_version = self.find_best_version();
         let versions = self.pinned_versions.iter().chain([&self.latest_version]).chain(&revert_target);
+        let versions = versions.chain(best_version.iter().map(|best| &best.version));
         Ok(Backup {
             cluster_id: self.cluster_id.clone(),
             created_at_ms: time_ms,
@@ -46,6 +51,7 @@ impl Ledger {
             restores: self.restores.clone(),
             action_count: self.get_action_count(),
             archive_keys: self.iterate_archive_keys(self.latest_version).collect(),
+            best_version,
         })
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
 use moefed_protocol::backup::Restore;
+use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::{ApiError, FeatureLevel, Hash, Magnitude, Manifest, NodeId, StripeIndex, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -98,13 +99,17 @@ pub enum Operation {
         id: SubmissionId,
         manifest: Arc<Manifest>,
     },
+    ReportMetrics {
+        site: String,
+        report: MetricReport,
+    },
 }
 
 impl Operation {
     /// Returns the lowest feature level that has this operation and every field that is set in it.
     pub fn get_required_level(&self) -> FeatureLevel {
         match self {
-            Self::HoldVersions(_) | Self::EvictSubmissions(_) => FeatureLevel::V2,
+            Self::HoldVersions(_) | Self::ReportMetrics { .. } | Self::EvictSubmissions(_) => FeatureLevel::V2,
             Self::CreateCluster(genesis) => genesis.settings.get_required_level(),
             Self::RestoreCluster(restore)
                 if restore.known_version > Version(0)

@@ -11,7 +11,7 @@ use moefed_protocol::round::{RoundRecord, compute_version_hash};
 use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, Version};
 use moefed_record::encode_message;
 
-use crate::archive::{ArchiveRecords, encode_value, format_round_key};
+use crate::archive::{ArchiveRecords, encode_value, format_round_key, parse_evaluation_key};
 use crate::state::{check_hash_count, create_conflict};
 use crate::{Ledger, Outcome, Response};
 
@@ -80,6 +80,9 @@ impl Ledger {
         // Sites reload the placement when its epoch differs from the one that they know.
         ledger.placement.epoch = version.0;
         ledger.actions.action_count = backup.action_count;
+        ledger.evaluations.first_version = backup.archive_keys.iter().filter_map(|key| parse_evaluation_key(key)).min();
+        ledger.evaluations.final_best =
+            backup.best_version.clone().filter(|best| ledger.versions.contains_key(&best.version));
         if !ledger.iterate_archive_keys(backup.version).eq(backup.archive_keys.iter().cloned()) {
             return Err(ApiError::invalid_input("archive_keys does not match the backup's versions and action_count"));
         }
@@ -139,15 +142,14 @@ impl Ledger {
             let record = RoundRecord {
                 round: restore.version,
                 policy: self.settings.policy,
-                contributions: Vec::new(),
                 reverted_to: restore.reverted_to.or(Some(restore.backup.version)),
                 opened_at_ms: time_ms,
                 due_at_ms: Some(time_ms),
                 closed_at_ms: Some(time_ms),
                 published_at_ms: Some(time_ms),
-                deadline_extension_ms: 0,
                 feature_level,
                 version_hash: Some(compute_version_hash(&self.versions[&restore.version])),
+                ..RoundRecord::default()
             };
             archive.push((format_round_key(restore.version), encode_value(&record)));
         }

@@ -110,19 +110,23 @@ impl Ledger {
         self.version_series.thin_versions(self.latest_version, self.settings.version_history.unwrap_or_default());
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
+        let has_best_version = self.find_best_version().is_some();
         let is_expired = |version: &Version| {
+            let may_become_best = has_best_version && self.get_open_evaluations().contains_key(version);
             *version < oldest_version
                 && !self.version_series.contains_version(*version)
                 && !self.held_versions.contains(version)
+                && !may_become_best
         };
         for version in Vec::from_iter(self.iterate_optional_versions().filter(is_expired)) {
             self.versions.remove(&version);
         }
     }
 
-    /// Yields the retained versions that are stale, and that no pin, revert, round or submission requires.
+    /// Yields the retained versions that are stale, and that no pin, best mean, revert, round or submission requires.
     fn iterate_optional_versions(&self) -> impl Iterator<Item = Version> {
         let mut required_versions = self.pinned_versions.clone();
+        required_versions.extend(self.iterate_best_versions());
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));

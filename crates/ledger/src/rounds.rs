@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use moefed_protocol::instructions::{Reservation, TrainingConfig};
 use moefed_protocol::round::{Contribution, RoundRecord, compute_version_hash};
 use moefed_protocol::{ApiError, FeatureLevel, Hash, MergePolicy, RefusalReason, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,10 @@ pub struct Round {
     /// Selects the merge rule. It follows the cluster's level until the close.
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub feature_level: FeatureLevel,
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub training_config: TrainingConfig,
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub reservations: Vec<Reservation>,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -108,6 +113,8 @@ impl Ledger {
             deadline_extension_ms: state.deadline_extension_ms,
             version_hash: self.versions.get(&round).map(|hashes| compute_version_hash(hashes)),
             feature_level: state.feature_level,
+            training_config: state.training_config.clone(),
+            reservations: state.reservations.clone(),
         })
     }
 
@@ -117,8 +124,15 @@ impl Ledger {
 
     pub(crate) fn start_round(&mut self, round: Version, period_start_ms: u64, time_ms: u64) {
         self.open_round = round;
-        let (policy, feature_level) = (self.settings.policy, self.feature_level);
-        self.rounds.insert(round, Round { policy, feature_level, opened_at_ms: time_ms, ..Round::default() });
+        let state = Round {
+            policy: self.settings.policy,
+            feature_level: self.feature_level,
+            training_config: self.settings.training_config.clone().unwrap_or_default(),
+            reservations: self.settings.reservations.clone().unwrap_or_default(),
+            opened_at_ms: time_ms,
+            ..Round::default()
+        };
+        self.rounds.insert(round, state);
         self.start_period(period_start_ms);
     }
 
@@ -233,6 +247,7 @@ impl Ledger {
         }
         self.latest_version = round;
         self.versions.insert(round, hashes);
+        self.archive_evaluations(archive);
         let record = self.build_round_record(round).expect("the round being published is retained");
         archive.push((format_round_key(round), encode_value(&RoundRecord { reverted_to, ..record })));
     }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::actions::ActionLog;
 use crate::archive::ArchiveRecords;
+use crate::evaluations::Evaluations;
 use crate::manifests::ArchivedSubmission;
 use crate::outliers::OutlierWindow;
 use crate::placement::compute_initial_placement;
@@ -74,6 +75,8 @@ pub struct Ledger {
     /// The nodes that the most recent restore left out.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) former_nodes: Vec<NodeSpec>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) evaluations: Evaluations,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -115,6 +118,7 @@ impl Ledger {
             Operation::PublishRound { round, placement_epoch, hashes } => {
                 self.publish_round(round, placement_epoch, hashes, time_ms, archive)
             }
+            Operation::ReportMetrics { site, report } => self.report_metrics(site, report),
             Operation::HoldVersions(versions) => self.hold_versions(versions),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
@@ -149,6 +153,7 @@ impl Ledger {
             ..Self::default()
         };
         ledger.accounts.add_accounts(&genesis.accounts)?;
+        ledger.check_reservations(&genesis.settings)?;
         for node in &genesis.nodes {
             ledger.insert_node(node.clone())?;
         }

@@ -101,6 +101,12 @@ impl Ledger {
             SubmissionLookup::Decided(self.refuse_stale_base(site, id, base_version))
         } else if base_version > self.latest_version {
             SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
+        } else if self.violates_reservations(&manifest) {
+            let history = self.get_history_mut(site, base_version);
+            check_refusal_limit(history, site, base_version)?;
+            let refusal = create_refusal(site, id, base_version, RefusalReason::ReservedExpert);
+            history.refusals.push(refusal.clone());
+            SubmissionLookup::Decided(refusal)
         } else {
             self.register_submission(id, &manifest)?;
             return Ok(Outcome::Registered);

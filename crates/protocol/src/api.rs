@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::instructions::TrainingConfig;
 use crate::{ExpertIndex, FeatureLevel, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 
 /// Request header: the node applies the ledger up to this index before it handles the request.
@@ -86,6 +87,16 @@ pub struct RoundInfo {
     /// The latest version that a revert or a restore published, or 0. Training on any earlier version is stale.
     #[serde(default)]
     pub republished_version: Version,
+    /// That of the open round, whereas `settings` has that of the next.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[schema(value_type = Object)]
+    pub training_config: TrainingConfig,
+    /// The experts that the open round reserves for the caller.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub reserved_experts: BTreeSet<ExpertIndex>,
+    /// The experts that the open round reserves for other sites.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub excluded_experts: BTreeSet<ExpertIndex>,
 }
 
 impl RoundInfo {

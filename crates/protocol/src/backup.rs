@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::admin::{Account, ActionRecord};
+use crate::evaluation::BestVersion;
 use crate::layout::LayoutSpec;
 use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
 
@@ -39,13 +40,15 @@ pub struct Backup {
     pub accounts: Vec<Account>,
     pub version: Version,
     pub pinned_versions: BTreeSet<Version>,
-    /// The stripe hashes of `version`, of the pinned versions, and of the target of an unpublished revert.
+    /// The stripe hashes of `version`, of the pinned and the best versions, and of the target of an unpublished revert.
     pub stripe_hashes: BTreeMap<Version, Vec<Hash>>,
     /// For each earlier restore, the version that it published and the version of its backup. None lies between them.
     pub restores: BTreeMap<Version, Version>,
     pub action_count: u64,
-    /// The records of all receipts, rounds and actions.
+    /// The records of all receipts, rounds, actions and metrics.
     pub archive_keys: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub best_version: Option<BestVersion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

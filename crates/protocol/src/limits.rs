@@ -15,6 +15,8 @@ pub const MAX_STRIPE_BYTES: u32 = 4 << 20;
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_GENESIS_BYTES: usize = 64 << 20;
 pub const MAX_NAME_LENGTH: usize = 64;
+/// The metrics of one site for one version.
+pub const MAX_METRIC_COUNT: usize = 64;
 pub const MAX_PENDING_PER_BASE: usize = 2;
 /// The highest value of the setting `max_staleness`.
 pub const MAX_STALENESS: u64 = 16;

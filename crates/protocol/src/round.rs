@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::instructions::{Reservation, TrainingConfig};
 use crate::{Encoding, FeatureLevel, Hash, Magnitude, MergePolicy, SubmissionId, TokenCounts, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -42,6 +43,11 @@ pub struct RoundRecord {
     #[serde(default, skip_serializing_if = "crate::is_default")]
     #[schema(value_type = u32)]
     pub feature_level: FeatureLevel,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    #[schema(value_type = Object)]
+    pub training_config: TrainingConfig,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub reservations: Vec<Reservation>,
 }
 
 pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {

@@ -6,6 +6,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+use crate::evaluation::parse_best_metric;
+use crate::instructions::{Reservation, TrainingConfig, validate_reservations, validate_training_config};
 use crate::limits::{MAX_ABS_DELTA, MAX_STALENESS};
 use crate::{ApiError, FeatureLevel};
 
@@ -60,6 +62,16 @@ pub struct Settings {
     /// A submission is refused if its RMS exceeds the largest recent one by more than this factor; 0 is off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outlier_rms_factor: Option<f64>,
+    /// `min:NAME` or `max:NAME` retains the version with the best mean of that metric; `off` retains none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub best_metric: Option<String>,
+    /// Passed to the sites. A round keeps the value that it opened with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub training_config: Option<TrainingConfig>,
+    /// A round keeps the value that it opened with. Absent in a response to a site, because it names other sites.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reservations: Option<Vec<Reservation>>,
 }
 
 impl Default for Settings {
@@ -75,6 +87,9 @@ impl Default for Settings {
             replace_node_after: Duration::from_secs(5 * 60),
             outlier_count_factor: Some(10_000.0),
             outlier_rms_factor: Some(300.0),
+            best_metric: Some("off".into()),
+            training_config: Some(TrainingConfig::new()),
+            reservations: Some(Vec::new()),
         }
     }
 }
@@ -87,6 +102,9 @@ impl Settings {
             outlier_count_factor: self.outlier_count_factor.or(fallback.outlier_count_factor).filter(|_| has_v2),
             outlier_rms_factor: self.outlier_rms_factor.or(fallback.outlier_rms_factor).filter(|_| has_v2),
             version_history: self.version_history.or(fallback.version_history).filter(|_| has_v2),
+            best_metric: self.best_metric.clone().or(fallback.best_metric.clone()).filter(|_| has_v2),
+            training_config: self.training_config.clone().or(fallback.training_config.clone()).filter(|_| has_v2),
+            reservations: self.reservations.clone().or(fallback.reservations.clone()).filter(|_| has_v2),
             ..self.clone()
         }
     }
@@ -122,6 +140,9 @@ impl Settings {
         {
             check_range(name, factor.filter(|factor| *factor != 0.0).unwrap_or(1.0), 1.0..=1e15)?;
         }
+        self.best_metric.as_deref().map(parse_best_metric).transpose()?;
+        self.training_config.iter().try_for_each(validate_training_config)?;
+        validate_reservations(self.reservations.as_deref().unwrap_or_default())?;
         check_range("site_token_cap", self.policy.site_token_cap.unwrap_or(1), 1..=u64::MAX)
     }
 }

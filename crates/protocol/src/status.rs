@@ -87,6 +87,7 @@ pub struct ClusterStatus {
     pub acknowledged_count: usize,
     pub pending_count: usize,
     pub retained_versions: Vec<Version>,
+    /// The best version by `best_metric` is among them.
     pub pinned_versions: Vec<Version>,
     pub settings: Settings,
     /// It rises once every node supports a higher one. Absent if a node of release 0.1.0 answers.
@@ -98,4 +99,7 @@ pub struct ClusterStatus {
     pub experts: Vec<ExpertStatus>,
     /// One sentence for each condition that delays rounds or needs an operator.
     pub problems: Vec<String>,
+    /// Unused experts, and small sites that lose their share of an expert, each with its remedy.
+    #[serde(default)]
+    pub advice: Vec<String>,
 }

@@ -161,6 +161,8 @@ pub enum RefusalReason {
     Expired,
     /// The total count or the RMS of the deltas is far above that of every recent submission.
     Outlier,
+    /// The submission has an expert that is reserved for other sites.
+    ReservedExpert,
 }
 
 impl Receipt {
@@ -177,7 +179,7 @@ impl RefusalReason {
             Self::Duplicate | Self::UnknownBase | Self::StaleBase | Self::Superseded | Self::Expired => {
                 FeatureLevel::V1
             }
-            Self::Outlier => FeatureLevel::V2,
+            Self::Outlier | Self::ReservedExpert => FeatureLevel::V2,
         }
     }
 }

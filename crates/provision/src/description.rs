@@ -177,6 +177,11 @@ impl Description {
 
     pub fn validate(&self) -> Result<()> {
         self.settings.validate().map_err(|error| InputError(error.message))?;
+        toml::to_string(&self.settings).map_err(|error| {
+            InputError(format!(
+                "a new cluster's settings are stored as TOML, which has no null for training_config: {error}"
+            ))
+        })?;
         let node_count = self.nodes.len();
         ensure_input!(node_count >= REPLICA_COUNT, "the node count is {node_count}, expected at least {REPLICA_COUNT}");
         ensure_input!(self.public_ca.is_none() || self.public_address.is_some(), "public_ca requires public_address");

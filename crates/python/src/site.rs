@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use moefed_client::{ClientError, ClientOptions, PreparedSubmission};
 use moefed_platform::LinkShape;
+use moefed_protocol::evaluation::{EvaluationQuery, MetricReport};
 use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex, Version};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -248,6 +249,22 @@ impl Site {
 
     fn resume_submissions(&self, py: Python<'_>) -> PyResult<String> {
         self.start_call(|site| async move { site.resume_submissions().await })?.wait(py).map(encode_json)
+    }
+
+    fn report_metrics(
+        &self,
+        py: Python<'_>,
+        version: u64,
+        record_count: u32,
+        metrics: BTreeMap<String, f64>,
+    ) -> PyResult<String> {
+        let report = MetricReport { version: Version(version), record_count, metrics };
+        self.start_call(|site| async move { site.report_metrics(report).await })?.wait(py).map(encode_json)
+    }
+
+    fn list_evaluations(&self, py: Python<'_>, from_version: u64) -> PyResult<String> {
+        let query = EvaluationQuery { from_version: Some(Version(from_version)), ..EvaluationQuery::default() };
+        self.start_call(|site| async move { site.list_evaluations(query).await })?.wait(py).map(encode_json)
     }
 
     fn list_receipts(&self, py: Python<'_>) -> PyResult<String> {

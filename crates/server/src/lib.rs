@@ -14,6 +14,7 @@ mod dashboard;
 mod digest;
 mod divergence;
 mod error;
+mod expert_advice;
 mod failure_detector;
 mod fencing;
 mod hold_requests;

@@ -1,7 +1,12 @@
 //! This node's Prometheus metrics, as read at each scrape.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
+use moefed_protocol::Version;
+use moefed_protocol::evaluation::{SiteMetrics, compute_means};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -35,6 +40,12 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
         }
     });
     registry.register("outlier_refused", "1 for a site refused as an outlier in this round or the last", outlier_sites);
+    let (evaluations, best) =
+        context.ledger.read(|ledger| (ledger.get_open_evaluations().clone(), ledger.find_best_version()));
+    register_evaluations(&mut registry, &evaluations);
+    if let Some(best) = best {
+        registry.register("best_version", "The best version by best_metric", ConstGauge::new(best.version.0 as f64));
+    }
     let cluster_gauges = context.ledger.read(|ledger| list_cluster_gauges(ledger, &view));
     for (name, help, value) in cluster_gauges.into_iter().chain(list_node_gauges(context, &probe)) {
         registry.register(name, help, ConstGauge::new(value));
@@ -45,6 +56,34 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
+}
+
+/// Each series has its value in the newest version that has a report of it.
+fn register_evaluations(registry: &mut Registry, evaluations: &BTreeMap<Version, SiteMetrics>) {
+    let [means, versions, site_counts, site_values] = [
+        ("evaluation_mean", "The mean of a reported metric, weighted by records"),
+        ("evaluation_version", "The version that evaluation_mean scores"),
+        ("evaluation_sites", "The number of sites in evaluation_mean"),
+        ("evaluation_site_value", "A site's latest value of a metric"),
+    ]
+    .map(|(name, help)| {
+        let family = Family::<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>::default();
+        registry.register(name, help, family.clone());
+        family
+    });
+    for (version, sites) in evaluations {
+        for (metric, mean) in compute_means(sites) {
+            let labels = vec![("metric", metric)];
+            means.get_or_create(&labels).set(mean.mean);
+            versions.get_or_create(&labels).set(version.0 as f64);
+            site_counts.get_or_create(&labels).set(mean.site_count.into());
+        }
+        for (site, metrics) in sites {
+            for (name, metric) in metrics.iter() {
+                site_values.get_or_create(&vec![("metric", name.clone()), ("site", site.clone())]).set(metric.value);
+            }
+        }
+    }
 }
 
 fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> {

@@ -9,6 +9,7 @@ use moefed_rpc::Rpc;
 
 use crate::admission::Admission;
 use crate::cluster_view::ViewTracker;
+use crate::expert_advice::RecentRounds;
 use crate::hold_requests::HoldRequests;
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
@@ -29,6 +30,7 @@ pub(crate) struct Components {
     pub view: ViewTracker,
     pub admission: Admission,
     pub responses: ResponseCache,
+    pub recent_rounds: RecentRounds,
     pub hold_requests: HoldRequests,
     pub metrics: RequestMetrics,
 }

@@ -14,7 +14,7 @@ use crate::probes::{NodeProbes, Probe};
 const MAX_LISTED_COUNT: usize = 12;
 
 /// Joins the first items with commas, and counts the rest.
-fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
+pub(crate) fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
     let mut items = items.into_iter();
     let listed: Vec<_> = items.by_ref().take(MAX_LISTED_COUNT).map(|item| item.to_string()).collect();
     match items.count() {

@@ -77,6 +77,7 @@ impl Node {
         let context = Arc::new(Components {
             view,
             responses: Default::default(),
+            recent_rounds: Default::default(),
             hold_requests: Default::default(),
             metrics: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),

@@ -42,6 +42,8 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         stripes.map(|stripe| probes.build_stripe_status(ledger.get_placement().get_stripe(stripe))).collect()
     };
     let experts = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_experts());
+    let mut pinned_versions = ledger.get_pinned_versions().clone();
+    pinned_versions.extend(ledger.find_best_version().map(|best| best.version));
     ClusterStatus {
         version: ledger.get_latest_version(),
         open_round: ledger.get_open_round(),
@@ -51,7 +53,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),
         retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
-        pinned_versions: ledger.get_pinned_versions().iter().copied().collect(),
+        pinned_versions: pinned_versions.into_iter().collect(),
         settings: ledger.get_settings().clone(),
         feature_level: Some(ledger.get_feature_level().into()),
         ledger_leader: probes.find_leader().map(|node| probes.get_name(node)),
@@ -59,6 +61,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         gate: list_stripes(Group::Gate),
         experts: experts.map(|index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) }).collect(),
         problems: list_problems(ledger, probes, &context.view.get_current()),
+        advice: Vec::new(),
     }
 }
 

@@ -2,13 +2,13 @@
 
 import hashlib
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from os import PathLike
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, SupportsFloat, TypeVar
 
 from moefed.errors import InvalidInputError
-from moefed.receipts import Receipt
+from moefed.receipts import Receipt, Status
 from moefed.torch.model_tensors import ModelTensors
 from moefed.torch.ranks import RankGroup
 from moefed.torch.routing import TokenCounter
@@ -94,11 +94,15 @@ class DistributedRound(_FirstRankProxy[TrainingRound]):
         self._counter = counter
         self.upload: DistributedUpload | None = None
 
-        def create_target() -> tuple[int, frozenset[int]]:
-            self._target = start_round()
-            return self._target.base_version, self._target.working_set
+        def create_target() -> tuple[int, frozenset[int], dict[str, Any], frozenset[int]]:
+            target = self._target = start_round()
+            return target.base_version, target.working_set, target.training_config, target.reserved_experts
 
-        self.base_version, self.working_set = ranks.run_call("iterate_rounds", create_target)
+        attributes = ranks.run_call("iterate_rounds", create_target)
+        self.base_version, self.working_set, self.training_config, self.reserved_experts = attributes
+
+    def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
+        return self._run_call("report_metrics", lambda it: it.report_metrics(metrics, record_count=record_count))
 
     def add_records(self, ids: Any) -> None:
         self._counter.add_records(ids)

@@ -25,6 +25,7 @@ Observer: TypeAlias = Callable[..., GradientReceiver | None]
 HOOK_REGISTRIES = (
     "_forward_hooks",
     "_forward_hooks_with_kwargs",
+    "_forward_hooks_always_called",
     "_forward_pre_hooks",
     "_forward_pre_hooks_with_kwargs",
 )
@@ -115,30 +116,34 @@ class _Hook:
 
 class HookSet:
     def __init__(self) -> None:
-        self._hooks: dict[Module, list[tuple[_Hook, RemovableHandle]]] = {}
+        self._hooks: dict[Module, list[RemovableHandle]] = {}
         self.has_evaluation_run = torch.zeros(1, dtype=torch.bool, device="cpu")
         """Set by a call without gradients, which reaches no observer."""
 
     def observe_inputs(self, module: Module, select: Selector, observe: Observer) -> None:
         hook = _Hook(module, select, create_handle(observe), False, self.has_evaluation_run)
-        self._add_hook(hook, module.register_forward_pre_hook(hook, with_kwargs=True))
+        self._add_hook(module, module.register_forward_pre_hook(hook, with_kwargs=True))
 
     def observe_output(self, module: Module, select: Selector, observe: Observer, needs_gradient: bool = True) -> None:
         hook = _Hook(module, select, create_handle(observe), needs_gradient, self.has_evaluation_run)
         # It precedes FSDP's hook, which replaces the parameters that the pass used with their shards.
-        self._add_hook(hook, module.register_forward_hook(hook, with_kwargs=True, prepend=True))
+        self._add_hook(module, module.register_forward_hook(hook, with_kwargs=True, prepend=True))
 
-    def _add_hook(self, hook: _Hook, handle: RemovableHandle) -> None:
-        module = hook.module
+    def enclose_calls(self, module: Module, begin_call: Callable[..., None], end_call: Callable[..., None]) -> None:
+        """No hook that exists already runs between the two functions."""
+        self._add_hook(module, module.register_forward_pre_hook(begin_call))
+        self._add_hook(module, module.register_forward_hook(end_call, prepend=True, always_call=True))
+
+    def _add_hook(self, module: Module, handle: RemovableHandle) -> None:
         entries = self._hooks.setdefault(module, [])
-        entries.append((hook, handle))
+        entries.append(handle)
 
         def get_state_without_hooks() -> dict[str, Any]:
             state: dict[str, Any] = dict(type(module).__getstate__(module))  # type: ignore[no-untyped-call]
             state.pop("__getstate__", None)
             for name in HOOK_REGISTRIES:
                 state[name] = state[name].copy()
-                for _, own_handle in entries:
+                for own_handle in entries:
                     state[name].pop(own_handle.id, None)
             return state
 
@@ -148,7 +153,7 @@ class HookSet:
         while self._hooks:
             module, entries = self._hooks.popitem()
             vars(module).pop("__getstate__", None)
-            for _, handle in entries:
+            for handle in entries:
                 handle.remove()
 
 

@@ -42,10 +42,10 @@ class TokenCounter:
     def __init__(self, binding: ModelBinding, record_limit: int = 0, position_limit: int = 0) -> None:
         self._binding, self._model = binding, binding.model
         self._record_limit, self._position_limit = record_limit, position_limit
-        self._hooks = HookSet()
+        self.hooks = HookSet()
         self._parameter_handles: list[RemovableHandle] = []
-        self._batches = BatchTracker(self._model, self._hooks)
-        self._observed = ObservedModel(self._model, self._hooks, self._batches, record_limit + position_limit > 0)
+        self._batches = BatchTracker(self._model, self.hooks)
+        self._observed = ObservedModel(self._model, self.hooks, self._batches, record_limit + position_limit > 0)
         self._updates = UpdateTracker(self._batches)
         self._meters: list[tuple[Subject, UsageMeter]] = []
         self._sources: dict[str, RowSources] = {}
@@ -68,7 +68,7 @@ class TokenCounter:
         torch._dynamo.reset_code_caches()
 
     def remove_hooks(self) -> None:
-        self._hooks.remove_hooks()
+        self.hooks.remove_hooks()
         self._updates.remove_hooks()
         for handle in self._parameter_handles:
             handle.remove()
@@ -76,14 +76,14 @@ class TokenCounter:
             meter.remove_hooks()
 
     def reset_counts(self) -> None:
-        self._hooks.has_evaluation_run.zero_()
+        self.hooks.has_evaluation_run.zero_()
         self._batches.reset_batch()
         self._updates.reset_state()
         for _, meter in self._meters:
             meter.reset_usage()
 
     def has_forward_run(self) -> bool:
-        return self._updates.has_pass_run or bool(self._hooks.has_evaluation_run)
+        return self._updates.has_pass_run or bool(self.hooks.has_evaluation_run)
 
     def add_records(self, ids: Any) -> None:
         keys = hash_identifiers(ids)
@@ -151,7 +151,7 @@ class TokenCounter:
     def _observe_shared_tensors(self) -> None:
         trunk = {path for path, experts in self._experts_by_path.items() if experts == self._experts_by_path[""]}
         branches = find_branches(self._binding, self._experts_by_path, trunk)
-        sources = RowSources(self._model, "", [], self._hooks, self._batches) if branches else None
+        sources = RowSources(self._model, "", [], self.hooks, self._batches) if branches else None
         for branch in branches:
             SubsetObserver(self._observed, branch.path, self._add_meter(branch, 1), sources, is_expert=False)
         for vocabulary, size in find_vocabularies(self._binding):
@@ -197,7 +197,7 @@ class TokenCounter:
             children = [
                 child for name in names if (child := f"{block}.{name}".lstrip(".")) not in self._experts_by_path
             ]
-            self._sources[block] = RowSources(self._model, block, children, self._hooks, self._batches)
+            self._sources[block] = RowSources(self._model, block, children, self.hooks, self._batches)
         return self._sources[block]
 
 

@@ -1,11 +1,11 @@
 """The training loop: resume, wait for a version, load it, and yield a round."""
 
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import replace
 from os import PathLike
-from typing import Any, Literal, Self, cast
+from typing import Any, Literal, Self, SupportsFloat, cast
 
 import torch
 
@@ -13,10 +13,11 @@ import moefed
 from moefed._arguments import Encoding, WeightsFormat, check_positive
 from moefed.errors import InvalidInputError
 from moefed.layout import Layout
-from moefed.receipts import Receipt
+from moefed.receipts import Receipt, Status
 from moefed.torch.binding import ModelBinding
 from moefed.torch.distributed import DistributedCounter, DistributedRound, check_same_kit
 from moefed.torch.ranks import RankGroup
+from moefed.torch.reservations import ReservedRouting
 from moefed.torch.routing import TokenCounter
 from moefed.torch.session import ClusterSession
 from moefed.torch.training_round import TrainingRound
@@ -67,6 +68,7 @@ class Site:
             self._binding = ModelBinding(model, layout, ranks)
             self._counter = TokenCounter(self._binding, min_records, min_positions)
             cleanup.callback(self._counter.remove_hooks)
+            self._reserved_routing = ReservedRouting(self._binding, self._counter.hooks)
             self._site_counter: Any = (
                 DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
             )
@@ -118,15 +120,18 @@ class Site:
         """
 
         def start_round() -> TrainingRound:
-            return TrainingRound(self._session, self._session.load_next_version())
+            return TrainingRound(self._session, self._session.load_next_version(), self._reserved_routing)
 
         ranks = self._ranks
         self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.resume_submissions())
         for _ in itertools.count() if round_count is None else range(round_count):
             if ranks.is_distributed:
-                yield cast(TrainingRound, DistributedRound(ranks, self._binding.tensors, self._counter, start_round))
+                proxy = DistributedRound(ranks, self._binding.tensors, self._counter, start_round)
+                training_round = cast(TrainingRound, proxy)
             else:
-                yield start_round()
+                training_round = start_round()
+            self._reserved_routing.set_experts(training_round.reserved_experts)
+            yield training_round
         ranks.run_call("iterate_rounds", lambda: self._session.finish_upload())
 
     def set_encodings(
@@ -146,7 +151,22 @@ class Site:
         Call it before evaluating or saving the model: in a round, experts outside the working set hold older versions.
         It discards training that was not submitted. It loads a quantized copy only if `weights_format` says so.
         """
+        self._reserved_routing.set_experts(())
         return self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version, weights_format))
+
+    def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, version: int, record_count: int) -> Status:
+        """Report the scores of the version that `load_latest` returned. Of several ranks, the first one's are sent."""
+        return self._ranks.run_call(
+            "report_metrics", lambda: self.client.report_metrics(metrics, version=version, record_count=record_count)
+        )
+
+    def set_router_loss_weight(self, weight: float) -> None:
+        """Scale the loss that trains the routers to choose this site's reserved experts, as the model's loss is scaled.
+
+        The default of 1 suits an unscaled mean. With a gradient scaler, pass `scaler.get_scale()` before each step.
+        """
+        check_positive("weight", weight)
+        self._reserved_routing.loss_weight.fill_(weight)
 
     def record_routing(self, experts: torch.Tensor, *, is_training: bool, mask: torch.Tensor | None = None) -> None:
         """With routing="manual", count the tokens of the experts that are about to run, if `is_training`.

@@ -7,15 +7,16 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, SupportsFloat
 
 from moefed._arguments import MAX_UINT32, InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.privacy import RecordCount
-from moefed.receipts import Receipt
+from moefed.receipts import Receipt, Status
 from moefed.snapshot import Snapshot
 from moefed.torch.deadline import Deadline
+from moefed.torch.reservations import ReservedRouting
 from moefed.torch.session import ClusterSession
 from moefed.torch.submission import SubmissionBuilder
 from moefed.torch.upload_planner import Selection
@@ -37,7 +38,7 @@ class RoundReceipt(Receipt):
 class TrainingRound:
     """Yielded by `Site.iterate_rounds`. It is valid until the site loads another version."""
 
-    def __init__(self, session: ClusterSession, snapshot: Snapshot) -> None:
+    def __init__(self, session: ClusterSession, snapshot: Snapshot, reserved_routing: ReservedRouting) -> None:
         self.snapshot = snapshot
         self.base_version = snapshot.version
         self.working_set = session.working_set
@@ -58,6 +59,22 @@ class TrainingRound:
         self._selected_at = 0.0
         self._checked_at: float | None = None
         self._step_seconds = 0.0
+        self._reserved_routing, round_info = reserved_routing, self._deadline.round_info
+        self._excluded_experts = self._planner.excluded_experts | round_info.excluded_experts
+        self.training_config = round_info.training_config
+        """The operator's JSON object for this round."""
+        self.reserved_experts = round_info.reserved_experts
+        """The experts that the operator has reserved for this site. Its training is routed to them."""
+        self.load_experts(self.reserved_experts)
+
+    def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
+        """Report the scores of `base_version`, measured after `load_experts()` and before the first training step."""
+        if outside_count := len(self._session.client.layout.experts) - len(self.working_set):
+            raise InvalidInputError(
+                f"{outside_count} experts are outside the working set, so the model is not version "
+                f"{self.base_version}; call load_experts() before evaluating"
+            )
+        return self._session.client.report_metrics(metrics, version=self.base_version, record_count=record_count)
 
     def load_experts(self, experts: Iterable[int] | None = None) -> None:
         """Add `experts`, by default all, to the working set. After the first forward pass they must be in it."""
@@ -101,7 +118,7 @@ class TrainingRound:
     def _rank_experts(self, token_counts: Mapping[int, int]) -> tuple[list[int], int]:
         """Return the experts that can be uploaded, by their tokens since their last upload, and all used bytes."""
         carried_tokens, planner = self._session.get_carried_tokens(), self._planner
-        used_experts = (token_counts.keys() | carried_tokens.keys()) - planner.excluded_experts
+        used_experts = (token_counts.keys() | carried_tokens.keys()) - self._excluded_experts
         waiting_tokens = self._session.history.waiting_tokens | carried_tokens
         waiting_tokens.update(token_counts)
         experts = sorted(used_experts & self.working_set, key=lambda expert: (-waiting_tokens[expert], expert))
@@ -206,7 +223,7 @@ class TrainingRound:
                 self._input, elapsed_seconds = None, time.monotonic() - self._selected_at
                 self._planner.record_preparation(self.get_selection(), self.upload.encoded_bytes, elapsed_seconds)
             selection = self._selection = self._carry_withheld_experts(self.get_selection())
-        served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._planner.excluded_experts}
+        served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._excluded_experts}
         session.history.record_round(self.get_token_counts(), self.working_set, served_experts)
         if selection.omitted_tokens:
             policy = self._planner.policy
@@ -245,6 +262,7 @@ class TrainingRound:
             )
         if token_counts and token_counts.keys() <= self._planner.excluded_experts:
             raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
+        self._reserved_routing.check_routers()
         binding = session.working_copy.binding
         session.trained_experts.update(token_counts)
         idle_experts = self.working_set - session.trained_experts

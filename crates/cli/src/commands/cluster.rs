@@ -19,7 +19,7 @@ use crate::model_file::open_model;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
-    Start(StartCommand),
+    Start(Box<StartCommand>),
     /// Write node configurations, certificates and site kits for a description; existing credentials are kept
     #[command(after_help = "Example:\n  moefed cluster provision --description cluster.toml")]
     Provision {

@@ -6,7 +6,9 @@ mod backup;
 mod cluster;
 mod completions;
 mod demo;
+mod experts;
 mod local_cluster;
+mod metrics;
 mod model;
 mod model_inspect;
 mod node;
@@ -40,6 +42,10 @@ pub enum Command {
     /// Inspect a checkpoint; export, pin and revert published versions
     #[command(subcommand)]
     Model(model::ModelCommand),
+    Metrics(metrics::MetricsCommand),
+    /// Reserve experts for some sites, and release them
+    #[command(subcommand)]
+    Experts(experts::ExpertsCommand),
     Audit(audit::AuditCommand),
     /// Add, suspend and revoke sites, operators and auditors, and rotate their tokens
     #[command(subcommand)]
@@ -67,6 +73,8 @@ impl Command {
             Self::Status(command) => block_on(command.run(context)),
             Self::Round(command) => block_on(command.run(context)),
             Self::Model(command) => block_on(command.run(context)),
+            Self::Metrics(command) => block_on(command.run(context)),
+            Self::Experts(command) => block_on(command.run(context)),
             Self::Audit(command) => block_on(command.run(context)),
             Self::Account(command) => block_on(command.run(context)),
             Self::Settings(command) => block_on(command.run(context)),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use moefed_protocol::instructions::TrainingConfig;
 use moefed_protocol::{GateWeighting, MergePolicy, Settings};
 
 use crate::admin_options::AdminOptions;
@@ -17,7 +18,7 @@ pub enum SettingsCommand {
     /// Print the current settings
     #[command(after_help = "Example:\n  moefed settings show --config admin.toml")]
     Show(AdminOptions),
-    /// Change settings; the round duration and the merge policy apply from the next round on
+    /// Change settings; the round duration, merge policy and training configuration apply from the next round on
     #[command(
         after_help = "Example:\n  moefed settings set --round-duration 10m --site-token-cap off --config admin.toml"
     )]
@@ -25,7 +26,7 @@ pub enum SettingsCommand {
         #[command(flatten)]
         admin: AdminOptions,
         #[command(flatten)]
-        changes: SettingsOptions,
+        changes: Box<SettingsOptions>,
     },
 }
 
@@ -65,6 +66,12 @@ pub struct SettingsOptions {
     /// How long a node stays down before others take over its stripes
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     replace_node_after: Option<Duration>,
+    /// Keep the version with the best mean of this reported metric pinned
+    #[arg(long, value_name = "min:NAME|max:NAME|off")]
+    best_metric: Option<String>,
+    /// A JSON object that sites read from each round, such as '{"learning_rate": 0.001}'
+    #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<TrainingConfig>(text))]
+    training_config: Option<TrainingConfig>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,6 +105,9 @@ impl SettingsOptions {
             outlier_rms_factor: self.outlier_rms_factor.or(current.outlier_rms_factor),
             max_abs_delta: self.max_abs_delta.unwrap_or(current.max_abs_delta),
             replace_node_after: self.replace_node_after.unwrap_or(current.replace_node_after),
+            best_metric: self.best_metric.clone().or(current.best_metric),
+            training_config: self.training_config.clone().or(current.training_config),
+            reservations: current.reservations,
         };
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         Ok(settings)
@@ -108,7 +118,7 @@ impl SettingsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let settings = match self {
             Self::Show(admin) => admin.connect(context)?.get_round().await?.settings,
-            Self::Set { changes, .. } if changes == SettingsOptions::default() => {
+            Self::Set { changes, .. } if *changes == SettingsOptions::default() => {
                 return Err(create_error(
                     ExitStatus::BadInput,
                     "no setting is given; see `moefed settings set --help`",

@@ -54,6 +54,7 @@ fn format_status(status: &ClusterStatus) -> String {
         lines.push("No problems.".into());
     }
     lines.extend(status.problems.iter().map(|problem| format!("Problem: {problem}")));
+    lines.extend(status.advice.iter().map(|advice| format!("Advice: {advice}")));
     lines.join("\n")
 }
 

@@ -15,6 +15,7 @@ use moefed_platform::{Transport, load_config};
 use moefed_protocol::admin::{AccountInfo, ActionRecord, ActionRequest, AdminAction};
 use moefed_protocol::api::RoundInfo;
 use moefed_protocol::config::{AdminConfig, Token};
+use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::status::ClusterStatus;
@@ -27,6 +28,7 @@ pub use self::backup::{BackupDirectory, BackupOutcome};
 pub use self::model::ClusterSpec;
 pub use self::restore::OperatorHistory;
 use crate::connection::{Connection, Request, create_transport, parse_json};
+use crate::evaluations::fetch_evaluations;
 use crate::receipts::fetch_receipt_pages;
 use crate::{ClientError, ClientOptions, Event, Result};
 
@@ -182,6 +184,10 @@ impl Admin {
     ) -> Result<Vec<Receipt>> {
         validate_name("site", site)?;
         fetch_receipt_pages(&self.reader, &format!("/v1/sites/{site}/receipts"), from_version, to_version).await
+    }
+
+    pub async fn list_evaluations(&self, query: EvaluationQuery) -> Result<EvaluationPage> {
+        fetch_evaluations(&self.reader, query).await
     }
 
     pub async fn get_round_record(&self, round: Version) -> Result<RoundRecord> {

@@ -13,6 +13,7 @@ mod floors;
 mod largest_delta;
 mod link_budget;
 mod maintenance;
+mod metrics;
 mod prepare;
 mod privacy_log;
 mod restores;
@@ -41,7 +42,9 @@ use self::cache::WeightsCache;
 pub use self::check::{AddressCheck, CheckReport, CheckStage, LinkCheck, check_site};
 pub use self::floors::{Floors, RecordCount, RecordCounts, Withheld};
 pub use self::prepare::{PreparedSubmission, SubmissionInput};
-pub use self::privacy_log::{ExpertSummary, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, read_privacy_log};
+pub use self::privacy_log::{
+    ExpertSummary, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, ReportLogEntry, read_privacy_log,
+};
 use self::spool::Spool;
 use self::state_directory::{Durability, StateDirectory};
 pub use self::submissions::{RETAINED_BASE_COUNT, fetch_receipts, read_receipts};
@@ -181,6 +184,11 @@ impl Site {
     /// Returns the latest version, which is never older than one that this site has seen, and the open round.
     pub async fn get_round(&self) -> Result<RoundInfo> {
         self.wait_for_version(Version(0)).await
+    }
+
+    /// Returns the round as the latest sync or query found it.
+    pub fn get_last_round(&self) -> Option<RoundInfo> {
+        self.state.last_round.lock().clone()
     }
 
     /// Waits until `minimum` is published, for as long as the cluster answers.

@@ -12,6 +12,7 @@ use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::config::{PrivacyFloors, SiteConfig};
+use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::{ExpertIndex, TokenCounts, Version};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use super::{Site, SubmissionInput};
 use crate::{ClientError, Result};
 
 const LOG_FILE: &str = "privacy-log.jsonl";
-const LOG_FORMAT: u32 = 1;
+pub(super) const LOG_FORMAT: u32 = 1;
 const MAX_LOG_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, Default)]
@@ -28,6 +29,7 @@ pub struct PrivacyLog {
     pub summary: Option<PrivacyLogSummary>,
     /// Oldest first.
     pub entries: Vec<PrivacyLogEntry>,
+    pub reports: Vec<ReportLogEntry>,
 }
 
 /// The totals of the entries that the log no longer lists.
@@ -38,6 +40,8 @@ pub struct PrivacyLogSummary {
     pub last_unix_ms: u64,
     pub entry_count: u64,
     pub experts: BTreeMap<ExpertIndex, ExpertSummary>,
+    #[serde(default)]
+    pub sent_report_count: u64,
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +55,15 @@ pub struct ExpertSummary {
 }
 
 impl PrivacyLogSummary {
-    fn add_entry(&mut self, entry: &PrivacyLogEntry) {
-        if self.entry_count == 0 {
-            (self.format, self.first_unix_ms) = (LOG_FORMAT, entry.unix_ms);
+    fn count_entry(&mut self, unix_ms: u64) {
+        if self.entry_count == 0 || unix_ms < self.first_unix_ms {
+            (self.format, self.first_unix_ms) = (LOG_FORMAT, unix_ms);
         }
-        (self.entry_count, self.last_unix_ms) = (self.entry_count + 1, entry.unix_ms);
+        (self.entry_count, self.last_unix_ms) = (self.entry_count + 1, self.last_unix_ms.max(unix_ms));
+    }
+
+    fn add_entry(&mut self, entry: &PrivacyLogEntry) {
+        self.count_entry(entry.unix_ms);
         for (expert, token_count) in &entry.tokens.0 {
             let (summary, records) = (self.experts.entry(*expert).or_default(), entry.records.get(expert).copied());
             summary.sent_count += 1;
@@ -81,6 +89,15 @@ pub struct PrivacyLogEntry {
     pub withheld: Withheld,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportLogEntry {
+    pub unix_ms: u64,
+    pub format: u32,
+    pub report: MetricReport,
+    pub min_records: u32,
+    pub is_sent: bool,
+}
+
 impl Site {
     /// Applies the floors to `input` if there are `counts`, and logs what remains and what is withheld, which begins as
     /// what the caller has withheld itself. The caller then submits `input`, unless it has no expert left.
@@ -104,15 +121,19 @@ impl Site {
             records: input.tokens.iterate_experts().filter_map(get_records).collect(),
             withheld: withheld.clone(),
         };
+        self.append_to_privacy_log(entry).await.map(|()| withheld)
+    }
+
+    pub(super) async fn append_to_privacy_log(&self, entry: impl Serialize + Send + 'static) -> Result<()> {
         let (directory, _guard) = (self.directory.clone(), self.state.prepare_lock.lock().await);
         let append =
             move || directory.access_path(LOG_FILE, |file_system, path| append_entry(file_system, path, &entry));
-        run_blocking(append).await.map(|()| withheld)
+        run_blocking(append).await
     }
 }
 
 /// A retry, which differs from the last entry only in its time, is not appended.
-fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &PrivacyLogEntry) -> io::Result<()> {
+fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &impl Serialize) -> io::Result<()> {
     let file = match file_system.open(path, OpenMode::Existing) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.open(path, OpenMode::Create)?,
         result => result?,
@@ -135,9 +156,13 @@ fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &PrivacyLogEnt
 fn summarize_older_half(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
     let mut contents = file_system.read_file(path)?;
     let Some(end) = contents[..contents.len() / 2].iter().rposition(|byte| *byte == b'\n') else { return Ok(()) };
-    let PrivacyLog { summary, entries } = parse_log(path, &contents[..end]);
+    let PrivacyLog { summary, entries, reports } = parse_log(path, &contents[..end]);
     let mut summary = summary.unwrap_or_default();
     entries.iter().for_each(|entry| summary.add_entry(entry));
+    for entry in reports {
+        summary.count_entry(entry.unix_ms);
+        summary.sent_report_count += u64::from(entry.is_sent);
+    }
     tracing::warn!(path = %path.display(), entry_count = entries.len(), "replacing the oldest entries by their totals");
     contents.splice(..end, serde_json::to_vec(&summary)?);
     file_system.write_file_atomically(path, &contents)
@@ -159,9 +184,10 @@ fn parse_log(path: &Path, contents: &[u8]) -> PrivacyLog {
         match serde_json::from_slice(line).map_err(|error| (error, serde_json::from_slice(line))) {
             Ok(entry) => log.entries.push(entry),
             Err((_, Ok(summary))) => log.summary = Some(summary),
-            Err((error, _)) => {
-                tracing::warn!(path = %path.display(), line_number, %error, "skipping an unreadable entry")
-            }
+            Err((error, _)) => match serde_json::from_slice(line) {
+                Ok(entry) => log.reports.push(entry),
+                Err(_) => tracing::warn!(path = %path.display(), line_number, %error, "skipping an unreadable entry"),
+            },
         }
     }
     log

@@ -1,9 +1,11 @@
 //! Tests of the ledger through its commands alone.
 
 mod administration;
+mod evaluations;
 mod eviction;
 mod feature_levels;
 mod harness;
+mod instructions;
 mod outliers;
 mod placement;
 mod plans;

@@ -68,9 +68,13 @@ pub(crate) struct Caller<A> {
 }
 
 impl<A: Access> Caller<A> {
+    pub fn is_site(&self) -> bool {
+        self.role == Role::Site
+    }
+
     /// Only sites are limited.
     pub fn check_rate(&self, limiter: &RateLimiter) -> Result<(), ApiError> {
-        if self.role == Role::Site { limiter.admit_request(&self.name) } else { Ok(()) }
+        if self.is_site() { limiter.admit_request(&self.name) } else { Ok(()) }
     }
 
     fn identify_caller(

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use moefed_consensus::MAX_COMMAND_BYTES;
 use moefed_ledger::Operation;
-use moefed_ledger::archive::{SiteHistories, encode_value, parse_history_key};
+use moefed_ledger::archive::{SiteHistories, encode_value, parse_evaluation_key, parse_history_key};
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery};
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, validate_name};
@@ -59,8 +59,13 @@ async fn load_record(context: &NodeContext, key: &str) -> Result<Vec<u8>, ApiErr
     if let Some(histories) = unarchived_histories {
         return Ok(encode_value(&histories));
     }
+    let evaluated_version = parse_evaluation_key(key);
+    if let Some(sites) = context.ledger.read(|ledger| ledger.get_open_evaluations().get(&evaluated_version?).cloned()) {
+        return Ok(encode_value(&sites));
+    }
     let value = context.ledger.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
-    let value = value.or_else(|| base_version.map(|_| encode_value(&SiteHistories::new())));
+    // Histories and metrics are maps by site, and an empty one is not stored.
+    let value = value.or_else(|| base_version.or(evaluated_version).map(|_| encode_value(&SiteHistories::new())));
     value.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the archive has no record {key}")))
 }
 

@@ -7,6 +7,7 @@ mod authentication;
 mod backup;
 mod early_chunks;
 mod error;
+mod evaluations;
 mod extractors;
 mod holds;
 mod link_test;
@@ -55,6 +56,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(submissions::upload_chunk, records::download_chunk))
         .routes(routes!(early_chunks::upload_early_chunk))
         .routes(routes!(submissions::commit_submission))
+        .routes(routes!(evaluations::report_metrics, evaluations::list_evaluations))
         .routes(routes!(administration::open_cluster))
         .routes(routes!(administration::execute_action, records::list_actions))
         .routes(routes!(administration::resume_consensus))

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, Precision, RoundInfo, VersionManifest, WeightsFormat};
+use moefed_protocol::instructions::partition_reserved_experts;
 use moefed_protocol::layout::LayoutSpec;
 use moefed_protocol::{ApiError, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version, quote_excerpt};
 use serde::Deserialize;
@@ -90,6 +91,10 @@ impl WaitQuery {
 fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyRole>) -> Result<RoundInfo, ApiError> {
     ledger.check_open()?;
     let server_time_ms = get_unix_millis();
+    let round = ledger.get_round(ledger.get_open_round()).expect("an open cluster has an open round");
+    let [reserved_experts, excluded_experts] = partition_reserved_experts(&round.reservations, &caller.name);
+    let mut settings = ledger.get_settings().restrict_to(caller.feature_level);
+    settings.reservations.take_if(|_| caller.is_site());
     Ok(RoundInfo {
         version: ledger.get_latest_version(),
         open_round: ledger.get_open_round(),
@@ -97,7 +102,10 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         server_time_ms,
         acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),
-        settings: ledger.get_settings().restrict_to(caller.feature_level),
+        settings,
+        training_config: round.training_config.clone(),
+        reserved_experts,
+        excluded_experts,
         feature_level: Some(ledger.get_feature_level().into()),
         republished_version: ledger.get_republished_version(),
         restores: ledger.get_restores().clone(),

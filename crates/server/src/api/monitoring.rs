@@ -24,7 +24,8 @@ pub(super) async fn get_status(
     State(context): State<NodeContext>,
 ) -> Json<ClusterStatus> {
     let status = status::build_status(&context).await;
-    Json(ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), ..status })
+    let advice = context.recent_rounds.list_advice(&context.ledger).await;
+    Json(ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), advice, ..status })
 }
 
 /// Get this node's Prometheus metrics

@@ -20,7 +20,7 @@ use crate::requests::{RawSubmission, assert_error};
 const BACKUP_PATH: &str = "/backup";
 
 /// The backup must survive a power loss of the operator's machine as soon as it is complete.
-async fn create_backup(cluster: &TestCluster) -> (Arc<SimulatedDisk>, BackupDirectory) {
+pub async fn create_backup(cluster: &TestCluster) -> (Arc<SimulatedDisk>, BackupDirectory) {
     let disk = cluster.simulation.create_disk();
     cluster.admin.create_backup(Path::new(BACKUP_PATH), disk.clone()).await.unwrap();
     disk.lose_power();
@@ -32,7 +32,7 @@ async fn open_verified_backup(disk: &Arc<SimulatedDisk>) -> moefed_client::Resul
     backup.verify_contents().await.map(|()| backup)
 }
 
-async fn replace_all_disks(cluster: &TestCluster) {
+pub async fn replace_all_disks(cluster: &TestCluster) {
     for node in (0..5).map(|index| cluster.get_node(index)) {
         node.process.crash();
         node.disk.wipe();

@@ -7,6 +7,8 @@ mod backup;
 mod bad_input;
 mod buffer_memory;
 mod early_chunks;
+mod evaluations;
+mod expert_advice;
 mod faults;
 mod full_disks;
 mod fuzz;

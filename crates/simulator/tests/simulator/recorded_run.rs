@@ -143,6 +143,8 @@ fn create_publication(
 ) -> Publication {
     let due_at_ms = round.0 * 1000 * ROUND_SECONDS as u64;
     let record = RoundRecord {
+        training_config: Default::default(),
+        reservations: Vec::new(),
         round,
         policy,
         contributions,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use moefed_client::{PrivacyLogEntry, PrivacyLogSummary, Withheld, load_site_config, read_privacy_log, read_receipts};
+use moefed_client::{
+    PrivacyLogEntry, PrivacyLogSummary, ReportLogEntry, Withheld, load_site_config, read_privacy_log, read_receipts,
+};
 use moefed_platform::OsFileSystem;
 use moefed_protocol::Receipt;
 use serde_json::json;
@@ -17,8 +19,12 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
     let config = load_site_config(&option.config)?;
     let log = read_privacy_log(&config, &OsFileSystem)?;
     let receipts = read_receipts(&config, Arc::new(OsFileSystem))?;
-    context.print_result(&json!({"summary": log.summary, "entries": log.entries, "receipts": receipts}), || {
-        let entry_texts = log.entries.iter().map(|entry| describe_entry(entry, &receipts));
+    let result = json!({"summary": log.summary, "entries": log.entries, "reports": log.reports, "receipts": receipts});
+    context.print_result(&result, || {
+        let mut entries = Vec::from_iter(log.entries.iter().map(|it| (it.unix_ms, describe_entry(it, &receipts))));
+        entries.extend(log.reports.iter().map(|entry| (entry.unix_ms, describe_report(entry))));
+        entries.sort_by_key(|(unix_ms, _)| *unix_ms);
+        let entry_texts = entries.into_iter().map(|(_, text)| text);
         let texts: Vec<_> = log.summary.iter().map(describe_summary).chain(entry_texts).collect();
         if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") }
     })?;
@@ -36,6 +42,14 @@ fn describe_summary(summary: &PrivacyLogSummary) -> String {
         );
         text.extend(totals.min_records.map(|count| format!(", at least {count} records each time under the floors")));
     }
+    text + &format!("\n  metrics: sent {} times", summary.sent_report_count)
+}
+
+fn describe_report(ReportLogEntry { unix_ms, report, min_records, is_sent, .. }: &ReportLogEntry) -> String {
+    let (time, action) = (format_time(*unix_ms), if *is_sent { "sent" } else { "withheld" });
+    let (version, record_count) = (report.version, report.record_count);
+    let mut text = format!("{time}, metrics of version {version}: {record_count} records (floor of {min_records})");
+    text.extend(report.metrics.iter().map(|(name, value)| format!("\n  {action:10}{name} = {value:?}")));
     text
 }
 

@@ -106,6 +106,10 @@ fn describe_receipt(receipt: &Receipt) -> String {
             "Refused (outlier): {}. Check the training and the counts; if they are right, contact the operator.",
             format_optional(receipt.outlier.as_ref())
         ),
+        (Verdict::Refused, Some(RefusalReason::ReservedExpert)) => {
+            "Refused (reserved_expert): omit the excluded_experts that `site sync` lists, which other sites train."
+                .into()
+        }
         (Verdict::Refused, None) => "Refused.".into(),
     };
     format!("{verdict}\nSubmission id: {}", receipt.submission_id)

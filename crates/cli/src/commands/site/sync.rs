@@ -8,6 +8,7 @@ use moefed_checkpoint::{ExportDtype, ExportOptions};
 use moefed_client::{ClientOptions, list_model_stripes};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ExpertIndex, Version};
+use serde_json::json;
 
 use super::{SiteOptions, create_client_options};
 use crate::context::Context;
@@ -56,9 +57,17 @@ impl SyncCommand {
         let options = ExportOptions { experts: self.experts, dtype: self.dtype };
         write_model(&self.output, &layout, options, async |sink| site.export(outcome.version, stripes, sink).await)
             .await?;
-        context.print_result(&outcome, || {
+        let round = site.get_last_round().expect("a sync reads the round");
+        let (mut result, mut instructions) = (json!(outcome), String::new());
+        for name in ["training_config", "reserved_experts", "excluded_experts"] {
+            if let Some(value) = json!(round).get(name) {
+                instructions += &format!("\n{name}: {value}");
+                result[name] = value.clone();
+            }
+        }
+        context.print_result(&result, || {
             format!(
-                "Wrote version {} to {}; downloaded {}, with changes to {} experts.",
+                "Wrote version {} to {}; downloaded {}, with changes to {} experts.{instructions}",
                 outcome.version,
                 self.output.display(),
                 format_bytes(outcome.downloaded_bytes),

@@ -1,0 +1,76 @@
+//! `moefed metrics`.
+
+use anyhow::Result;
+use moefed_protocol::Version;
+use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery, MetricMean};
+
+use crate::admin_options::AdminOptions;
+use crate::context::Context;
+use crate::exit::ExitStatus;
+
+/// Show the metrics that sites reported: each version's mean, weighted by records
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  moefed metrics --version 5 --config admin.toml")]
+pub struct MetricsCommand {
+    #[command(flatten)]
+    admin: AdminOptions,
+    /// Show only this version, with each site's values
+    #[arg(long)]
+    version: Option<Version>,
+    /// Show this site's values beside the means
+    #[arg(long, value_name = "NAME")]
+    site: Option<String>,
+    /// Print CSV, with every site's values unless --site is given; the site of a mean is empty
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+}
+
+impl MetricsCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let Self { admin, version, site, csv } = self;
+        let all_sites = site.is_none() && (version.is_some() || csv || context.json);
+        let query = EvaluationQuery { from_version: version, to_version: version, site, all_sites };
+        let page = admin.connect(context)?.list_evaluations(query).await?;
+        context.print_result(&page, || if csv { format_csv(&page) } else { format_table(&page) })?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+/// Yields a version, a site or `None` for all sites, a metric's name, and its value.
+fn iterate_rows(page: &EvaluationPage) -> impl Iterator<Item = (Version, Option<&str>, &String, MetricMean)> {
+    page.versions.iter().flat_map(|evaluation| {
+        let means = evaluation.means.iter().map(|(name, mean)| (evaluation.version, None, name, *mean));
+        means.chain(evaluation.sites.iter().flat_map(move |(site, metrics)| {
+            metrics.iter().map(move |(name, metric)| {
+                let value = MetricMean { mean: metric.value, record_count: metric.record_count.into(), site_count: 1 };
+                (evaluation.version, Some(site.as_str()), name, value)
+            })
+        }))
+    })
+}
+
+fn format_csv(page: &EvaluationPage) -> String {
+    let lines = iterate_rows(page).map(|(version, site, name, MetricMean { mean, record_count, site_count })| {
+        format!("\n{version},{},{name},{mean:?},{record_count},{site_count}", site.unwrap_or_default())
+    });
+    std::iter::once("version,site,metric,value,record_count,site_count".to_owned()).chain(lines).collect()
+}
+
+pub fn format_table(page: &EvaluationPage) -> String {
+    if page.versions.is_empty() {
+        return "No metrics have been reported. Sites report them with report_metrics.".into();
+    }
+    let rows = iterate_rows(page).map(|(version, site, name, value)| {
+        let (site, records) = (site.unwrap_or("(mean)").to_owned(), value.record_count.to_string());
+        [version.to_string(), site, name.clone(), format_value(value.mean), records, value.site_count.to_string()]
+    });
+    let mut text = crate::describe::format_table(["VERSION", "SITE", "METRIC", "VALUE", "RECORDS", "SITES"], rows);
+    if let Some(best) = &page.best {
+        text += &format!("\nBest: version {}, with {} {}.", best.version, best.metric, format_value(best.mean));
+    }
+    text
+}
+
+fn format_value(value: f64) -> String {
+    if value == 0.0 || (0.01..1e6).contains(&value.abs()) { format!("{value:.4}") } else { format!("{value:.3e}") }
+}

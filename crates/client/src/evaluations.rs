@@ -1,0 +1,30 @@
+//! Reads the sites' metrics from the cluster, page by page.
+
+use std::sync::Arc;
+
+use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery};
+use moefed_protocol::limits::validate_name;
+
+use crate::Result;
+use crate::connection::{Connection, Request, build_path};
+
+/// Returns the whole range as one page.
+pub(crate) async fn fetch_evaluations(connection: &Arc<Connection>, query: EvaluationQuery) -> Result<EvaluationPage> {
+    query.site.iter().try_for_each(|site| validate_name("site", site))?;
+    let mut joined = EvaluationPage { next_to_version: query.to_version, ..EvaluationPage::default() };
+    loop {
+        let parameters = [
+            query.from_version.map(|version| format!("from_version={version}")),
+            joined.next_to_version.map(|version| format!("to_version={version}")),
+            query.site.as_ref().map(|site| format!("site={site}")),
+            query.all_sites.then(|| "all_sites=true".into()),
+        ];
+        let request = Request::get(build_path("/v1/evaluations", parameters));
+        let mut page: EvaluationPage = connection.request_json(request).await?;
+        page.versions.append(&mut joined.versions);
+        if page.next_to_version.is_none() {
+            return Ok(page);
+        }
+        joined = page;
+    }
+}

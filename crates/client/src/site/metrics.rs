@@ -1,0 +1,28 @@
+//! A site's reports of metrics. Each is in the privacy log before it is sent.
+
+use moefed_platform::process::get_unix_millis;
+use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery, MetricReport, ReportStatus};
+
+use super::Site;
+use super::privacy_log::{LOG_FORMAT, ReportLogEntry};
+use crate::Result;
+use crate::connection::Request;
+use crate::evaluations::fetch_evaluations;
+
+impl Site {
+    /// Sends `report`, unless it covers fewer records than the kit's floor.
+    pub async fn report_metrics(&self, report: MetricReport) -> Result<ReportStatus> {
+        report.validate()?;
+        let request = Request::post_json("/v1/evaluations".into(), &report);
+        let min_records = self.config.privacy.min_records;
+        let is_sent = report.record_count >= min_records;
+        let entry = ReportLogEntry { unix_ms: get_unix_millis(), format: LOG_FORMAT, report, min_records, is_sent };
+        self.append_to_privacy_log(entry).await?;
+        if is_sent { self.connection.request_json(request).await } else { Ok(ReportStatus::Withheld) }
+    }
+
+    /// Returns each version's means, and this site's own metrics.
+    pub async fn list_evaluations(&self, query: EvaluationQuery) -> Result<EvaluationPage> {
+        fetch_evaluations(&self.connection, query).await
+    }
+}

@@ -1,0 +1,164 @@
+//! The metrics that sites report for a published version.
+//!
+//! | Request | Role | Response |
+//! |---|---|---|
+//! | `POST /v1/evaluations` with a [`MetricReport`] | site | [`ReportStatus`] |
+//! | `GET /v1/evaluations` with an [`EvaluationQuery`] | any | [`EvaluationPage`] |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::limits::{MAX_METRIC_COUNT, MAX_NAME_LENGTH};
+use crate::{ApiError, Version, is_default, quote_excerpt};
+
+/// Keeps every weighted sum finite.
+const MAX_ABS_VALUE: f64 = 1e100;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MetricReport {
+    pub version: Version,
+    /// The number of records that were scored, which is the weight of each metric in the mean.
+    pub record_count: u32,
+    pub metrics: BTreeMap<String, f64>,
+}
+
+impl MetricReport {
+    pub fn validate(&self) -> Result<(), ApiError> {
+        if self.record_count == 0 {
+            return Err(ApiError::invalid_input("record_count is 0, expected at least 1"));
+        }
+        check_metric_count(self.metrics.len())?;
+        for (name, value) in &self.metrics {
+            validate_metric_name(name)?;
+            if !(-MAX_ABS_VALUE..=MAX_ABS_VALUE).contains(value) {
+                return Err(ApiError::invalid_input(format!(
+                    "metric {name} is {value:e}, expected a finite number with a magnitude up to {MAX_ABS_VALUE:e}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn check_metric_count(metric_count: usize) -> Result<(), ApiError> {
+    if (1..=MAX_METRIC_COUNT).contains(&metric_count) {
+        return Ok(());
+    }
+    let message = format!("the site has {metric_count} metrics for this version, expected 1 to {MAX_METRIC_COUNT}");
+    Err(ApiError::invalid_input(message))
+}
+
+/// A valid name needs no escaping in CSV or in a Prometheus label.
+fn validate_metric_name(name: &str) -> Result<(), ApiError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "-_./@".contains(character));
+    if is_valid {
+        return Ok(());
+    }
+    Err(ApiError::invalid_input(format!(
+        "metric name {} must have 1 to {MAX_NAME_LENGTH} characters from A-Z, a-z, 0-9 and \"-_./@\", and begin with a \
+         letter or digit",
+        quote_excerpt(name)
+    )))
+}
+
+/// Parses the setting `best_metric` into a metric's name and the sign of an improvement. Returns `None` for `off`.
+pub fn parse_best_metric(text: &str) -> Result<Option<(&str, f64)>, ApiError> {
+    let (name, sign) = match text.split_once(':') {
+        None if text == "off" => return Ok(None),
+        Some(("min", name)) => (name, -1.0),
+        Some(("max", name)) => (name, 1.0),
+        _ => {
+            let message = format!("best_metric is {}, expected min:NAME, max:NAME or off", quote_excerpt(text));
+            return Err(ApiError::invalid_input(message));
+        }
+    };
+    validate_metric_name(name).map(|()| Some((name, sign)))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum ReportStatus {
+    Accepted,
+    /// The version is too old for reports.
+    Refused,
+    /// The client sent nothing, because `record_count` is below the site's privacy floor.
+    Withheld,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MetricValue {
+    pub value: f64,
+    pub record_count: u32,
+}
+
+/// The metrics of one version, by site and then by name.
+pub type SiteMetrics = BTreeMap<String, Arc<BTreeMap<String, MetricValue>>>;
+
+/// A site receives no counts: with two sites, they would reveal the other's count and value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MetricMean {
+    /// Weighted by records.
+    pub mean: f64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub record_count: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub site_count: u32,
+}
+
+pub fn compute_means(sites: &SiteMetrics) -> BTreeMap<String, MetricMean> {
+    let mut sums = BTreeMap::<&str, MetricMean>::new();
+    for (name, metric) in sites.values().flat_map(|metrics| metrics.iter()) {
+        let sum = sums.entry(name).or_default();
+        sum.mean += metric.value * f64::from(metric.record_count);
+        sum.record_count += u64::from(metric.record_count);
+        sum.site_count += 1;
+    }
+    let divide_sum = |sum: MetricMean| MetricMean { mean: sum.mean / sum.record_count as f64, ..sum };
+    sums.into_iter().map(|(name, sum)| (name.to_owned(), divide_sum(sum))).collect()
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Evaluation {
+    pub version: Version,
+    pub means: BTreeMap<String, MetricMean>,
+    /// Only the sites that the query selects.
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, MetricValue>>)]
+    pub sites: SiteMetrics,
+}
+
+/// The version with the best mean of the metric that the setting `best_metric` names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BestVersion {
+    pub version: Version,
+    pub metric: String,
+    pub mean: f64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub site_count: u32,
+}
+
+/// A site always receives its own metrics, and no other site's.
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EvaluationQuery {
+    pub from_version: Option<Version>,
+    pub to_version: Option<Version>,
+    /// Adds this site's metrics to the means.
+    pub site: Option<String>,
+    /// Adds every site's metrics to the means.
+    #[serde(default)]
+    pub all_sites: bool,
+}
+
+/// The evaluations of the highest versions of a range, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EvaluationPage {
+    pub versions: Vec<Evaluation>,
+    /// The `to_version` of the request for the rest of the range; null on the last page.
+    pub next_to_version: Option<Version>,
+    pub best: Option<BestVersion>,
+}

@@ -1,0 +1,99 @@
+"""Routes a site's training to the experts that are reserved for it, and trains the routers to choose them.
+
+A router's logits are the output of the first matrix product with its weight during a call of its module. They are
+replaced there, because most routers choose their experts before they return.
+"""
+
+from collections.abc import Collection
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.nn import Module
+from torch.overrides import TorchFunctionMode
+
+from moefed.errors import ModelMismatchError
+from moefed.torch.binding import Location, ModelBinding
+from moefed.torch.hooks import HookSet
+
+PRODUCTS = (torch.nn.functional.linear, torch.matmul, torch.mm, torch.einsum, Tensor.matmul, Tensor.mm)
+EXCLUDED_LOGIT_OFFSET = -1e4
+"""Finite in float16, so that a balance loss or an entropy term stays finite."""
+
+
+class _AddRouterLoss(torch.autograd.Function):
+    """The identity, whose backward pass adds the gradient of `weight` times the mean cross-entropy with `target`."""
+
+    @staticmethod
+    def forward(context: Any, logits: Tensor, target: Tensor, weight: Tensor) -> Tensor:
+        error = (logits.float().softmax(-1) - target) * (weight * len(target) / max(1, logits.numel()))
+        context.save_for_backward(error)
+        return logits.clone()
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, None, None]:
+        return gradient + context.saved_tensors[0].to(gradient.dtype), None, None
+
+
+class _ReservedRouter(TorchFunctionMode):
+    def __init__(self, location: Location, experts: range, loss_weight: Tensor) -> None:
+        self.location, self.experts, self._loss_weight = location, experts, loss_weight
+        shape = tuple(location.get_tensor().shape)
+        self._shapes = shape, shape[::-1]
+        self.target: Tensor | None = None
+        self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
+        self._is_entered = self._is_pending = False
+
+    def begin_call(self, module: Module, *_: Any) -> None:
+        if self.target is not None and module is self.location.module and (module.training or torch.is_grad_enabled()):
+            self._is_entered = self._is_pending = True
+            torch._C._push_on_torch_function_stack(self)
+
+    def end_call(self, *_: Any) -> None:
+        if self._is_entered:
+            self._is_entered = self._is_pending = False
+            torch._C._pop_torch_function_stack()
+
+    def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        output = function(*arguments, **(keywords or {}))
+        if not (self._is_pending and self.target is not None and function in PRODUCTS):
+            return output
+        has_weight = any(isinstance(it, Tensor) and tuple(it.shape) in self._shapes for it in arguments)
+        if not has_weight or output.shape[-1] != len(self.experts):
+            return output
+        self._is_pending, target = False, self.target.to(output.device, non_blocking=True)
+        self.has_run.fill_(True)
+        logits = _AddRouterLoss.apply(output, target, self._loss_weight)
+        return logits + (EXCLUDED_LOGIT_OFFSET * (target == 0)).to(logits.dtype)
+
+
+class ReservedRouting:
+    """A model without reserved experts gets no hooks. A pass in evaluation mode without gradients routes freely."""
+
+    def __init__(self, binding: ModelBinding, hooks: HookSet) -> None:
+        self._binding, self._hooks = binding, hooks
+        self._routers: dict[str, _ReservedRouter] = {}
+        self.loss_weight = torch.ones((), device="cpu")
+
+    def set_experts(self, reserved_experts: Collection[int]) -> None:
+        for part in self._binding.layout.gate.parts:
+            if part.role != "router" or len(part.shape) != 2 or part.name not in self._binding.locations:
+                continue
+            experts = range(part.first_expert or 0, (part.first_expert or 0) + part.shape[0])
+            is_reserved = [expert in reserved_experts for expert in experts]
+            if any(is_reserved) and part.name not in self._routers:
+                router = _ReservedRouter(self._binding.locations[part.name], experts, self.loss_weight)
+                self._hooks.enclose_calls(router.location.module, router.begin_call, router.end_call)
+                self._routers[part.name] = router
+            if part.name in self._routers:
+                target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
+                self._routers[part.name].target = target
+
+    def check_routers(self) -> None:
+        """Call it after training."""
+        for name, router in self._routers.items():
+            if router.target is not None and not router.has_run:
+                raise ModelMismatchError(
+                    f"cannot route to this site's reserved experts: no call of the module that holds {name} computed "
+                    "logits from it with linear, matmul, mm or einsum"
+                )
