@@ -21,13 +21,13 @@ use futures::{StreamExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use moefed_platform::https::socket::Socket;
 use moefed_platform::https::tls::{ALPN_HTTP2, SEND_BUFFER_BYTES};
 use moefed_platform::https::{HEADER_TABLE_BYTES, LARGE_FRAME_BYTES, STREAM_WINDOW_BYTES, describe_error};
 use moefed_platform::process::spawn;
-use moefed_platform::{HttpsSetupError, MovableExecutor, raise_open_file_limit};
+use moefed_platform::{HttpsSetupError, raise_open_file_limit};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -168,7 +168,7 @@ async fn serve_connection(
             .serve_connection(TokioIo::new(stream), service)
             .await?);
     }
-    let connection = http2::Builder::new(MovableExecutor)
+    let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(limits.connection_window_bytes)

@@ -10,7 +10,6 @@ mod hedging;
 pub mod https;
 mod os_file_system;
 pub mod process;
-mod scheduler;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 pub mod transport;
@@ -20,5 +19,4 @@ pub use file_system::{File, FileSystem, OpenMode};
 pub use hedging::run_hedged_attempts;
 pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape};
 pub use os_file_system::{OsFileSystem, raise_open_file_limit};
-pub use scheduler::{MovableExecutor, build_worker_pool, run_with_scheduler};
 pub use transport::{Lane, TransferProgress, Transport, TransportError};

@@ -11,9 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
 use tokio::sync::Semaphore;
-use tokio::task::{JoinError, JoinHandle};
-
-use crate::scheduler::spawn_movable;
+use tokio::task::JoinHandle;
 
 /// About 0.3 ms of decoding or merging. journal/round-speed.md has the measurements.
 const MAX_INLINE_COMPUTE_BYTES: usize = 512 << 10;
@@ -37,14 +35,14 @@ where
     F::Output: Send + 'static,
 {
     return_if_simulated!(process => process.spawn(future));
-    spawn_movable(future)
+    tokio::spawn(future)
 }
 
 /// Spawns a task without which a node cannot work. If it panics the process stops, so that the other nodes fail over:
 /// a node that only lost the task would keep answering heartbeats.
 pub fn spawn_essential(future: impl Future<Output = ()> + Send + 'static) {
     return_if_simulated!(process => drop(process.spawn(future)));
-    spawn_movable(async move {
+    tokio::spawn(async move {
         if AssertUnwindSafe(future).catch_unwind().await.is_err() {
             abort_process("an essential task panicked");
         }
@@ -56,14 +54,7 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
     return_if_simulated!(process => process.run_blocking(work).await);
     match tokio::task::spawn_blocking(work).await {
         Ok(output) => output,
-        Err(error) => propagate_join_error(error).await,
-    }
-}
-
-/// Continues the panic of a task that nobody aborted.
-pub(crate) async fn propagate_join_error<T>(error: JoinError) -> T {
-    match error.try_into_panic() {
-        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down and is about to drop the caller.
         Err(_) => std::future::pending().await,
     }

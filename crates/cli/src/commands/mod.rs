@@ -21,9 +21,13 @@ mod site;
 mod status;
 
 use anyhow::Result;
+use moefed_platform::process::get_core_count;
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
+
+/// Large computations have their own threads. More async workers only add wake-ups.
+const MAX_WORKER_COUNT: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -68,8 +72,7 @@ impl Command {
             Self::Demo(command) => block_on(command.run(context)),
             Self::Cluster(command) => block_on(command.run(context)),
             Self::Site(command) => block_on(command.run(context)),
-            Self::Node(command) if std::env::var_os("MOEFED_WITHOUT_SCHEDULER").is_some() => block_on(command.run()),
-            Self::Node(command) => moefed_platform::run_with_scheduler(command.run())?,
+            Self::Node(command) => block_on(command.run()),
             Self::Status(command) => block_on(command.run(context)),
             Self::Round(command) => block_on(command.run(context)),
             Self::Model(command) => block_on(command.run(context)),
@@ -93,7 +96,8 @@ impl Command {
 }
 
 fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
-    let runtime = moefed_platform::build_worker_pool()?;
+    let worker_count = get_core_count().min(MAX_WORKER_COUNT);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let result = runtime.block_on(command);
     // Blocking work that the command abandoned, such as a DNS lookup, must not delay the exit.
     runtime.shutdown_background();

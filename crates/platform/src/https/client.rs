@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 use super::connector::{Connector, HttpsOptions, RequestSender};
 use super::request_body::RequestBody;
 use super::{HttpsSetupError, describe_error};
-use crate::scheduler::spawn_on_main_thread;
 use crate::{Lane, TransferProgress, Transport, TransportError};
 
 const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
@@ -67,7 +66,7 @@ impl HttpsTransport {
         }
         let (connector, uri) = (self.connector.clone(), uri.clone());
         // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
-        let task = spawn_on_main_thread(async move {
+        let task = tokio::spawn(async move {
             Ok(match connector.open_connection(&uri).await? {
                 RequestSender::Http2(sender) => Session::Http2(sender),
                 RequestSender::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![sender]))),

@@ -13,7 +13,7 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Intercept;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
 use tokio::net::TcpStream;
@@ -28,7 +28,6 @@ use super::{
     HEADER_TABLE_BYTES, HttpsSetupError, LARGE_FRAME_BYTES, Link, LinkShape, STREAM_WINDOW_BYTES, describe_error,
 };
 use crate::TransportError;
-use crate::scheduler::MovableExecutor;
 
 /// Responses are read as they arrive, so a large window costs no memory.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -138,7 +137,7 @@ impl Connector {
             tokio::spawn(connection);
             return Ok(RequestSender::Http1(sender));
         }
-        let (sender, connection) = http2::Builder::new(MovableExecutor)
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
