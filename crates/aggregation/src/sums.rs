@@ -3,7 +3,7 @@
 //! Adding a chunk on arrival is speculative, to save time at the close: a chunk outside the round is subtracted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -15,14 +15,6 @@ use parking_lot::Mutex;
 pub(crate) struct RunningSum {
     pub round: Version,
     pub aggregator: Aggregator,
-    /// Includes the size of `aggregator`.
-    total_allocated_bytes: Arc<AtomicUsize>,
-}
-
-impl Drop for RunningSum {
-    fn drop(&mut self) {
-        self.total_allocated_bytes.fetch_sub(self.aggregator.get_allocated_bytes(), Ordering::Relaxed);
-    }
 }
 
 pub(crate) type SharedSum = Arc<Mutex<RunningSum>>;
@@ -31,11 +23,7 @@ impl RunningSum {
     /// Does nothing if the sum has moved to another round.
     pub fn apply_change(&mut self, round: Version, change: SumChange, chunk: Chunk, deltas: Deltas) {
         if round == self.round {
-            let previous_bytes = self.aggregator.get_allocated_bytes();
             self.aggregator.apply_change(change, chunk, deltas);
-            // The addition wraps too, so this also subtracts when a sum becomes narrow again.
-            let added_bytes = self.aggregator.get_allocated_bytes().wrapping_sub(previous_bytes);
-            self.total_allocated_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         }
     }
 }
@@ -55,7 +43,6 @@ pub struct RunningSums {
     budget_bytes: u64,
     table: Mutex<Table>,
     memory_bytes: AtomicU64,
-    allocated_bytes: Arc<AtomicUsize>,
     needs_catch_up: AtomicBool,
     /// A chunk is added before its fsync. If the round closes in between, the subtraction needs its bytes.
     unstored_chunks: Mutex<BTreeMap<BlobId, Weak<Bytes>>>,
@@ -71,14 +58,9 @@ impl RunningSums {
         self.memory_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns the current size of all sums, including temporary ones.
-    pub fn get_allocated_bytes(&self) -> usize {
-        self.allocated_bytes.load(Ordering::Relaxed)
-    }
-
     /// Returns an empty sum, without a check of the budget.
     pub(crate) fn create_sum(&self, round: Version, aggregator: Aggregator) -> SharedSum {
-        Arc::new(Mutex::new(RunningSum { round, aggregator, total_allocated_bytes: self.allocated_bytes.clone() }))
+        Arc::new(Mutex::new(RunningSum { round, aggregator }))
     }
 
     /// Notes that a sum may lack a stored chunk, or contain a released one.
@@ -218,15 +200,15 @@ mod tests {
     }
 
     #[test]
-    fn allocated_bytes_follow_the_width_of_a_sum_until_it_is_freed() {
+    fn sum_counts_at_its_widest_until_a_round_has_not_used_it() {
         let (sums, layout) = (RunningSums::new(u64::MAX), create_layout());
         let begin_round = |round| sums.begin_round(Version(round), MergePolicy::default());
-        for (round, token_count, expected_bytes_per_parameter) in [(1, 1, 8), (1, u32::MAX, 16), (2, 1, 8)] {
+        for (round, token_count) in [(1, 1), (1, u32::MAX), (2, 1)] {
             begin_round(round);
             assert!(sums.add_on_arrival(&layout, Version(round), create_chunk(token_count), &[1.0; PARAMETER_COUNT]));
-            assert_eq!(sums.get_allocated_bytes(), expected_bytes_per_parameter * PARAMETER_COUNT);
+            assert_eq!(sums.get_memory_bytes(), 16 * PARAMETER_COUNT as u64);
         }
         (3..=4).for_each(begin_round);
-        assert_eq!(sums.get_allocated_bytes(), 0);
+        assert_eq!((sums.get_memory_bytes(), sums.list_stripes()), (0, vec![]));
     }
 }

@@ -123,10 +123,6 @@ impl Cache {
         })))
     }
 
-    pub fn set_capacity(&self, capacity_bytes: usize) {
-        self.update_state(|state| state.capacity_bytes = capacity_bytes);
-    }
-
     /// Returns the value of `key`, which counts as `max_bytes` until it is loaded. A failed `load` is not cached.
     pub async fn get_or_load<F: Future<Output = Result<Bytes, ApiError>>>(
         &self,
@@ -184,12 +180,6 @@ impl Cache {
     pub fn get_cached_bytes(&self) -> usize {
         let state = self.0.lock();
         state.pinned_bytes + state.evictable_bytes
-    }
-
-    /// Returns the bytes of all entries and reservations.
-    pub fn get_used_bytes(&self) -> usize {
-        let state = self.0.lock();
-        state.pinned_bytes + state.evictable_bytes + state.reserved_bytes
     }
 
     /// Returns the bytes that further requests of sites may pin or reserve.
@@ -315,7 +305,7 @@ mod tests {
         assert_eq!(first_reference[1..].as_ptr(), last_reference.as_ptr());
         assert_eq!(cache.get_admissible_bytes(), 6 * ENTRY_BYTES);
         drop(first_reference);
-        cache.set_capacity(0);
+        let _reservation = cache.reserve_bytes(8 * ENTRY_BYTES);
         cache.evict_entry(&create_key(0));
         assert_eq!((list_cached_indexes(&cache), cache.get_cached_bytes()), (vec![0], ENTRY_BYTES));
         drop(last_reference);

@@ -17,7 +17,6 @@ mod repair_rate;
 mod replica;
 mod replication;
 mod replication_delays;
-mod resident_limit;
 mod scrub;
 mod weights;
 
@@ -30,6 +29,5 @@ pub use release::run_release;
 pub use repair::{Repairer, WeightsSource};
 pub use replica::Replica;
 pub use replication::Replicator;
-pub use resident_limit::run_resident_limit;
 pub use scrub::run_scrubber;
 pub use weights::Weights;

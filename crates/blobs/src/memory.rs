@@ -1,8 +1,7 @@
 //! The limits that keep a node's memory beyond its sums independent of its load.
 //!
 //! Buffers count against the capacity of the [`crate::cache`]. Sites' requests are refused when it is in use. The work
-//! that an admitted request causes is never refused, so it has fixed limits of its own. [`crate::resident_limit`] subtracts
-//! all other memory from the capacity. docs/sizing.md lists the limits.
+//! that an admitted request causes is never refused, so it has fixed limits of its own. docs/sizing.md lists the limits.
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -45,10 +45,6 @@ impl Aggregator {
         &self.chunks
     }
 
-    pub fn get_allocated_bytes(&self) -> usize {
-        self.sum.as_ref().map_or(0, StripeSum::get_allocated_bytes)
-    }
-
     /// `deltas` are those of `chunk`, and have passed [`crate::validate_chunk`]. A repeated change does nothing.
     pub fn apply_change<'a>(&mut self, change: SumChange, chunk: Chunk, deltas: impl Into<Deltas<'a>>) {
         let deltas = deltas.into();

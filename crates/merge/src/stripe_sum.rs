@@ -140,16 +140,6 @@ impl StripeSum {
         parameter_count * size_of::<i128>()
     }
 
-    /// Returns the size of the sums at their current width.
-    pub fn get_allocated_bytes(&self) -> usize {
-        let statistic_bytes: usize = self.segments.iter().map(|segment| size_of_val(&segment.statistic_sums[..])).sum();
-        statistic_bytes
-            + match &self.sums {
-                Sums::Narrow { sums, .. } => size_of_val(&sums[..]),
-                Sums::Wide(sums) => size_of_val(&sums[..]),
-            }
-    }
-
     /// Empties the sum and sets its policy. The allocation is kept unless the sums were widened.
     pub fn reset(&mut self, policy: MergePolicy) {
         self.policy = policy;

@@ -1,4 +1,4 @@
-//! Tasks, blocking work, resident memory, the wall clock, randomness and process termination.
+//! Tasks, blocking work, the wall clock, randomness and process termination.
 //!
 //! Inside a simulation, each function acts on the simulated process whose task calls it.
 
@@ -86,20 +86,6 @@ pub async fn run_sized_compute<T: Send + 'static>(input_bytes: usize, work: impl
 pub fn get_core_count() -> usize {
     return_if_simulated!(_ => crate::simulation::CORE_COUNT);
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Returns the size of the process's resident set, or `None` without Linux's `/proc`. It may affect timing only.
-pub fn get_resident_bytes() -> Option<usize> {
-    return_if_simulated!(_ => None);
-    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(page_counts.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
-}
-
-/// Returns the free pages of glibc's heap to the kernel. The heap is locked meanwhile, and reusing a page costs a fault.
-pub async fn release_free_memory() {
-    // SAFETY: `malloc_trim` has no preconditions.
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    run_blocking(|| unsafe { libc::malloc_trim(0) }).await;
 }
 
 /// Returns the wall clock, which may be skewed or jump. It may affect timing only.

@@ -15,8 +15,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use moefed_aggregation::{Intake, Publisher, REPORT_HASHES, RunningSums};
 use moefed_blobs::{
-    BlobId, Cache, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BLOB, run_release,
-    run_resident_limit, run_scrubber,
+    BlobId, Cache, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BLOB, run_release, run_scrubber,
 };
 use moefed_platform::process::spawn_essential;
 use moefed_protocol::config::NodeResources;
@@ -56,7 +55,7 @@ impl Shard {
         let ledger = Arc::new(LedgerReader(view));
         let peers = Arc::new(Peers::new(rpc.clone(), ledger.clone(), health));
         let cache = Cache::new(resources.buffer_memory_bytes as usize);
-        let replica = Arc::new(Replica::new(store, peers.clone(), cache.clone()));
+        let replica = Arc::new(Replica::new(store, peers.clone(), cache));
         let sums = Arc::new(RunningSums::new(resources.sum_memory_bytes.unwrap_or(u64::MAX)));
         let intake = Arc::new(Intake::new(replica.clone(), sums.clone()));
         let publisher = Arc::new(Publisher::new(replica.clone(), sums.clone()));
@@ -67,12 +66,10 @@ impl Shard {
             uploads: Arc::new(uploads),
             durability: Arc::new(durability),
             downloads: Arc::new(Downloads::new(ledger.clone(), replica.clone(), publisher.clone())),
-            rounds: Arc::new(RoundDriver { ledger, replica: replica.clone(), sums: sums.clone(), intake, publisher }),
+            rounds: Arc::new(RoundDriver { ledger, replica: replica.clone(), sums, intake, publisher }),
             repairer: Arc::new(Repairer::new(replica.clone(), resources.clone())),
             replica,
         };
-        let get_sum_bytes = move || sums.get_allocated_bytes();
-        spawn_essential(run_resident_limit(cache, resources.buffer_memory_bytes as usize, get_sum_bytes));
         spawn_essential(shard.clone().run_background_tasks(resources.scrub_bytes_per_second));
         shard.register_handlers(&rpc);
         shard
