@@ -3,8 +3,6 @@
 //! With `--json`, standard output is exactly one JSON object, for errors too. Logs and progress go to standard error.
 
 mod admin_options;
-mod allocator;
-mod buffer_pool;
 mod commands;
 mod context;
 mod describe;
@@ -18,6 +16,9 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::context::Context;
 use crate::exit::ExitStatus;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Fault-tolerant federated training of mixture-of-experts models.
 #[derive(Parser)]
@@ -38,7 +39,6 @@ Examples:
 Exit status: 0 success, 1 failure or a failed check, 2 bad usage or input, 3 refused, 4 unavailable until --timeout.";
 
 fn main() {
-    allocator::configure_shared_heap();
     moefed_platform::process::exit_process(parse_and_run_command() as u8)
 }
 
