@@ -77,11 +77,7 @@ impl<M: StateMachine> Consensus<M> {
         let (local, stored_log) = LocalRaft::open(config, file_system, rpc).await?;
         let recovery = Recovery::new(&local, stored_log);
         let forwarder = Forwarder::new(&local, recovery.clone());
-        let membership = MembershipDriver {
-            local: local.clone(),
-            recovery: recovery.clone(),
-            excluded_parent_ids: Default::default(),
-        };
+        let membership = MembershipDriver { local: local.clone(), recovery: recovery.clone() };
         let consensus = Self {
             membership: Arc::new(membership),
             archive_repairer: ArchiveRepairer::new(&local, forwarder.clone()),
@@ -195,11 +191,6 @@ impl<M: StateMachine> Consensus<M> {
             // `monitor_leadership` handles a stopped Raft.
             let _ = raft.trigger().transfer_leader(node_id).await;
         }
-    }
-
-    /// While this node leads, `node_ids` relay no entries to other nodes. It affects timing only.
-    pub fn set_excluded_parents(&self, node_ids: BTreeSet<u32>) {
-        *self.membership.excluded_parent_ids.lock() = node_ids;
     }
 
     pub fn get_status(&self) -> ConsensusStatus {

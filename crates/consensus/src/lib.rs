@@ -19,7 +19,6 @@ mod network;
 mod raft_types;
 mod receiver;
 mod recovery;
-mod relay;
 mod report;
 mod runtime;
 mod state_machine;

@@ -9,14 +9,12 @@ use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, RaftMetrics};
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::forwarding::MAX_UNFLUSHED_BYTES;
 use crate::local_raft::{LocalRaft, MAINTENANCE_INTERVAL, RaftHandle};
 use crate::raft_types::{Membership, Peer, Types};
 use crate::recovery::Recovery;
-use crate::relay::assign_parents;
 use crate::{Member, StateMachine};
 
 /// A node that is at most this many entries behind has caught up.
@@ -61,7 +59,6 @@ fn plan_step(current: &Membership, desired: &[Member], leader_id: u32, current_i
 pub(crate) struct MembershipDriver<M: StateMachine> {
     pub local: Arc<LocalRaft<M>>,
     pub recovery: Arc<Recovery<M>>,
-    pub excluded_parent_ids: Mutex<BTreeSet<u32>>,
 }
 
 impl<M: StateMachine> MembershipDriver<M> {
@@ -73,9 +70,6 @@ impl<M: StateMachine> MembershipDriver<M> {
             }
             let metrics = raft.metrics().borrow_watched().clone();
             let current_ids = self.list_current_nodes(&metrics);
-            let candidate_ids = &current_ids - &*self.excluded_parent_ids.lock();
-            *self.local.network.control.parent_addresses.lock() =
-                assign_parents(metrics.membership_config.membership(), self.local.config.node_id, &candidate_ids);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
             if let Step::SetVoters(voter_ids) = &step
                 && !self.are_new_voters_complete(metrics.membership_config.membership(), voter_ids).await

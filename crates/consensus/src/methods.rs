@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
-use crate::raft_types::{EncodedCommand, Entry, LogId, Types, Vote};
+use crate::raft_types::{EncodedCommand, LogId, Types, Vote};
 use crate::report::Report;
 use crate::storage::RecordHash;
 
@@ -24,9 +24,6 @@ const fn declare_method<Request: Serialize + DeserializeOwned, Response: Seriali
 
 pub const APPEND: Method<AppendEntriesRequest<Types>, AppendResponse> =
     declare_method("consensus/append", Lane::Consensus);
-pub const RELAYED_APPEND: Method<RelayedAppend, AppendResponse> =
-    declare_method("consensus/relayed-append", Lane::Consensus);
-pub const READ_ENTRIES: Method<ReadEntries, Vec<Entry>> = declare_method("consensus/entries", Lane::Consensus);
 pub const VOTE: Method<VoteRequest<Types>, VoteResponse<Types>> = declare_method("consensus/vote", Lane::Consensus);
 pub const PRE_VOTE: Method<VoteRequest<Types>, VoteResponse<Types>> =
     declare_method("consensus/pre-vote", Lane::Consensus);
@@ -49,20 +46,6 @@ pub(crate) type AppendResponse = Result<Option<LogId>, AppendRejection>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EmptyRequest;
-
-/// An append without its entries, which end at `last_log_id`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RelayedAppend {
-    pub request: AppendEntriesRequest<Types>,
-    pub last_log_id: LogId,
-    pub parent_address: String,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadEntries {
-    pub first_index: u64,
-    pub last_log_id: LogId,
-}
 
 /// Part of a snapshot. The response to the last page is the receiver's vote after the installation.
 #[derive(Serialize, Deserialize)]

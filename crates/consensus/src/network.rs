@@ -1,6 +1,5 @@
 //! openraft's outgoing requests, with their timeouts and the pacing of learners.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
@@ -15,14 +14,11 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::ConsensusError;
 use crate::config::PAGE_BYTES;
-use crate::methods::{
-    APPEND, AppendResponse, PRE_VOTE, RELAYED_APPEND, RelayedAppend, SEND_SNAPSHOT, SnapshotPage, TRANSFER_LEADER, VOTE,
-};
+use crate::methods::{APPEND, AppendResponse, PRE_VOTE, SEND_SNAPSHOT, SnapshotPage, TRANSFER_LEADER, VOTE};
 use crate::raft_types::{Peer, Snapshot, Types, Vote, get_entry_bytes};
 
 /// Covers an fsync on a saturated disk. A request that times out is sent again and loses no progress.
@@ -35,10 +31,6 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 const LEARNER_REQUEST_SPACING: Duration = Duration::from_micros(500);
 /// Lets an idle learner receive an entry and its commit without a pause.
 const BURST_REQUEST_COUNT: u32 = 2;
-/// A smaller batch costs the leader less to send than the relay costs the learner.
-const MIN_RELAYED_BYTES: usize = 2 << 10;
-/// How long a learner is sent its entries directly after its parent has failed it.
-const RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What the rest of the node tells the connections.
 #[derive(Default)]
@@ -46,8 +38,6 @@ pub(crate) struct NetworkControl {
     /// Stops the leader's messages, so that followers that hear it but cannot answer it elect another.
     pub is_muted: AtomicBool,
     pub learner_count: AtomicU32,
-    /// See [`crate::relay`].
-    pub parent_addresses: Mutex<BTreeMap<u32, String>>,
 }
 
 #[derive(Clone)]
@@ -63,7 +53,6 @@ pub(crate) struct RaftClient {
     target: Peer,
     is_for_heartbeats: bool,
     next_append_at: Instant,
-    next_relay_at: Instant,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -76,7 +65,6 @@ impl RaftNetworkFactory<Types> for Network {
             target: target.clone(),
             is_for_heartbeats: false,
             next_append_at: Instant::now(),
-            next_relay_at: Instant::now(),
         }
     }
 
@@ -110,18 +98,6 @@ impl RaftClient {
         }
         let batch_bytes = request.entries.iter().map(get_entry_bytes).sum();
         let timeout = add_transfer_time(APPEND_TIMEOUT, batch_bytes);
-        let parent_address = self.network.control.parent_addresses.lock().get(&self.target_id).cloned();
-        if let (Some(parent_address), Some(last_entry)) = (parent_address, request.entries.last())
-            && batch_bytes >= MIN_RELAYED_BYTES
-            && Instant::now() >= self.next_relay_at
-        {
-            let request = AppendEntriesRequest { entries: Vec::new(), ..request };
-            let relayed = RelayedAppend { request, last_log_id: last_entry.log_id, parent_address };
-            match self.send_request(&RELAYED_APPEND, &relayed, timeout).await {
-                Ok(response) => return Ok(response),
-                Err(_) => self.next_relay_at = Instant::now() + RELAY_RETRY_INTERVAL,
-            }
-        }
         self.send_request(&APPEND, &request, timeout).await
     }
 

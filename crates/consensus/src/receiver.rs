@@ -11,13 +11,11 @@ use tokio::time::Instant;
 
 use crate::leader_tracker::LeaderContact;
 use crate::local_raft::{LocalRaft, RaftHandle};
-use crate::methods::{
-    APPEND, AppendResponse, PRE_VOTE, READ_ENTRIES, RELAYED_APPEND, SEND_SNAPSHOT, SnapshotPage, TRANSFER_LEADER, VOTE,
-};
+use crate::methods::{APPEND, AppendResponse, PRE_VOTE, SEND_SNAPSHOT, SnapshotPage, TRANSFER_LEADER, VOTE};
 use crate::raft_types::{Snapshot, Types, Vote};
 use crate::recovery::Recovery;
 use crate::storage::decode_snapshot_meta;
-use crate::{ConsensusError, StateMachine, relay};
+use crate::{ConsensusError, StateMachine};
 
 pub(crate) struct RaftReceiver<M: StateMachine> {
     local: Arc<LocalRaft<M>>,
@@ -32,11 +30,6 @@ impl<M: StateMachine> RaftReceiver<M> {
         local.register_handler(APPEND, &receiver, Self::handle_append);
         local.register_handler(SEND_SNAPSHOT, &receiver, async |receiver, page, _| {
             receiver.handle_snapshot_page(page).await
-        });
-        local.register_handler(READ_ENTRIES, local, async |local, query, _| relay::read_entries(&local, query).await);
-        local.register_handler(RELAYED_APPEND, &receiver, async |receiver, relayed, address| {
-            let request = relay::complete_append(&receiver.local, relayed).await?;
-            receiver.handle_append(request, address).await
         });
         local.register_handler(VOTE, &receiver, async |receiver, request, address| {
             receiver.admit_candidate(&request, address)?.vote(request).await.map_err(ConsensusError::from_cause)

@@ -167,14 +167,6 @@ impl LogStore {
         self.shared.lock().state.get_last_log_id()
     }
 
-    /// Returns the entries from `first_index` to `last_log_id`, if the log has them all.
-    pub fn read_entries(&self, first_index: u64, last_log_id: LogId) -> Option<Vec<Entry>> {
-        let entries = &self.shared.lock().state.entries;
-        let has_last = entries.get(&last_log_id.index).is_some_and(|entry| entry.log_id == last_log_id);
-        (has_last && first_index <= last_log_id.index && entries.contains_key(&first_index))
-            .then(|| entries.range(first_index..=last_log_id.index).map(|(_, entry)| entry.clone()).collect())
-    }
-
     pub fn get_file_bytes(&self) -> u64 {
         self.shared.lock().file_bytes
     }

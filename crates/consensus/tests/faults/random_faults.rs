@@ -104,7 +104,7 @@ impl FaultInjector<'_> {
 
 async fn run_random_faults(simulation: Simulation, node_count: usize, voter_count: usize) {
     let mut cluster = Cluster::new(simulation.clone(), node_count).create(voter_count).await;
-    // Only a cluster with more than ten learners relays entries, and only those of at least 2 KiB.
+    // A large cluster has entries of a manifest's size.
     if node_count - voter_count > 10 {
         cluster.padding_bytes = 3000;
     }
@@ -151,7 +151,7 @@ fn five_changing_voters_survive_random_faults() {
 }
 
 #[test]
-fn relaying_nodes_survive_random_faults() {
+fn sixteen_nodes_survive_random_faults() {
     run_seeds(10, async |simulation| run_random_faults(simulation, 16, 3).await);
 }
 

@@ -84,7 +84,6 @@ impl Controller {
         if view.slow_nodes.nodes != previous_view.slow_nodes.nodes {
             tracing::info!(nodes = ?view.slow_nodes.nodes, "the slow nodes changed");
         }
-        self.context.ledger.consensus.set_excluded_parents(view.slow_nodes.nodes.iter().map(|node| node.0).collect());
         let view = Arc::new(view);
         for node in recipients {
             spawn(self.clone().send_heartbeat(node, view.clone()));
