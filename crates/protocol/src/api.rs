@@ -56,9 +56,6 @@ pub struct ClusterInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Liveness {
     pub down_nodes: BTreeSet<NodeId>,
-    /// Nodes that answer late, whose silence is therefore no sign of a failure.
-    #[serde(default)]
-    pub congested_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::digest::DigestComparison;
-use crate::failure_detector::{DOWN_TICK_COUNT, FailureDetector};
+use crate::failure_detector::FailureDetector;
 use crate::slow_nodes::SlowNodes;
 
 /// A view that no heartbeat has renewed for this many ticks is discarded. A node that has heard no successor by then is
@@ -28,8 +28,6 @@ pub(crate) struct ClusterView {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
-    /// Nodes that have recently taken more than a tick to answer a heartbeat.
-    pub congested_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
     /// Nodes at which uploads have recently waited long for their majority.
     pub backlogged_nodes: BTreeSet<NodeId>,
@@ -107,11 +105,10 @@ impl ViewTracker {
     }
 
     /// Ignores the view of a deposed leader while its successor is heard.
-    pub fn record_heartbeat(&self, view: Arc<ClusterView>, own_id: NodeId) {
+    pub fn record_heartbeat(&self, view: Arc<ClusterView>) {
         let mut tracked = self.tracked.lock();
-        if view.term >= tracked.view.term || tracked.leader.silent_tick_count >= DOWN_TICK_COUNT {
-            // This node is congested if the path between it and the leader is.
-            tracked.leader = FailureDetector::new(false, view.congested_nodes.contains(&own_id));
+        if view.term >= tracked.view.term || tracked.leader.is_down() {
+            tracked.leader = FailureDetector::default();
             self.publish_view(&mut tracked, view);
         }
     }
@@ -143,6 +140,7 @@ impl ViewTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::failure_detector::DOWN_TICK_COUNT;
 
     fn create_view(leader: u32, term: u64) -> Arc<ClusterView> {
         Arc::new(ClusterView { leader: Some(NodeId(leader)), term, ..ClusterView::default() })
@@ -151,14 +149,14 @@ mod tests {
     #[test]
     fn follower_marks_a_silent_leader_down_and_ignores_it_once_it_is_deposed() {
         let tracker = ViewTracker::default();
-        tracker.record_heartbeat(create_view(1, 7), NodeId(0));
+        tracker.record_heartbeat(create_view(1, 7));
         for _ in 0..DOWN_TICK_COUNT {
             assert!(tracker.get_current().down_nodes.is_empty());
             tracker.record_tick(NodeId(0));
         }
         assert_eq!(tracker.get_current().down_nodes, [NodeId(1)].into());
-        tracker.record_heartbeat(create_view(2, 8), NodeId(0));
-        tracker.record_heartbeat(create_view(1, 7), NodeId(0));
+        tracker.record_heartbeat(create_view(2, 8));
+        tracker.record_heartbeat(create_view(1, 7));
         assert_eq!(tracker.get_current().leader, Some(NodeId(2)));
     }
 }

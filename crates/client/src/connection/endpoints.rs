@@ -120,10 +120,6 @@ impl Endpoints {
         self.entries[index].address.clone()
     }
 
-    pub fn get_node(&self, index: EndpointIndex) -> Option<NodeId> {
-        self.entries[index].node
-    }
-
     /// Returns the shortest time that any request has taken.
     pub fn get_round_trip(&self) -> Duration {
         self.min_latency.unwrap_or(ASSUMED_ROUND_TRIP)

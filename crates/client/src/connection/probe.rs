@@ -85,10 +85,7 @@ impl Connection {
         _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, other_requests));
         let mut endpoints = self.endpoints.lock();
         for endpoint in references[..asked_count].iter().chain([&suspect]) {
-            // A congested node's late answer proves nothing, and the ledger's leader reports it if it stays silent.
-            let is_congested =
-                endpoints.get_node(*endpoint).is_some_and(|node| liveness.congested_nodes.contains(&node));
-            if !endpoints.has_answered_since(*endpoint, started_at) && !is_congested {
+            if !endpoints.has_answered_since(*endpoint, started_at) {
                 tracing::debug!(address = %endpoints.get_address(*endpoint), "node does not answer probes");
                 endpoints.mark_unreachable(*endpoint);
             }

@@ -117,31 +117,25 @@ impl Observer for RetryCauses {
 }
 
 #[test]
-fn site_abandons_its_request_to_a_silent_node_unless_that_node_is_congested() {
-    for is_congested in [false, true] {
-        run_with_cluster(async |cluster| {
-            let leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
-            let index = if leader == "node-2" { 3 } else { 2 };
-            let process = &cluster.get_node(index as u32).process;
-            let pause_node = async |pause_ms| {
-                process.pause();
-                sleep(Duration::from_millis(pause_ms)).await;
-                process.resume();
-            };
-            let (mut north, causes) = (cluster.create_site("north"), Arc::new(RetryCauses::default()));
-            north.options.observer = Some(causes.clone());
-            north.config.connection.addresses = vec![format!("node-{index}:1")];
-            let site = north.open().await;
-            site.sync(None).await.unwrap();
-            if is_congested {
-                pause_node(400).await;
-                sleep(Duration::from_millis(500)).await;
-            }
-            tokio::join!(biased; pause_node(1500), async { site.get_round().await.unwrap() });
-            let causes = causes.0.lock();
-            assert_eq!(causes.iter().any(|cause| cause.ends_with("is down")), !is_congested, "{causes:?}");
-        });
-    }
+fn site_abandons_its_request_to_a_silent_node() {
+    run_with_cluster(async |cluster| {
+        let leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
+        let index = if leader == "node-2" { 3 } else { 2 };
+        let process = &cluster.get_node(index as u32).process;
+        let pause_node = async {
+            process.pause();
+            sleep(Duration::from_millis(1500)).await;
+            process.resume();
+        };
+        let (mut north, causes) = (cluster.create_site("north"), Arc::new(RetryCauses::default()));
+        north.options.observer = Some(causes.clone());
+        north.config.connection.addresses = vec![format!("node-{index}:1")];
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        tokio::join!(biased; pause_node, async { site.get_round().await.unwrap() });
+        let causes = causes.0.lock();
+        assert!(causes.iter().any(|cause| cause.ends_with("is down")), "{causes:?}");
+    });
 }
 
 #[test]

@@ -59,7 +59,7 @@ pub(super) async fn get_liveness(
     State(context): State<NodeContext>,
 ) -> Json<Liveness> {
     let view = context.view.get_current();
-    Json(Liveness { down_nodes: view.down_nodes.clone(), congested_nodes: view.congested_nodes.clone() })
+    Json(Liveness { down_nodes: view.down_nodes.clone() })
 }
 
 /// Get the model's tensors and striping

@@ -46,13 +46,11 @@ impl Controller {
         health_by_node.retain(|id, _| nodes.iter().any(|node| node.id == *id));
         for node in nodes {
             let was_down = previous_view.down_nodes.contains(&node.id);
-            let detector = FailureDetector::new(was_down, previous_view.congested_nodes.contains(&node.id));
+            let detector = FailureDetector::new(was_down);
             let health = health_by_node.entry(node.id).or_insert(NodeHealth { detector, ..NodeHealth::default() });
             health.record_tick();
             if health.detector.is_down() {
                 view.down_nodes.insert(node.id);
-            } else if health.detector.is_congested() {
-                view.congested_nodes.insert(node.id);
             }
             if health.detector.is_down() != was_down {
                 tracing::info!(node = node.name, is_down = health.detector.is_down(), "a node's liveness changed");

@@ -30,7 +30,8 @@ impl NodeHealth {
         if report.shard.is_backlogged {
             self.backlog_tick_count = BACKLOG_TICK_COUNT;
         }
-        self.detector.record_answer(self.report.replace(report).is_none());
+        self.detector.record_answer();
+        self.report = Some(report);
     }
 
     pub fn get_current_report(&self) -> Option<&NodeReport> {

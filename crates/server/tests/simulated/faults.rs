@@ -164,7 +164,7 @@ fn paused_node_is_reported_down_by_all_even_if_it_led_and_accuses_nobody_when_it
 }
 
 #[test]
-fn node_that_answered_late_is_reported_down_only_after_a_longer_silence_until_it_is_prompt_again() {
+fn node_is_reported_down_only_after_four_silent_ticks() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let leader = cluster.find_leader().await;
         let follower = NodeId((leader + 1) % 5);
@@ -177,9 +177,6 @@ fn node_that_answered_late_is_reported_down_only_after_a_longer_silence_until_it
             is_down
         };
         assert!(!is_down_after_pause(400).await);
-        assert!(!is_down_after_pause(1400).await);
-        assert!(is_down_after_pause(2000).await);
-        sleep(Duration::from_secs(6)).await;
         assert!(is_down_after_pause(750).await);
     });
 }
