@@ -13,6 +13,8 @@ use tokio::time::Instant;
 /// The weight of one sample in the moving average. Three consecutive late samples make it exceed a half.
 const SAMPLE_WEIGHT: f32 = 0.25;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+/// Covers the copies that are still queued when the majorities are timely again.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(4);
 
 /// The moving average of the fraction of samples that were late.
 #[derive(Default)]
@@ -36,6 +38,7 @@ impl LateFraction {
 pub struct ReplicationDelays {
     copies: Mutex<BTreeMap<NodeId, LateFraction>>,
     majorities: Mutex<LateFraction>,
+    overloaded_at: Mutex<Option<Instant>>,
 }
 
 impl ReplicationDelays {
@@ -44,17 +47,20 @@ impl ReplicationDelays {
     }
 
     pub fn record_majority(&self, is_late: bool) {
-        self.majorities.lock().record_sample(is_late);
+        let mut majorities = self.majorities.lock();
+        majorities.record_sample(is_late);
+        if majorities.is_mostly_late() {
+            *self.overloaded_at.lock() = Some(Instant::now());
+        }
     }
 
-    /// Returns the replicas that are currently late with most of their copies.
+    /// Returns the replicas that are currently late with most of their copies. There are none during an overload, in which
+    /// one healthy replica always trails.
     pub fn list_late_replicas(&self) -> BTreeSet<NodeId> {
+        if self.overloaded_at.lock().is_some_and(|time| time.elapsed() < OVERLOAD_LIFETIME) {
+            return BTreeSet::new();
+        }
         self.copies.lock().iter().filter(|(_, fraction)| fraction.is_mostly_late()).map(|(node, _)| *node).collect()
-    }
-
-    /// Returns whether most majorities are currently late.
-    pub fn is_backlogged(&self) -> bool {
-        self.majorities.lock().is_mostly_late()
     }
 }
 
@@ -72,17 +78,5 @@ mod tests {
         assert_eq!(delays.list_late_replicas(), [NodeId(1)].into());
         tokio::time::sleep(SAMPLE_LIFETIME).await;
         assert!(delays.list_late_replicas().is_empty());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn node_is_backlogged_only_while_most_of_its_recent_majorities_are_late() {
-        let delays = ReplicationDelays::default();
-        let backlog_states = [true, true, true, false, true].map(|is_late| {
-            delays.record_majority(is_late);
-            delays.is_backlogged()
-        });
-        assert_eq!(backlog_states, [false, false, true, false, true]);
-        tokio::time::sleep(SAMPLE_LIFETIME).await;
-        assert!(!delays.is_backlogged());
     }
 }

@@ -33,8 +33,6 @@ pub const FEATURE_LEVEL_HEADER: &str = "moefed-feature-level";
 pub const RESTORED_VERSION_HEADER: &str = "moefed-restored-version";
 /// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
 pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
-/// Response header: the comma-separated ids of the nodes at which uploads queue. It is absent if there are none.
-pub const BACKLOGGED_NODES_HEADER: &str = "moefed-backlogged-nodes";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeEndpoint {

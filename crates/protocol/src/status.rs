@@ -27,8 +27,6 @@ pub struct ShardReport {
     pub completed_moves: Vec<(StripeIndex, u64)>,
     /// The replicas that currently store most chunks from this node long after the majority has.
     pub late_replicas: BTreeSet<NodeId>,
-    /// Most chunks that sites currently upload to this node wait long for their majority.
-    pub is_backlogged: bool,
     /// Disk space for new submissions, after what pending ones, the ledger and publication need.
     pub unreserved_bytes: i64,
     pub available_bytes: u64,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use http::{HeaderMap, HeaderValue};
 use moefed_blobs::PeerHealth;
 use moefed_ledger::Ledger;
-use moefed_protocol::api::{BACKLOGGED_NODES_HEADER, SLOW_NODES_HEADER};
+use moefed_protocol::api::SLOW_NODES_HEADER;
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
@@ -29,8 +29,6 @@ pub(crate) struct ClusterView {
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
-    /// Nodes at which uploads have recently waited long for their majority.
-    pub backlogged_nodes: BTreeSet<NodeId>,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
     pub lost_chunks: BTreeSet<LostChunk>,
@@ -40,18 +38,9 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
-    /// Returns the response headers that list nodes, without those whose list is empty.
-    fn format_headers(&self) -> Vec<(&'static str, HeaderValue)> {
-        let lists = [(SLOW_NODES_HEADER, &self.slow_nodes.nodes), (BACKLOGGED_NODES_HEADER, &self.backlogged_nodes)];
-        let format_ids = |nodes: &BTreeSet<NodeId>| {
-            let ids: Vec<_> = nodes.iter().map(ToString::to_string).collect();
-            ids.join(",").try_into().expect("digits and commas are a valid header value")
-        };
-        lists
-            .into_iter()
-            .filter(|(_, nodes)| !nodes.is_empty())
-            .map(|(name, nodes)| (name, format_ids(nodes)))
-            .collect()
+    fn format_slow_nodes(&self) -> Option<HeaderValue> {
+        let ids: Vec<_> = self.slow_nodes.nodes.iter().map(ToString::to_string).collect();
+        (!ids.is_empty()).then(|| ids.join(",").try_into().expect("digits and commas are a valid header value"))
     }
 
     pub fn list_lost_stripes(&self, id: SubmissionId) -> Vec<StripeIndex> {
@@ -88,7 +77,7 @@ pub(crate) struct ViewTracker {
 #[derive(Default)]
 struct TrackedView {
     view: Arc<ClusterView>,
-    headers: Vec<(&'static str, HeaderValue)>,
+    slow_nodes_header: Option<HeaderValue>,
     leader: FailureDetector,
 }
 
@@ -97,10 +86,9 @@ impl ViewTracker {
         self.tracked.lock().view.clone()
     }
 
-    /// Adds the headers that list the slow and the backlogged nodes.
-    pub fn insert_headers(&self, headers: &mut HeaderMap) {
-        for (name, value) in &self.tracked.lock().headers {
-            headers.insert(*name, value.clone());
+    pub fn insert_slow_nodes_header(&self, headers: &mut HeaderMap) {
+        if let Some(value) = &self.tracked.lock().slow_nodes_header {
+            headers.insert(SLOW_NODES_HEADER, value.clone());
         }
     }
 
@@ -133,7 +121,7 @@ impl ViewTracker {
     fn publish_view(&self, tracked: &mut TrackedView, view: Arc<ClusterView>) {
         let health = PeerHealth { down_nodes: view.down_nodes.clone(), slow_nodes: view.slow_nodes.nodes.clone() };
         self.health.send_if_modified(|current| std::mem::replace(current, health) != *current);
-        (tracked.headers, tracked.view) = (view.format_headers(), view);
+        (tracked.slow_nodes_header, tracked.view) = (view.format_slow_nodes(), view);
     }
 }
 

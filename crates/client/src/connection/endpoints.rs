@@ -64,7 +64,6 @@ pub(super) struct Endpoints {
     max_direct_nodes: usize,
     reported_down: Option<(Instant, BTreeSet<NodeId>)>,
     slow_nodes: BTreeSet<NodeId>,
-    backlogged_nodes: BTreeSet<NodeId>,
     min_latency: Option<Duration>,
 }
 
@@ -93,7 +92,6 @@ impl Endpoints {
             max_direct_nodes: max_direct_nodes.max(1),
             reported_down: None,
             slow_nodes: BTreeSet::new(),
-            backlogged_nodes: BTreeSet::new(),
             min_latency: None,
         })
     }
@@ -146,15 +144,14 @@ impl Endpoints {
             || !is_older_than(entry.marked_slow_at, SLOW_MARK_LIFETIME)
     }
 
-    /// Returns whether the cluster reports a replica of `stripe` other than the endpoint's node as slow or backlogged. A
+    /// Returns whether the cluster reports a replica of `stripe` other than the endpoint's node as slow. A
     /// timely majority then includes that node, so an upload that is repeated elsewhere only lengthens its queue.
     pub fn is_needed_for_majority(&self, index: EndpointIndex, stripe: StripeIndex) -> bool {
         let replicas = self.stripe_replicas.get(stripe.to_usize()).map_or(&[][..], Vec::as_slice);
-        let is_delayed = |node| self.slow_nodes.contains(node) || self.backlogged_nodes.contains(node);
         self.entries[index].node.is_some_and(|node| {
             replicas.contains(&node)
                 && !self.slow_nodes.contains(&node)
-                && replicas.iter().any(|other| *other != node && is_delayed(other))
+                && replicas.iter().any(|other| self.slow_nodes.contains(other))
         })
     }
 
@@ -162,8 +159,8 @@ impl Endpoints {
         self.entries[index].marked_slow_at = Some(Instant::now());
     }
 
-    pub fn set_node_load(&mut self, slow_nodes: BTreeSet<NodeId>, backlogged_nodes: BTreeSet<NodeId>) {
-        (self.slow_nodes, self.backlogged_nodes) = (slow_nodes, backlogged_nodes);
+    pub fn set_slow_nodes(&mut self, slow_nodes: BTreeSet<NodeId>) {
+        self.slow_nodes = slow_nodes;
     }
 
     /// Returns up to four other endpoints that are up. They are spread so that they lie in several zones, whether the
@@ -351,7 +348,7 @@ mod tests {
     #[test]
     fn slow_node_is_the_last_choice() {
         let mut endpoints = create_endpoints(3, true);
-        endpoints.set_node_load([NodeId(0)].into(), BTreeSet::new());
+        endpoints.set_slow_nodes([NodeId(0)].into());
         for stripe in [Some(StripeIndex(0)), None] {
             assert_eq!(endpoints.select_endpoint(stripe, &[]), 1);
             assert_eq!(endpoints.select_endpoint(stripe, &[1, 2]), 0);

@@ -22,8 +22,7 @@ use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
 use moefed_protocol::api::{
-    BACKLOGGED_NODES_HEADER, ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo,
-    SLOW_NODES_HEADER,
+    ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo, SLOW_NODES_HEADER,
 };
 use moefed_protocol::config::{ConnectionConfig, Token};
 use moefed_protocol::{FeatureLevel, Hash, Version};
@@ -196,11 +195,9 @@ impl Connection {
             builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
         let response = self.transport.send(http_request).await?;
         if response.status().is_success() {
-            let parse_nodes = |name| {
-                let ids = response.headers().get(name).and_then(|value| value.to_str().ok());
-                ids.unwrap_or_default().split(',').filter_map(|id| id.parse().ok()).collect()
-            };
-            self.endpoints.lock().set_node_load(parse_nodes(SLOW_NODES_HEADER), parse_nodes(BACKLOGGED_NODES_HEADER));
+            let ids = response.headers().get(SLOW_NODES_HEADER).and_then(|value| value.to_str().ok());
+            let slow_nodes = ids.unwrap_or_default().split(',').filter_map(|id| id.parse().ok()).collect();
+            self.endpoints.lock().set_slow_nodes(slow_nodes);
         }
         let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         match log_index {

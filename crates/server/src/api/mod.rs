@@ -108,12 +108,12 @@ async fn refuse_unknown_endpoint(request: Request) -> HttpError {
     ApiError::new(ErrorCode::NotFound, message).into()
 }
 
-/// Adds this node's log index and the lists of slow and backlogged nodes to every response, and counts it.
+/// Adds this node's log index and the list of slow nodes to every response, and counts it.
 async fn finish_response(State(context): State<NodeContext>, request: Request, next: Next) -> Response {
     let (started_at, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
     let mut response = next.run(request).await;
     response.headers_mut().insert(LOG_INDEX_HEADER, context.ledger.get_applied_index().into());
-    context.view.insert_headers(response.headers_mut());
+    context.view.insert_slow_nodes_header(response.headers_mut());
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     context.metrics.record_response(route, response.status().as_u16(), started_at.elapsed());
     if let Some(error) = response.extensions().get::<ApiError>() {

@@ -48,7 +48,7 @@ impl Controller {
             let was_down = previous_view.down_nodes.contains(&node.id);
             let detector = FailureDetector::new(was_down);
             let health = health_by_node.entry(node.id).or_insert(NodeHealth { detector, ..NodeHealth::default() });
-            health.record_tick();
+            health.detector.record_tick();
             if health.detector.is_down() {
                 view.down_nodes.insert(node.id);
             }
@@ -56,7 +56,6 @@ impl Controller {
                 tracing::info!(node = node.name, is_down = health.detector.is_down(), "a node's liveness changed");
             }
             if let Some(report) = health.get_current_report() {
-                view.backlogged_nodes.extend(health.is_backlogged().then_some(node.id));
                 view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
                 view.lost_chunks
                     .extend(report.shard.lost_chunks.iter().take(MAX_LOST_CHUNK_COUNT - view.lost_chunks.len()));
@@ -65,10 +64,7 @@ impl Controller {
                 recipients.push(node);
             }
         }
-        // In an overloaded replica set one replica always trails, and avoiding it would only idle its outbound link. If a
-        // slow node is the bottleneck, the backlog of the others ends and their reports count again.
-        let reports = health_by_node.values().filter(|health| !health.is_backlogged());
-        let reports = reports.filter_map(NodeHealth::get_current_report);
+        let reports = health_by_node.values().filter_map(NodeHealth::get_current_report);
         let late_replicas: Vec<_> = reports.flat_map(|report| report.shard.late_replicas.iter().copied()).collect();
         let digests = health_by_node
             .iter()

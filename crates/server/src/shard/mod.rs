@@ -92,7 +92,6 @@ impl Shard {
     pub fn get_report(&self) -> ShardReport {
         ShardReport {
             late_replicas: self.uploads.replicator.delays.list_late_replicas(),
-            is_backlogged: self.uploads.replicator.delays.is_backlogged(),
             sum_bytes: self.rounds.sums.get_memory_bytes(),
             served_weights_bytes: self.downloads.served_bytes.load(Ordering::Relaxed),
             hash_mismatch_count: self.rounds.publisher.hash_mismatch_count.load(Ordering::Relaxed),
