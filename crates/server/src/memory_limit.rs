@@ -1,28 +1,27 @@
-//! Derives the memory for running sums from that of the node's cgroup or machine.
+//! The node's memory budget: it divides the memory of the cgroup or machine among buffers, overhead and running sums.
 
 use moefed_protocol::NodeSpec;
-use moefed_protocol::config::NodeConfig;
+use moefed_protocol::config::{NodeConfig, NodeResources};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System, get_current_pid};
 
 use crate::NodeError;
 
-/// The ledger, connections and the temporary sums of a publication.
-const OVERHEAD_BYTES: u64 = 512 << 20;
+/// With the default buffers, this makes the 1.5 GB that a node may take beyond its sums at 4,000 sites. It covers
+/// connections, the ledger, a publication's temporary sums and what the allocator retains (journal/tuning.md).
+const OVERHEAD_BYTES: u64 = 1152 << 20;
 
-/// Lowers `sum_memory_bytes` to what fits. A configured value is lowered too, because release 0.1.0 wrote its default
-/// into every node's file.
-pub(crate) fn limit_sum_memory(config: &mut NodeConfig) -> Result<(), NodeError> {
+/// Lowers `buffer_memory_bytes` and `sum_memory_bytes` to what fits. A configured value is lowered too, because release
+/// 0.1.0 wrote its default for the sums into every node's file.
+pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> Result<(), NodeError> {
     let memory_bytes = read_memory_limit().map_err(|cause| NodeError::Io {
         action: "read the memory limit".into(),
         source: std::io::Error::other(cause.to_string()),
     })?;
     let own_spec = config.nodes.iter().find(|spec| spec.id == config.node_id);
     let local_node_count = config.nodes.iter().filter(|spec| get_host(spec) == own_spec.and_then(get_host)).count();
-    let resources = &mut config.resources;
-    let limit_bytes = compute_sum_limit(memory_bytes / local_node_count.max(1) as u64, resources.buffer_memory_bytes);
-    let sum_memory_bytes = resources.sum_memory_bytes.unwrap_or(limit_bytes).min(limit_bytes);
-    let configured_bytes = resources.sum_memory_bytes.replace(sum_memory_bytes);
-    tracing::info!(sum_memory_bytes, configured_bytes, memory_bytes, local_node_count, "limiting the running sums");
+    divide_memory(memory_bytes / local_node_count.max(1) as u64, &mut config.resources);
+    let NodeResources { sum_memory_bytes, buffer_memory_bytes, .. } = config.resources;
+    tracing::info!(sum_memory_bytes, buffer_memory_bytes, memory_bytes, local_node_count, "divided the memory budget");
     Ok(())
 }
 
@@ -39,10 +38,13 @@ fn read_memory_limit() -> Result<u64, Box<dyn std::error::Error>> {
     Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
-/// A quarter of the remaining memory is left to the operating system and to the overhead of a large federation.
-fn compute_sum_limit(memory_bytes: u64, buffer_memory_bytes: u64) -> u64 {
-    let remaining_bytes = memory_bytes.saturating_sub(buffer_memory_bytes).saturating_sub(OVERHEAD_BYTES);
-    (remaining_bytes / 4 * 3).max(memory_bytes / 8)
+/// The operating system gets a quarter of what buffers and overhead leave. A machine that is too small for
+/// [`OVERHEAD_BYTES`] serves few sites, and keeps three quarters of its memory for their overhead.
+fn divide_memory(memory_bytes: u64, resources: &mut NodeResources) {
+    let (min_share_bytes, usable_bytes) = (memory_bytes / 8, memory_bytes.saturating_sub(OVERHEAD_BYTES));
+    resources.buffer_memory_bytes = resources.buffer_memory_bytes.min(min_share_bytes.max(usable_bytes / 2));
+    let max_sum_bytes = min_share_bytes.max(usable_bytes.saturating_sub(resources.buffer_memory_bytes) / 4 * 3);
+    resources.sum_memory_bytes = Some(resources.sum_memory_bytes.unwrap_or(u64::MAX).min(max_sum_bytes));
 }
 
 #[cfg(test)]
@@ -53,9 +55,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sums_leave_room_for_the_buffers_and_the_overhead() {
-        let limits_mib = [512, 1024, 4096, 16_384].map(|size_mib| compute_sum_limit(size_mib << 20, 288 << 20) >> 20);
-        assert_eq!(limits_mib, [64, 168, 2472, 11_688]);
+    fn buffers_and_sums_leave_memory_for_the_overhead() {
+        let get_shares_mib = |memory_mib: u64, buffer_mib: u64| {
+            let mut resources = NodeResources { buffer_memory_bytes: buffer_mib << 20, ..NodeResources::default() };
+            divide_memory(memory_mib << 20, &mut resources);
+            (resources.buffer_memory_bytes >> 20, resources.sum_memory_bytes.unwrap() >> 20)
+        };
+        let shares_mib = [256, 1024, 2048, 16_384].map(|memory_mib| get_shares_mib(memory_mib, 288));
+        assert_eq!(shares_mib, [(32, 32), (128, 128), (288, 456), (288, 11_208)]);
+        assert_eq!(get_shares_mib(4096, 8192), (1472, 1104));
     }
 
     #[test]
@@ -63,7 +71,7 @@ mod tests {
         let get_limit = |configured_bytes, nodes| {
             let mut config = build_node_config(NodeId(0), nodes);
             config.resources.sum_memory_bytes = configured_bytes;
-            limit_sum_memory(&mut config).unwrap();
+            apply_memory_budget(&mut config).unwrap();
             config.resources.sum_memory_bytes.unwrap()
         };
         let mut nodes = list_node_specs(3, 0);

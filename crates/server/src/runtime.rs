@@ -10,12 +10,12 @@ use moefed_protocol::config::{CertificateFiles, NodeConfig};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::memory_limit::limit_sum_memory;
+use crate::memory_limit::apply_memory_budget;
 use crate::{Node, NodeError};
 
 /// Serves until SIGTERM or SIGINT. Whatever was acknowledged is already durable, so there is nothing to flush.
 pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
-    limit_sum_memory(&mut config)?;
+    apply_memory_budget(&mut config)?;
     let listen_for = |kind| signal(kind).map_err(|source| NodeError::Io { action: "handle signals".into(), source });
     let (mut terminate, mut interrupt) = (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
     let peer_tls = create_server_tls(&config.peer_certificate, Some(config.ca_file.clone()));
