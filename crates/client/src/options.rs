@@ -30,7 +30,7 @@ impl Default for ClientOptions {
             observer: None,
             weights_format: WeightsFormat::F32,
             max_direct_nodes: 128,
-            max_single_pass_bytes: if std::env::var_os("MOEFED_WITHOUT_EARLY").is_some() { u64::MAX } else { 64 << 20 },
+            max_single_pass_bytes: 64 << 20,
         }
     }
 }
