@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use moefed_platform::process::run_compute;
-use moefed_protocol::api::WeightsFormat;
-use moefed_protocol::{Encoding, ExpertIndex, Group, ModelLayout, StripeIndex, Version};
+use moefed_protocol::api::{RoundInfo, WeightsFormat};
+use moefed_protocol::{Encoding, ExpertIndex, FeatureLevel, Group, ModelLayout, StripeIndex, Version};
 
 use super::Site;
 use super::check::measure_rate;
@@ -59,6 +59,9 @@ impl Site {
 
     /// Returns the size of the chunk that this site would send for `deltas` from `base`, which has the same length.
     pub fn measure_encoded_bytes(&self, deltas: &[f32], base: &[f32], encoding: Encoding) -> usize {
+        let level = self.state.last_round.lock().as_ref().map(RoundInfo::get_feature_level);
+        let is_unsupported = encoding == Encoding::Quantized && level == Some(FeatureLevel::V1);
+        let encoding = if is_unsupported { Encoding::Lossless } else { encoding };
         let has_exact_base = self.get_synced_format() == WeightsFormat::F32;
         moefed_codec::encode_delta(deltas, has_exact_base.then_some(base), encoding).len()
     }
