@@ -44,12 +44,16 @@ async fn wipe_nodes(cluster: &TestCluster, indexes: &[u32]) {
 }
 
 #[test]
-fn receipts_and_actions_of_more_than_1000_rounds_are_all_listed() {
+fn receipts_metrics_and_actions_of_more_than_1000_rounds_are_all_listed() {
     run_with_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() }, async |cluster| {
         let (node, mut receipts) = (cluster.get_node(0), Vec::new());
         for base_version in 0..1020 {
             let submission = RawSubmission::new(&cluster, base_version as usize % 10, base_version, &[1]);
             receipts.push(submission.submit(&node).await.unwrap());
+            if base_version % 10 == 0 {
+                let report = serde_json::json!({"version": base_version, "record_count": 1, "metrics": {"loss": 1}});
+                node.call("site-0", "POST /v1/evaluations", report.to_string()).await.unwrap();
+            }
             cluster.admin.close_round().await.unwrap();
         }
         receipts.retain(|receipt| receipt.site == "site-8");
@@ -60,6 +64,8 @@ fn receipts_and_actions_of_more_than_1000_rounds_are_all_listed() {
             node.call_json("site-8", "GET /v1/receipts?paged=true&to_version=99", ()).await.unwrap();
         assert_eq!(page, ReceiptPage { receipts: receipts[..10].to_vec(), next_to_version: None });
         assert_eq!(cluster.admin.list_actions().await.unwrap().len(), 1020);
+        let evaluations = cluster.admin.list_evaluations(Default::default()).await.unwrap().versions;
+        assert_eq!(Vec::from_iter(evaluations.iter().map(|it| it.version.0)), Vec::from_iter((0..1020).step_by(10)));
     });
 }
 
