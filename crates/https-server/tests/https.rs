@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -122,6 +123,21 @@ async fn each_lane_has_exactly_one_connection() {
     bulk_addresses.dedup();
     assert_eq!(bulk_addresses.len(), 1);
     assert_ne!(get_client_address(&transport, server, Lane::Control).await.unwrap(), bulk_addresses[0]);
+}
+
+#[tokio::test]
+async fn only_concurrent_requests_use_further_connections_up_to_the_maximum() {
+    let authority = Authority::create();
+    let (server, _) = start_server(authority.issue_server_tls(FUTURE_YEAR)).await;
+    let transport = HttpsTransport::new(authority.build_options()).unwrap();
+    let request_client_address = async || {
+        let mut request = build_request(server, "/client", "");
+        request.extensions_mut().insert(MaxConnectionCount(3));
+        transport.send(request).await.unwrap().into_body()
+    };
+    assert_eq!(request_client_address().await, request_client_address().await);
+    let addresses = join_all((0..20).map(|_| request_client_address())).await;
+    assert_eq!(BTreeSet::from_iter(addresses).len(), 3);
 }
 
 #[tokio::test]

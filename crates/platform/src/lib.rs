@@ -19,4 +19,4 @@ pub use file_system::{File, FileSystem, OpenMode};
 pub use hedging::run_hedged_attempts;
 pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape};
 pub use os_file_system::{OsFileSystem, raise_open_file_limit};
-pub use transport::{Lane, TransferProgress, Transport, TransportError};
+pub use transport::{Lane, MaxConnectionCount, TransferProgress, Transport, TransportError};

@@ -14,6 +14,10 @@ pub enum Lane {
     Consensus,
 }
 
+/// Request extension that spreads the concurrent requests of one address and [`Lane`] over up to this many connections.
+#[derive(Clone, Copy, Debug)]
+pub struct MaxConnectionCount(pub usize);
+
 /// Request extension through which the transport reports the body bytes that it has transferred so far.
 #[derive(Clone, Debug, Default)]
 pub struct TransferProgress {

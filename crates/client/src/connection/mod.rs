@@ -187,6 +187,9 @@ impl Connection {
         if let restored_version @ 1.. = self.restored_version.load(Ordering::Relaxed) {
             builder = builder.header(RESTORED_VERSION_HEADER, restored_version);
         }
+        if let Some(direction) = request.get_direction() {
+            builder = builder.extension(self.get_max_connection_count(direction));
+        }
         if !request.body.is_empty() {
             let content_type = if request.lane == Lane::Bulk { "application/octet-stream" } else { "application/json" };
             builder = builder.header(CONTENT_TYPE, content_type);

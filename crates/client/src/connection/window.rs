@@ -3,11 +3,15 @@
 //! The window is the measured delivery rate times a horizon that covers the round trip and the nodes' latency, so it
 //! grows until the link is the limit. Starts are paced: transfers that start together share the link, end together
 //! and leave it idle for a round trip. A node that refuses an upload for lack of memory halves the window.
+//!
+//! Packet loss limits the bytes that one TCP connection carries in a round trip, so a long link runs enough transfers,
+//! on separate connections, to cover its bandwidth-delay product. journal/lossy-links.md has the measurements.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use moefed_platform::MaxConnectionCount;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -23,6 +27,11 @@ const MAX_WINDOW_BYTES: u64 = 32 << 20;
 const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 2 << 20;
 const MIN_TRANSFER_COUNT: usize = 3;
 const MAX_TRANSFER_COUNT: usize = 128;
+/// About the congestion window of CUBIC at 1% packet loss.
+const BYTES_PER_CONNECTION: f64 = 16e3;
+const MAX_CONNECTION_COUNT: usize = 16;
+/// Below this round trip, extra transfers would take more of the nodes' memory than they gain.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(40);
 const PACING_GAIN: f64 = 3.0;
 /// A shorter delay is below the timer's resolution.
 const MIN_PACING_DELAY: Duration = Duration::from_millis(2);
@@ -38,7 +47,22 @@ impl Drop for InFlightBytes<'_> {
     }
 }
 
+/// Returns the connections that sustain `bytes_per_second` despite packet loss. With less loss than
+/// [`BYTES_PER_CONNECTION`] assumes they carry more, so the count grows until the link is the limit.
+fn compute_connection_count(bytes_per_second: f64, round_trip: Duration) -> usize {
+    let count = (bytes_per_second * round_trip.as_secs_f64() / BYTES_PER_CONNECTION).ceil() as usize;
+    if round_trip < LONG_ROUND_TRIP { 1 } else { count.clamp(1, MAX_CONNECTION_COUNT) }
+}
+
 impl Connection {
+    /// Returns the limit for one address. It is twice an even share, because transfers follow their stripes.
+    pub(super) fn get_max_connection_count(&self, direction: Direction) -> MaxConnectionCount {
+        let rate = self.get_link_estimate(direction).lock().get_peak_rate();
+        let endpoints = self.endpoints.lock();
+        let total_count = compute_connection_count(rate, endpoints.get_round_trip());
+        MaxConnectionCount(total_count.min((2 * total_count).div_ceil(endpoints.iterate_current().count())))
+    }
+
     pub(super) fn get_link_estimate(&self, direction: Direction) -> &Mutex<LinkEstimate> {
         match direction {
             Direction::Upload => &self.uplink,
@@ -70,7 +94,8 @@ impl Connection {
         let (mut last_started_at, mut last_bytes) = (started_at, 0);
         while items.len() + running.len() > 0 {
             let rate = estimate.lock().get_peak_rate();
-            let horizon = WINDOW_HORIZON + 2 * self.endpoints.lock().get_round_trip();
+            let round_trip = self.endpoints.lock().get_round_trip();
+            let horizon = WINDOW_HORIZON + 2 * round_trip;
             let limit_bytes = match direction {
                 Direction::Upload => MAX_WINDOW_BYTES
                     .min(INITIAL_UPLOAD_WINDOW_BYTES + total_bytes)
@@ -79,6 +104,7 @@ impl Connection {
             };
             let max_window_bytes = limit_bytes.min((rate * horizon.as_secs_f64()) as u64);
             let has_capacity = running.len() < MIN_TRANSFER_COUNT
+                || (running.len() < compute_connection_count(rate, round_trip) && window_bytes < limit_bytes)
                 || (running.len() < MAX_TRANSFER_COUNT && window_bytes < max_window_bytes);
             let pacing_delay = Duration::from_secs_f64(last_bytes as f64 / (PACING_GAIN * rate));
             let is_paced = !running.is_empty() && pacing_delay >= MIN_PACING_DELAY;
@@ -120,4 +146,25 @@ async fn measure_transfer(
     let actual_bytes = transfer.await?;
     estimate.lock().record_delivery(actual_bytes, start);
     Ok((expected_bytes, actual_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK_BYTES_PER_SECOND: f64 = 2.5e6;
+
+    #[test]
+    fn connection_count_grows_until_a_lossy_link_is_full() {
+        let round_trip = Duration::from_millis(80);
+        let compute_rate = |count: usize| (count as f64 * 20e3 / round_trip.as_secs_f64()).min(LINK_BYTES_PER_SECOND);
+        let count = (0..10).fold(1, |count, _| compute_connection_count(compute_rate(count), round_trip));
+        assert_eq!((count, compute_rate(count)), (13, LINK_BYTES_PER_SECOND));
+    }
+
+    #[test]
+    fn short_or_slow_link_keeps_one_connection() {
+        assert_eq!(compute_connection_count(LINK_BYTES_PER_SECOND, Duration::from_millis(30)), 1);
+        assert_eq!(compute_connection_count(50e3, Duration::from_millis(300)), 1);
+    }
 }

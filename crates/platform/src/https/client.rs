@@ -1,7 +1,7 @@
 //! [`Transport`] over HTTPS.
 //!
-//! There is one HTTP/2 connection per address and [`Lane`], replaced when it closes or stops answering pings. A server
-//! or proxy that offers only HTTP/1.1 gets one connection per concurrent request.
+//! There is one HTTP/2 connection per address and [`Lane`], or up to [`MaxConnectionCount`]. Each is replaced when it
+//! closes or stops answering pings. A server or proxy that offers only HTTP/1.1 gets one per concurrent request.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::connector::{Connector, HttpsOptions, RequestSender};
 use super::request_body::RequestBody;
 use super::{HttpsSetupError, describe_error};
-use crate::{Lane, TransferProgress, Transport, TransportError};
+use crate::{Lane, MaxConnectionCount, TransferProgress, Transport, TransportError};
 
 const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
 
@@ -36,9 +36,16 @@ enum Session {
 /// Concurrent requests share one attempt to connect.
 type SessionAttempt = Shared<BoxFuture<'static, Result<Session, TransportError>>>;
 
+#[derive(Default)]
+struct PoolEntry {
+    attempt: Option<SessionAttempt>,
+    /// Every request in flight holds a clone.
+    requests: Arc<()>,
+}
+
 pub struct HttpsTransport {
     connector: Arc<Connector>,
-    sessions: Mutex<HashMap<(Authority, Lane), SessionAttempt>>,
+    sessions: Mutex<HashMap<(Authority, Lane), Vec<PoolEntry>>>,
     max_response_bytes: usize,
 }
 
@@ -53,15 +60,25 @@ impl HttpsTransport {
         format!("https://{address}").parse().map_or(Ok(()), |uri| self.connector.select_proxy(&uri).map(drop))
     }
 
-    fn get_session(&self, uri: &Uri, authority: &Authority, lane: Lane) -> SessionAttempt {
+    /// Returns the session with the fewest requests in flight, and a guard that counts as one of them.
+    fn select_session(&self, request: &Request<Bytes>, authority: &Authority) -> (SessionAttempt, Arc<()>) {
+        let lane = request.extensions().get().copied().unwrap_or_default();
+        let max_count = request.extensions().get().map_or(1, |MaxConnectionCount(count)| *count).max(1);
         let mut sessions = self.sessions.lock();
-        let key = (authority.clone(), lane);
+        let pool = sessions.entry((authority.clone(), lane)).or_default();
+        pool.resize_with(pool.len().max(max_count), PoolEntry::default);
+        let entry = pool[..max_count].iter_mut().min_by_key(|entry| Arc::strong_count(&entry.requests));
+        let entry = entry.expect("max_count is positive");
+        (self.get_session(request.uri(), entry), entry.requests.clone())
+    }
+
+    fn get_session(&self, uri: &Uri, entry: &mut PoolEntry) -> SessionAttempt {
         let is_usable = |attempt: &&SessionAttempt| match attempt.peek() {
             None | Some(Ok(Session::Http1(_))) => true,
             Some(Ok(Session::Http2(sender))) => !sender.is_closed(),
             Some(Err(_)) => false,
         };
-        if let Some(attempt) = sessions.get(&key).filter(is_usable) {
+        if let Some(attempt) = entry.attempt.as_ref().filter(is_usable) {
             return attempt.clone();
         }
         let (connector, uri) = (self.connector.clone(), uri.clone());
@@ -76,7 +93,7 @@ impl HttpsTransport {
         let attempt = attempt.boxed().shared();
         // `is_usable` sees a result only once the attempt has been polled.
         tokio::spawn(attempt.clone().map(drop));
-        sessions.insert(key, attempt.clone());
+        entry.attempt = Some(attempt.clone());
         attempt
     }
 
@@ -121,10 +138,10 @@ impl Transport for HttpsTransport {
         let Some(authority) = uri.authority().filter(|_| uri.scheme_str() == Some("https")) else {
             return Err(TransportError::Connect(format!("{uri} does not have the form https://host:port/path")));
         };
-        let lane = request.extensions().get().copied().unwrap_or_default();
+        let (session, _request_guard) = self.select_session(&request, authority);
         let progress: Option<TransferProgress> = request.extensions().get().cloned();
         let mut request = request.map(|unsent| RequestBody { unsent, progress: progress.clone() });
-        let (connection, idle) = match self.get_session(&uri, authority, lane).await? {
+        let (connection, idle) = match session.await? {
             Session::Http2(sender) => (RequestSender::Http2(sender), None),
             // Boxed, because the handshake's state would add 10 KB to the future of every request.
             Session::Http1(idle) => (Box::pin(self.take_http1_connection(&idle, &uri)).await?, Some(idle)),
