@@ -1,0 +1,77 @@
+"""The runs of docs/sizing.md: a built-in workload, its changes, and the options of the sites and the cluster."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+QUANTIZED = "--encoding quantized --weights-format quantized"
+FULL_SIZE = "--workload deadline-burst --expert-bytes 40000000 --rounds 2"
+REAL_LINKS = "--workload meridale --experts 16 --expert-bytes 40000000 --rounds 1 --unthrottled --no-training"
+
+
+def list_popular_experts(plan):
+    counts = Counter(expert for submission in plan["submissions"] for expert in submission["tokens"])
+    return [expert for expert, _ in counts.most_common()]
+
+
+def add_leader_faults(workload):
+    """Rounds 2 to 5 kill and pause a shard's leader, then the ledger's, each after 250 of 400 acknowledgements."""
+    for index, plan in enumerate(workload["rounds"][1:]):
+        target = f"shard_leader:{list_popular_experts(plan)[0]}" if index < 2 else "control_leader"
+        action = ["kill", "pause"][index % 2]
+        plan["faults"] = [{"after_acks": 250, "action": action, "target": target, "duration_seconds": 5}]
+
+
+def add_hot_experts_and_node_loss(workload):
+    """300 sites use the five most popular experts, in exchange for others. Round 2 loses a node permanently."""
+    for plan in workload["rounds"]:
+        hot_experts = list_popular_experts(plan)[:5]
+        for submission in plan["submissions"][:300]:
+            experts = dict.fromkeys([*hot_experts, *submission["tokens"]])
+            submission["tokens"] = dict(zip(experts, sorted(submission["tokens"].values(), reverse=True), strict=False))
+    target = f"shard_leader:{hot_experts[0]}"
+    plan["faults"] = [{"after_acks": 250, "action": "wipe", "target": target, "duration_seconds": 86400}]
+
+
+def set_expert_count(expert_count, workload):
+    for submission in workload["rounds"][0]["submissions"]:
+        experts = range(submission["site"], submission["site"] + expert_count)
+        submission["tokens"] = {expert % workload["model"]["expert_count"]: 1000 for expert in experts}
+
+
+@dataclass
+class Scenario:
+    workload_options: str
+    site_options: str = QUANTIZED
+    edit_workload: Callable | None = None
+    max_node_count: int | None = None
+    closes_early: bool = False
+    waits_for_repair: bool = False
+    has_public_address: bool = False
+    """Sites reach the first node only, as they would a load balancer."""
+
+
+SCENARIOS = {
+    "meridale": Scenario("--workload meridale"),
+    "hot-experts": Scenario("--workload hot-experts"),
+    "deadline-burst": Scenario("--workload deadline-burst"),
+    "meridale-lossless": Scenario("--workload meridale", ""),
+    "hot-experts-lossless": Scenario("--workload hot-experts", ""),
+    "deadline-burst-lossless": Scenario("--workload deadline-burst", ""),
+    "leader-faults": Scenario("--workload deadline-burst --rounds 5", edit_workload=add_leader_faults),
+    "five-nodes": Scenario("--workload meridale", max_node_count=5),
+    "token-routing": Scenario("--workload token-routing"),
+    "4000-sites": Scenario(
+        "--workload meridale --sites 4000 --experts 1024 --expert-bytes 50000 --round-duration 22.5s"
+    ),
+    "full-size": Scenario(FULL_SIZE, edit_workload=add_hot_experts_and_node_loss, waits_for_repair=True),
+    "rehearsal": Scenario(
+        f"{FULL_SIZE} --round-duration 150s", edit_workload=add_hot_experts_and_node_loss, waits_for_repair=True
+    ),
+    "real-links": Scenario(f"{REAL_LINKS} --sites 40", QUANTIZED, partial(set_expert_count, 10), closes_early=True),
+    "real-links-lossless": Scenario(f"{REAL_LINKS} --sites 40", "", partial(set_expert_count, 3), closes_early=True),
+    "real-links-one-address": Scenario(
+        f"{REAL_LINKS} --sites 4", QUANTIZED, partial(set_expert_count, 6), closes_early=True, has_public_address=True
+    ),
+}
