@@ -66,8 +66,11 @@ SCENARIOS = {
         "--workload meridale --sites 4000 --experts 1024 --expert-bytes 50000 --round-duration 22.5s"
     ),
     "full-size": Scenario(FULL_SIZE, edit_workload=add_hot_experts_and_node_loss, waits_for_repair=True),
+    # On 4 nodes, each has the load of one of 16 at full size.
     "rehearsal": Scenario(
-        f"{FULL_SIZE} --round-duration 150s", edit_workload=add_hot_experts_and_node_loss, waits_for_repair=True
+        f"{FULL_SIZE} --sites 128 --experts 64 --round-duration 130s",
+        edit_workload=add_hot_experts_and_node_loss,
+        waits_for_repair=True,
     ),
     "real-links": Scenario(f"{REAL_LINKS} --sites 40", QUANTIZED, partial(set_expert_count, 10), closes_early=True),
     "real-links-lossless": Scenario(f"{REAL_LINKS} --sites 40", "", partial(set_expert_count, 3), closes_early=True),
