@@ -25,6 +25,8 @@ def print_summary(history_name, events):
     print(f"verdicts: {dict(verdicts)}")
     if stages := Counter(list_kill_stages(events)):
         print(f"first kills of large submissions: {dict(stages)}")
+    if failovers := [f"{it['mode']} {it['end'] - it['start']:.1f} s" for it in select_events(events, "failover")]:
+        print(f"first ledger write after the leader's links were blocked: {', '.join(failovers)}")
 
 
 def main():

@@ -10,14 +10,15 @@ import math
 import signal
 from collections import Counter, defaultdict
 
-from . import model
+from . import model, training_checks
 from .capacity import list_placement_errors
 from .cluster import MAX_STALENESS, RETRYABLE_STATUSES
 from .history import select_events
 from .large import list_missing_reactions, list_resumptions
+from .observer import ALARM_METRICS
 
 DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
-MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "nonce", "site", "tokens"}
+MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "encoding", "nonce", "site", "tokens"}
 # An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
 STRIPE_HEADER_BYTES = 10
 MAX_LISTED_REFUSAL_COUNT = 16
@@ -67,8 +68,12 @@ class Analysis:
         self.highest_versions = list(itertools.accumulate((e["output"]["version"] for e in self.observations), max))
 
     @functools.cached_property
+    def versions(self):
+        return self.compute_versions()
+
+    @functools.cached_property
     def digests(self):
-        return {version: model.compute_digests(weights) for version, weights in self.compute_versions().items()}
+        return {version: model.compute_digests(weights) for version, weights in self.versions.items()}
 
     def select_events(self, kind, **fields):
         return select_events(self.events, kind, **fields)
@@ -92,13 +97,12 @@ class Analysis:
             contributions = []
             for item in inputs:
                 deltas = self.layout.create_deltas(item, versions[item["base_version"]])
-                if item["encoding"] == "bf16":
-                    deltas = {name: model.round_to_bf16(tensor) for name, tensor in deltas.items()}
-                contributions.append((item["site"], item["tokens"], deltas))
+                deltas = {name: model.decode_delta(name, tensor, item["encoding"]) for name, tensor in deltas.items()}
+                contributions.append((item, deltas))
             base = versions.get(record["round"] - 1 if record["reverted_to"] is None else record["reverted_to"])
             if base is None:
                 break
-            versions[record["round"]] = model.merge_round(base, contributions, record["policy"])
+            versions[record["round"]] = model.merge_round(base, versions, contributions, record["policy"])
         return versions
 
     @property
@@ -146,7 +150,7 @@ def check_contribution_origins(analysis):
     keys_by_id = {}
     for number, contribution in analysis.contributions:
         key = keys_by_id[contribution["submission_id"]] = get_input_key(contribution)
-        if key not in analysis.inputs_by_key:
+        if key not in analysis.inputs_by_key and not training_checks.is_training_site(analysis, contribution["site"]):
             yield f"round {number} contains {contribution}, which no site submitted"
     for event in analysis.decided_submits:
         key = get_input_key(analysis.inputs[event["input_id"]])
@@ -173,7 +177,8 @@ def check_resumed_ids(analysis):
     for listing in analysis.select_events("receipts"):
         attempts = {(e["input_id"], e["state_generation"]) for e in analysis.submits if e["site"] == listing["site"]}
         attempt_counts = Counter(analysis.inputs[input_id]["base_version"] for input_id, _ in attempts)
-        attempt_counts.update(e["base_version"] for e in analysis.select_events("early_chunks", site=listing["site"]))
+        for kind in ("early_chunks", "training"):
+            attempt_counts.update(e["base_version"] for e in analysis.select_events(kind, site=listing["site"]))
         id_counts = Counter(receipt["base_version"] for receipt in listing["receipts"])
         for base in id_counts - attempt_counts:
             yield f"{listing['site']} has {id_counts[base]} ids for {attempt_counts[base]} inputs with base {base}"
@@ -248,16 +253,49 @@ def check_permanent_records(analysis):
 
 
 def check_weights(analysis):
-    """P3: every download and export is, bit for bit, the requested tensors of one recomputed version."""
+    """P3: every download and export is, bit for bit, the requested tensors of one recomputed version.
+
+    A quantized download may hold their rounded copies. `training_checks.py` covers the versions that PyTorch trained.
+    """
     for event in analysis.syncs + analysis.select_events("export", exit_status=0):
         version = event["output"]["version"]
         if version in analysis.digests:
             names = analysis.layout.get_shapes(event.get("experts", range(model.EXPERT_COUNT)))
             expected = {name: analysis.digests[version][name] for name in names}
+            for name, samples in event.get("samples", {}).items():
+                if name in names and model.is_rounded_copy(samples, analysis.versions[version][name]):
+                    expected[name] = event["digests"][name]
             if differing_names := sorted({name for name, _ in expected.items() ^ event["digests"].items()}):
                 yield f"{event['arguments']} has wrong tensors {differing_names} in version {version}"
-        elif analysis.is_complete:
+        elif analysis.is_complete and not analysis.layout.has_markers:
             yield f"version {version} cannot be recomputed from the records"
+
+
+def check_recorded_encodings(analysis):
+    """P8: an acknowledgement and the round's record name the encoding that the site chose."""
+    outputs = [(event["output"], analysis.inputs[event["input_id"]]) for event in analysis.decided_submits]
+    outputs += [(it, analysis.inputs_by_key.get(get_input_key(it))) for _, it in analysis.contributions]
+    for output, item in outputs:
+        if item and output.get("status") != "refused" and output.get("encoding") != item["encoding"]:
+            yield f"{output} does not name the encoding of {item}"
+
+
+def check_version_history(analysis):
+    """Version 0 is retained, and a revert past any round discards at most as many earlier rounds as later ones."""
+    for event in analysis.select_events("final_status"):
+        latest, retained = event["status"]["version"], event["status"]["retained_versions"]
+        for number in range(1, latest + 1):
+            if not any(0 <= number - 1 - version <= latest - number for version in retained):
+                yield f"no version shortly before round {number} is among {retained}"
+        if 0 not in retained:
+            yield f"version 0 is not among {retained}"
+
+
+def check_alarms(analysis):
+    """After the faults, no node reports a diverged ledger or a lost archive record."""
+    for event in analysis.select_events("alarms"):
+        if any(event["values"].values()) or {name.split("{")[0] for name in event["values"]} != set(ALARM_METRICS):
+            yield f"expected the value 0 for each of {ALARM_METRICS} in {event}"
 
 
 def check_round_origins(analysis):
@@ -308,6 +346,8 @@ def is_verdict_justified(analysis, event):
         original = receipt.get("original")
         expected = (event["site"], base)
         return original and original["status"] != "refused" and (original["site"], original["base_version"]) == expected
+    if receipt["reason"] in ("outlier", "reserved_expert"):
+        return training_checks.is_refusal_justified(analysis, analysis.inputs[event["input_id"]], receipt)
     if receipt["reason"] == "unknown_base":
         return base > earliest_version
     if receipt["reason"] == "superseded":
@@ -335,23 +375,24 @@ def check_incremental_downloads(analysis):
     caches = defaultdict(dict)
     for event in analysis.select_events("sync"):
         cache = caches[event["site"], event["state_generation"]]
-        if event["exit_status"] != 0:
-            cache.clear()  # An interrupted sync can have replaced any stripe.
+        is_rounded = "samples" in event
+        if event["exit_status"] != 0 or (is_rounded and event["output"]["version"] not in analysis.digests):
+            cache.clear()  # This sync can have replaced any stripe.
             continue
-        groups = {expert: analysis.layout.get_expert_shapes(expert) for expert in event["experts"]} | {
-            "gate": model.GATE_SHAPES
+        groups = {expert: analysis.layout.get_expert_shapes(expert) for expert in event["experts"]}
+        groups["gate"] = analysis.layout.get_gate_shapes()
+        # A rounded copy serves only later quantized syncs, and only while the exact weights are unchanged.
+        digests = analysis.digests[event["output"]["version"]] if is_rounded else event["digests"]
+        held_names = {
+            name for name in digests if cache.get(name) in {(digests[name], it) for it in (False, is_rounded)}
         }
-        changed = {
-            group: shapes
-            for group, shapes in groups.items()
-            if any(cache.get(name) != event["digests"].get(name) for name in shapes)
-        }
+        changed = {group: shapes for group, shapes in groups.items() if not shapes.keys() <= held_names}
         max_bytes = sum(4 * math.prod(shape) for shapes in changed.values() for shape in shapes.values())
         max_bytes += len(changed) * max_stripes_per_expert * STRIPE_HEADER_BYTES
         output = event["output"]
         if not set(output["downloaded_experts"]) <= changed.keys() or output["downloaded_bytes"] > max_bytes:
             yield f"{event['site']} downloaded {output}, but only {list(changed)} changed ({max_bytes} bytes)"
-        cache.update(event["digests"])
+        cache.update({name: (digests.get(name), is_rounded) for shapes in changed.values() for name in shapes})
 
 
 def check_access_control(analysis):
@@ -428,12 +469,18 @@ def check_cluster_creation(analysis):
 
 
 def check_restore(analysis):
-    """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input."""
+    """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input.
+
+    A later revocation holds, and a node with a disk from before the restore serves only the restored version.
+    """
     for event in analysis.select_events("restore"):
         if (
             event["version"] <= event["discarded_version"]
             or event["digests"] != analysis.digests.get(event["backup_version"])
             or (event["discarded_receipt"] or {}).get("reason") != "stale_base"
+            or (event["stored_receipt"] or {}).get("reason") != "stale_base"
+            or set(event["served_versions"]) != {event["version"]}
+            or event["revoked_status"] != 401
             or (event["new_receipt"] or {}).get("status") != "accepted"
         ):
             yield f"wrong state after {event}"
@@ -463,6 +510,10 @@ CHECKS = [
     check_capacities,
     check_cluster_creation,
     check_restore,
+    check_recorded_encodings,
+    check_version_history,
+    check_alarms,
+    *training_checks.CHECKS,
 ]
 
 

@@ -66,15 +66,16 @@ class Cluster:
             return False
         return True
 
-    def create_cluster(self, seed, retained_rounds, replace_node_after):
+    def create_cluster(self, seed, retained_rounds, replace_node_after, refuses_outliers=False):
         """Create the cluster with paused rounds. One voter starts late, and one loses its disk right afterwards."""
         self.history.record_event("layout", layout=dataclasses.asdict(self.layout))
         self.settings = (
             f'round_duration = "2s"\nreplace_node_after = "{replace_node_after}"\n'
             f"max_staleness = {MAX_STALENESS}\nretained_rounds = {retained_rounds}\n"
-            # The sites send counts and deltas at the limits of the merge rule, which must reach the sums.
-            "outlier_count_factor = 0\noutlier_rms_factor = 0\n"
         )
+        if not refuses_outliers:
+            # The sites send counts and deltas at the limits of the merge rule, which must reach the sums.
+            self.settings += "outlier_count_factor = 0\noutlier_rms_factor = 0\n"
         (self.directory / "sites.csv").write_text("\n".join(["site", *self.site_names]))
         names = self.provision_nodes(INITIAL_NODE_COUNT)
         late_node, lost_node, *other_nodes = random.Random(f"{seed}/creation").sample(names, len(names))

@@ -20,7 +20,8 @@ SMALL_BUFFER_MEMORY_BYTES = [1 << 14, 1 << 18]
 
 
 class FaultInjector:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, fault_names=None):
+        """`fault_names` selects a subset of the faults."""
         self.cluster = cluster
         self.random = random.Random(f"{seed}/faults")
         self.corruptible_node = self.random.choice(cluster.get_running_nodes())
@@ -34,6 +35,7 @@ class FaultInjector:
             self.isolate_node,
             self.split_cluster,
             self.block_random_links,
+            self.block_leader_links,
             self.limit_node_rate,
             self.limit_rate_and_kill_node,
             self.outlast_replacement,
@@ -50,6 +52,8 @@ class FaultInjector:
             self.revert_model,
             self.change_policy,
         ]
+        if fault_names:
+            self.faults = [getattr(self, name) for name in fault_names]
 
     def inject_faults(self, duration_seconds):
         """Inject every fault once, in random order, and continue until `duration_seconds` have passed."""
@@ -172,6 +176,26 @@ class FaultInjector:
 
         first_version = wait_until(get_version, f"a ledger leader {description}")
         wait_until(lambda: get_version() > first_version + 2, f"publications {description}")
+
+    def block_leader_links(self):
+        """Require publications while the leader accepts no peer connections, or has no links to two other nodes."""
+        leader, mode = self.wait_until_healthy()["ledger_leader"], self.random.choice(["inbound", "partial"])
+        peers = self.random.sample([name for name in self.cluster.get_running_nodes() if name != leader], 2)
+        if mode == "inbound":
+            links = [link for link in self.list_links() if link[1] == leader]
+        else:
+            links = [link for peer in peers for link in ((leader, peer), (peer, leader))]
+        self.cluster.set_blocked_links(links)
+        start = time.monotonic()
+        action = {"request_id": self.random.getrandbits(48), "action": {"action": "resume_rounds"}}
+        wait_until(
+            lambda: self.cluster.send_request(peers[0], "operator", "POST", "/v1/actions", action, 1)["status"] == 200,
+            f"a ledger write through {peers[0]} while the links {links} are blocked",
+        )
+        self.cluster.history.record_event("failover", mode=mode, start=start)
+        self.wait_for_publications(f"while the links {links} are blocked")
+        self.cluster.set_blocked_links([])
+        return links
 
     def limit_node_rate(self):
         """Require publications while one node is slow but alive."""

@@ -75,6 +75,7 @@ def restrict_to_one_core(generator):
 
 
 class LargeSite(Site):
+    ENCODINGS = ("lossless", "lossless", "lossless", "raw", "bf16")
     # These values keep the sums of `merge_tensor` within int64.
     MAX_TOKEN_COUNTS = (3, 5000)
     DELTA_SCALES = (1e-3,)

@@ -9,12 +9,15 @@ from .cluster import ProgressError
 from .model import compute_digests
 from .sites import PRIVATE_MARKER
 
+ALARM_METRICS = ("moefed_diverged_nodes", "moefed_archive_lost_records")
+
 
 class Observer:
     def __init__(self, cluster, seed):
         self.cluster, self.history = cluster, cluster.history
         self.random = random.Random(f"{seed}/observer")
         self.manifests = {}
+        self.markers = {}
 
     def poll_round(self, stop_event):
         """Read the round from arbitrary nodes, without the header that would make a stale node wait."""
@@ -27,7 +30,10 @@ class Observer:
     def export_version(self, version):
         path = self.cluster.directory / "export.safetensors"
         result = self.cluster.run_command("model", "export", "--version", version, "--output", path, timeout_seconds=60)
-        digests = compute_digests(load_file(path)) if result["exit_status"] == 0 else None
+        digests = None
+        if result["exit_status"] == 0:
+            digests = compute_digests(weights := load_file(path))
+            self.markers[version] = {name: tensor for name, tensor in weights.items() if name.endswith(".marker")}
         return self.history.record_event("export", version=version, digests=digests, **result)
 
     def audit_version(self, version):
@@ -88,6 +94,11 @@ class Observer:
                 self.export_version(inspected_version)
                 self.inspect_round(inspected_version, self.cluster.send_request)
 
+    def record_alarms(self, node):
+        text = self.cluster.require_response(node, "operator", "GET", "/metrics", is_binary=True)["output"].decode()
+        samples = [line.rsplit(" ", 1) for line in text.splitlines() if line.startswith(ALARM_METRICS)]
+        self.history.record_event("alarms", node=node, values={name: float(value) for name, value in samples})
+
     def collect_final_state(self):
         """Read every permanent record from every node, and every retained version. Rounds must be paused."""
         status = self.cluster.wait_until_ready()
@@ -97,6 +108,7 @@ class Observer:
                 response = self.cluster.require_response(node, "auditor", "GET", f"/v1/rounds/{version}")
                 if self.history.record_event("record", **response)["status"] != 200:
                     raise ProgressError(f"the record of round {version} is unreadable: {response}")
+            self.record_alarms(node)
         for submission_id in self.manifests:
             node = self.random.choice(self.cluster.get_running_nodes())
             self.repeat_begin(node, submission_id, self.cluster.require_response)

@@ -1,7 +1,8 @@
-"""One run, on two clusters at once.
+"""One run, on three clusters at once.
 
 The small model's has a scripted phase that produces each verdict, a concurrent phase with faults, a final phase and a
-restore. The large model's has the workload of `large.py` and the same final phase.
+restore. The large model's has the workload of `large.py` and the same final phase. So does the third,
+with the workload of `training.py`.
 """
 
 import contextlib
@@ -16,9 +17,11 @@ from .early import begin_uncommitted_submissions
 from .faults import FaultInjector
 from .history import History, load_events
 from .large import LargeSite, LargeWorkload
-from .model import EXPERT_COUNT, LARGE_LAYOUT, SMALL_LAYOUT, compute_digests
+from .model import EXPERT_COUNT, LARGE_LAYOUT, SMALL_LAYOUT, TRAINING_LAYOUT, compute_digests
 from .observer import Observer
 from .sites import Site
+from .training import SITE_COUNT as TRAINING_SITE_COUNT
+from .training import TrainingWorkload
 
 POLLER_COUNT = 3
 LARGE_SITE_COUNT = 3
@@ -49,8 +52,8 @@ def recover_lost_chunks(cluster, contributors):
 def run_scripted_phase(cluster, sites, observer):
     """Publish versions 1 to 4 with paused rounds. Version 4 reverts to version 1."""
 
-    def submit_deltas(site, base_version, experts):
-        submit = site.submit_input(site.create_input(base_version, experts))
+    def submit_deltas(site, base_version, experts, **options):
+        submit = site.submit_input(site.create_input(base_version, experts, **options))
         node = cluster.get_running_nodes()[0]
         cluster.history.record_event("read", **cluster.require_response(node, site.name, "GET", "/v1/round"))
         return submit["output"]
@@ -59,13 +62,14 @@ def run_scripted_phase(cluster, sites, observer):
         observer.audit_version(version)
         observer.inspect_round(version, cluster.require_response)
         first.sync_experts(range(EXPERT_COUNT))
+        second.sync_experts(range(EXPERT_COUNT), weights_format="quantized")
 
     first, second, third = sites[:3]
     first.sync_experts(range(EXPERT_COUNT))
-    source_receipt = submit_deltas(first, 0, [0, 1])
+    source_receipt = submit_deltas(first, 0, [0, 1], encoding="lossless", scale=1e-3)
     first.submit_input(first.inputs[0])
     submit_deltas(first, 0, [0])  # duplicate
-    submit_deltas(third, 0, [1, 2])
+    submit_deltas(third, 0, [1, 2], encoding="quantized")
     submit_deltas(second, 2, [0])  # unknown_base
     recover_lost_chunks(cluster, [first, third])
     inspect_version(1)
@@ -85,7 +89,7 @@ def run_scripted_phase(cluster, sites, observer):
     first.sync_experts(range(EXPERT_COUNT))
 
 
-def run_fault_phase(cluster, sites, observer, seed, duration_seconds):
+def run_fault_phase(cluster, sites, observer, seed, duration_seconds, fault_names=None):
     stop_event = threading.Event()
     tasks = [site.run_until_stopped for site in sites] + [observer.follow_versions]
     tasks += [observer.poll_round] * POLLER_COUNT
@@ -93,7 +97,7 @@ def run_fault_phase(cluster, sites, observer, seed, duration_seconds):
     with ThreadPoolExecutor(len(tasks)) as executor:
         futures = [executor.submit(task, stop_event) for task in tasks]
         try:
-            FaultInjector(cluster, seed).inject_faults(duration_seconds)
+            FaultInjector(cluster, seed, fault_names).inject_faults(duration_seconds)
         finally:
             stop_event.set()
         for future in futures:
@@ -119,8 +123,11 @@ def run_final_phase(cluster, sites, observer):
 
 
 def run_restore_phase(cluster, sites, observer):
-    """Back up, publish one more round, lose every disk and restore. Its events have their own history."""
-    [site, *_] = sites
+    """Back up, publish one more round, revoke a site, lose every disk and restore. Then one node's old disk returns.
+
+    Its events have their own history.
+    """
+    site, revoked_site = sites[0], sites[-1].name
     cluster.require_command("backup", "create", "backup")
     backup_version = site.synced_version
     main_history = cluster.history
@@ -129,23 +136,37 @@ def run_restore_phase(cluster, sites, observer):
         site.submit_input(site.create_input(backup_version, [0]))
         discarded_version = cluster.require_command("round", "close")["version"]
         site.sync_experts([0])
-        names = cluster.get_running_nodes()
+        cluster.require_command("account", "revoke", revoked_site)
+        names, old_leader = cluster.get_running_nodes(), cluster.wait_until_ready()["ledger_leader"]
         cluster.kill_nodes(names)
         cluster.forget_removed_nodes(names)
+        old_disk = shutil.copytree(cluster.get_data_directory(old_leader), cluster.directory / "old-disk")
         for name in names:
             shutil.rmtree(cluster.get_data_directory(name))
             cluster.start_node(name)
         cluster.require_command("backup", "restore", "backup")
         site.sync_experts(range(EXPERT_COUNT))
         outcome = {"version": site.synced_version, "digests": compute_digests(site.synced_weights)}
+        outcome["stored_receipt"] = site.submit_input(site.inputs[-1])["output"]
+        cluster.wait_until_ready()
+        cluster.kill_nodes(names)
+        shutil.rmtree(cluster.get_data_directory(old_leader))
+        old_disk.rename(cluster.get_data_directory(old_leader))
+        for name in names:
+            cluster.start_node(name)
+        responses = [cluster.require_response(name, site.name, "GET", "/v1/round") for name in [old_leader, *names]]
+        outcome["served_versions"] = [response["output"].get("version") for response in responses]
+        outcome["revoked_status"] = cluster.require_response(old_leader, revoked_site, "GET", "/v1/round")["status"]
+        cluster.wait_until_ready()
         site.delete_state()
         outcome["discarded_receipt"] = site.submit_input(site.inputs[-1])["output"]
         outcome["new_receipt"] = site.submit_input(site.create_input(outcome["version"], [1]))["output"]
     finally:
         cluster.history = main_history
     main_history.record_event("restore", backup_version=backup_version, discarded_version=discarded_version, **outcome)
-    for submission_id in observer.manifests:
-        observer.repeat_begin(names[0], submission_id, cluster.require_response)
+    for submission_id, manifest in observer.manifests.items():
+        if manifest["site"] != revoked_site:
+            observer.repeat_begin(names[0], submission_id, cluster.require_response)
 
 
 @contextlib.contextmanager
@@ -192,10 +213,26 @@ def record_large_history(binary, directory, seed, duration_seconds):
     return load_events(history.path)
 
 
+def record_training_history(binary, directory, seed, duration_seconds):
+    """Run a cluster in the new `directory` and return its events. It retains every version."""
+    directory.mkdir()
+    cluster = Cluster(binary, directory, History(directory / "history.jsonl"), TRAINING_SITE_COUNT, TRAINING_LAYOUT)
+    observer, workload = Observer(cluster, seed), TrainingWorkload(cluster, seed)
+    with supervise_cluster(cluster):
+        cluster.create_cluster(seed, retained_rounds=1000, replace_node_after="1h", refuses_outliers=True)
+        workload.run_scripted_phase()
+        with workload.run_training_sites():
+            run_fault_phase(cluster, workload.sites, observer, seed, duration_seconds, workload.FAULT_NAMES)
+        run_final_phase(cluster, workload.sites, observer)
+        workload.record_results(observer.markers)
+    return load_events(cluster.history.path)
+
+
 def record_histories(binary, directory, seed, site_count, duration_seconds):
-    """Run both clusters and return their events, by the name of their subdirectory."""
+    """Run the three clusters and return their events, by the name of their subdirectory."""
     # In a thread, the small cluster's sites would delay the kills of the large one.
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as executor:
         large_history = executor.submit(record_large_history, binary, directory / "large", seed, duration_seconds)
+        training = executor.submit(record_training_history, binary, directory / "training", seed, duration_seconds)
         small_events = record_small_history(binary, directory / "small", seed, site_count, duration_seconds)
-        return {"small": small_events, "large": large_history.result()}
+        return {"small": small_events, "large": large_history.result(), "training": training.result()}

@@ -7,13 +7,12 @@ import shutil
 from safetensors.numpy import load_file, save_file
 
 from .cluster import PROGRESS_TIMEOUT_SECONDS
-from .model import EXPERT_COUNT, compute_digests
+from .model import EXPERT_COUNT, compute_digests, sample_matrices
 
 # Written into the metadata of every deltas file. It must never reach a node.
 PRIVATE_MARKER = "synthetic-patient-record-5f1c9a"
 # The last expert is never trained, and the others have a Zipf distribution.
 EXPERT_POPULARITY = [1 / (rank + 1) ** 1.5 for rank in range(EXPERT_COUNT - 1)]
-ENCODINGS = ["lossless", "lossless", "lossless", "raw", "bf16"]
 
 
 def create_kill_timer(delay_seconds):
@@ -24,6 +23,7 @@ class Site:
     MAX_TOKEN_COUNTS = (3, 5000, 5000, 5000, 2**32 - 1)
     DELTA_SCALES = (1e-3, 1e-11, 900.0)
     DELTA_SCALE_WEIGHTS = (40, 4, 1)
+    ENCODINGS = ("lossless", "lossless", "lossless", "raw", "bf16", "quantized", "quantized")
 
     def __init__(self, cluster, name, seed):
         self.cluster, self.name = cluster, name
@@ -44,26 +44,30 @@ class Site:
     def choose_experts(self):
         return sorted(set(self.random.choices(range(EXPERT_COUNT - 1), EXPERT_POPULARITY, k=self.random.randint(1, 5))))
 
-    def sync_experts(self, experts, should_kill=None):
+    def sync_experts(self, experts, should_kill=None, weights_format="f32"):
         path = self.directory / f"{self.name}.model.safetensors"
-        arguments = ["--output", path, "--experts", ",".join(map(str, experts))]
+        arguments = ["--output", path, "--experts", ",".join(map(str, experts)), "--weights-format", weights_format]
         result = self.run_command("sync", *arguments, should_kill=should_kill)
         if result["exit_status"] == 0:
             self.synced_version, self.synced_weights = result["output"]["version"], load_file(path)
             result["digests"] = compute_digests(self.synced_weights)
+            if weights_format == "quantized":
+                # A history has no rounded copy, so no delta may be relative to one.
+                result["samples"], self.synced_weights = sample_matrices(self.synced_weights), {}
         self.cluster.history.record_event("sync", experts=list(experts), **result)
         return result["exit_status"] == 0
 
-    def create_input(self, base_version, experts, is_base_dependent=False, encoding=None):
+    def create_input(self, base_version, experts, is_base_dependent=False, encoding=None, scale=None, max_count=None):
         """Write new deltas. Their token counts are unique at this site, which identifies them in a round's record.
 
         `is_base_dependent` selects relative deltas and `lossless`, whose encoded chunks depend on the cached base.
-        Otherwise the encoding is `encoding`, or random.
+        Otherwise the encoding is `encoding`, or random, like the deltas' `scale` and the counts' `max_count`.
         """
         tokens = None
         while tokens is None or any(tokens == earlier["tokens"] for earlier in self.inputs):
-            max_count = self.random.choice(self.MAX_TOKEN_COUNTS)
-            tokens = {str(expert): self.random.randint(1, max_count) for expert in experts}
+            count_limit = max_count or self.random.choice(self.MAX_TOKEN_COUNTS)
+            tokens = {str(expert): self.random.randint(1, count_limit) for expert in experts}
+        encoding = "lossless" if is_base_dependent else encoding or self.random.choice(self.ENCODINGS)
         has_base = base_version == self.synced_version and all(
             f"experts.{expert}.bias" in self.synced_weights for expert in experts
         )
@@ -74,9 +78,9 @@ class Site:
             base_version=base_version,
             tokens=tokens,
             delta_seed=self.random.getrandbits(48),
-            scale=self.random.choices(self.DELTA_SCALES, self.DELTA_SCALE_WEIGHTS)[0],
-            is_relative=has_base and (is_base_dependent or self.random.random() < 0.7),
-            encoding="lossless" if is_base_dependent else encoding or self.random.choice(ENCODINGS),
+            scale=scale or self.random.choices(self.DELTA_SCALES, self.DELTA_SCALE_WEIGHTS)[0],
+            is_relative=has_base and encoding != "quantized" and (is_base_dependent or self.random.random() < 0.7),
+            encoding=encoding,
         )
         input_id = submission_input["input_id"]
         deltas = self.cluster.layout.create_deltas(submission_input, self.synced_weights)
@@ -113,7 +117,7 @@ class Site:
         experts = self.choose_experts()
         if self.random.random() < 0.05:
             self.sync_experts(range(EXPERT_COUNT), create_kill_timer(self.random.uniform(0.01, 0.1)))
-        if not self.sync_experts(experts):
+        if not self.sync_experts(experts, weights_format=self.random.choice(["f32", "f32", "quantized"])):
             return
         base_version = self.synced_version
         behaviour = self.random.choice(

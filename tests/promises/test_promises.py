@@ -7,10 +7,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from . import checks
+from . import checks, training_checks
 from .history import select_events
 from .large import list_resumptions
+from .model import SMALL_LAYOUT, sample_matrices
 from .run import record_histories, record_small_history
+from .training import MIN_RECORDS, RESERVATION_OWNER, RESERVED_EXPERT
 
 
 @pytest.fixture(scope="module")
@@ -30,7 +32,7 @@ def fault_histories(binary, tmp_path_factory):
     return histories
 
 
-@pytest.mark.parametrize("history_name", ["small", "large"])
+@pytest.mark.parametrize("history_name", ["small", "large", "training"])
 def test_promises_hold_under_every_fault(fault_histories, history_name):
     assert checks.find_violations(fault_histories[history_name]) == {}
 
@@ -216,6 +218,69 @@ def restore_other_weights(events):
     select_events(events, "restore")[0]["digests"] = get_sync(events, 1)["digests"]
 
 
+def get_quantized_sync(events, version):
+    return next(it for it in select_events(events, "sync") if "samples" in it and it["output"]["version"] == version)
+
+
+def merge_unrounded_deltas(events):
+    select_events(events, "input", input_id="site-00.0")[0]["encoding"] = "bf16"
+
+
+def round_older_version(events):
+    name = "experts.0.weight"
+    get_quantized_sync(events, 1)["samples"][name] = sample_matrices(SMALL_LAYOUT.create_initial_weights())[name]
+
+
+def round_too_coarsely(events):
+    samples = get_quantized_sync(events, 1)["samples"]
+    samples["experts.9.weight"] = [round(value * 256) / 256 for value in samples["experts.9.weight"]]
+
+
+def round_statistic_in_download(events):
+    get_quantized_sync(events, 1)["digests"]["gate.running_var"] = "0"
+
+
+def add_deferred_statistic_to_latest_version(events):
+    """Replace version 2's statistic with the one in which the deferred submission has the base of the others."""
+    altered_events = copy.deepcopy(events)
+    deferred = get_submit(altered_events, "deferred")
+    select_events(altered_events, "input", input_id=deferred["input_id"])[0]["base_version"] = 1
+    for record in get_records(altered_events, 2):
+        for contribution in record["contributions"]:
+            contribution["base_version"] = 1
+    name = "gate.running_var"
+    get_sync(events, 2)["digests"][name] = checks.Analysis(altered_events).digests[2][name]
+
+
+def hide_quantization(events):
+    select_events(events, "submit", input_id="site-02.0")[0]["output"]["encoding"] = "lossless"
+
+
+def release_version_zero(events):
+    select_events(events, "final_status")[0]["status"]["retained_versions"].remove(0)
+
+
+def release_version_series(events):
+    del select_events(events, "final_status")[0]["status"]["retained_versions"][1:-2]
+
+
+def report_diverged_node(events):
+    select_events(events, "alarms")[0]["values"]["moefed_diverged_nodes"] = 1
+
+
+def serve_from_disk_before_restore(events):
+    [restore] = select_events(events, "restore")
+    restore["served_versions"][0] = restore["discarded_version"]
+
+
+def forget_revocation_in_restore(events):
+    select_events(events, "restore")[0]["revoked_status"] = 200
+
+
+def print_discarded_acceptance(events):
+    select_events(events, "restore")[0]["stored_receipt"] |= {"status": "accepted", "reason": None}
+
+
 def create_cluster_without_voter(events):
     select_events(events, "init_without_voter")[0]["exit_status"] = 0
 
@@ -243,7 +308,7 @@ def ignore_capacity_in_placement(events):
     node["capacity"] = placement["capacities"][node["name"]] = 50
 
 
-REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded"]
+REFUSAL_REASONS = ["duplicate", "stale_base", "expired", "unknown_base", "superseded", "outlier", "reserved_expert"]
 MUTATIONS = {
     checks.check_acknowledged_submissions: [lose_contribution, merge_refused_submission],
     checks.check_outages: [acknowledge_without_replicas, sync_without_quorum],
@@ -258,6 +323,11 @@ MUTATIONS = {
         mix_versions,
         change_unused_expert,
         merge_uncommitted_early_chunks,
+        merge_unrounded_deltas,
+        round_older_version,
+        round_too_coarsely,
+        round_statistic_in_download,
+        add_deferred_statistic_to_latest_version,
     ],
     checks.check_round_origins: [revert_to_other_version, weight_router_by_total],
     checks.check_audits: [fail_audit, omit_submission_from_audit],
@@ -270,7 +340,16 @@ MUTATIONS = {
     checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
     checks.check_capacities: [report_other_capacity, ignore_capacity_in_placement],
     checks.check_cluster_creation: [create_cluster_without_voter],
-    checks.check_restore: [reuse_version_after_restore, restore_other_weights],
+    checks.check_restore: [
+        reuse_version_after_restore,
+        restore_other_weights,
+        serve_from_disk_before_restore,
+        forget_revocation_in_restore,
+        print_discarded_acceptance,
+    ],
+    checks.check_recorded_encodings: [hide_quantization],
+    checks.check_version_history: [release_version_zero, release_version_series],
+    checks.check_alarms: [report_diverged_node],
 }
 
 
@@ -349,12 +428,97 @@ LARGE_MUTATIONS = {
 }
 
 
+def get_last_merged_record(events):
+    """Return a record in the last expert delta of a PyTorch site, and the changes of that tensor in that version."""
+    records = training_checks.list_merged_records(checks.Analysis(events))
+    merged = max((it for it in records if it.tensor != "gate.marker"), key=lambda it: (it.round, it.record))
+    return merged, select_events(events, "markers", version=merged.round)[0]["changes"][merged.tensor]
+
+
+def double_carried_delta(events):
+    get_last_merged_record(events)[1][-1][1] *= 2
+
+
+def lose_carried_record(events):
+    get_last_merged_record(events)[1].pop()
+
+
+def merge_record_in_two_rounds(events):
+    merged, changes = get_last_merged_record(events)
+    select_events(events, "markers", version=1)[0]["changes"][merged.tensor].append(changes[-1])
+
+
+def merge_omitted_expert(events):
+    for selection in select_events(events, "selection"):
+        selection["omitted"].append(0)
+
+
+def keep_progress_carried(events):
+    events.remove(select_events(events, "training_end")[0])
+
+
+def inflate_token_count(events):
+    tokens = get_last_merged_record(events)[0].contribution["tokens"]
+    tokens[min(tokens)] += 1
+
+
+def send_delta_below_floor(events):
+    del get_last_merged_record(events)[1][: 1 - MIN_RECORDS]
+
+
+def acknowledge_outlier(events):
+    get_records(events, 2)[-1]["contributions"][0]["magnitude"]["rms"] = 1e9
+
+
+def refuse_normal_input_as_outlier(events):
+    outlier = next(it for it in select_events(events, "submit") if it["output"]["reason"] == "outlier")
+    select_events(events, "input", input_id=outlier["input_id"])[0]["scale"] = 1e-3
+
+
+def merge_reserved_expert(events):
+    contribution = next(it for it in get_records(events, 2)[-1]["contributions"] if it["site"] != RESERVATION_OWNER)
+    contribution["tokens"][str(RESERVED_EXPERT)] = 1
+
+
+def get_evaluations(events):
+    return select_events(events, "metrics")[0]["versions"]
+
+
+def lose_metrics(events):
+    get_evaluations(events).clear()
+
+
+def store_metric_below_floor(events):
+    evaluation = get_evaluations(events)[0]
+    evaluation["sites"]["site-00"] = {"loss": {"value": evaluation["means"]["loss"]["mean"], "record_count": 1}}
+
+
+def change_mean(events):
+    get_evaluations(events)[0]["means"]["loss"]["mean"] += 1e-3
+
+
+TRAINING_MUTATIONS = {
+    training_checks.check_faithful_deltas: [double_carried_delta, lose_carried_record, inflate_token_count],
+    training_checks.check_privacy_floors: [send_delta_below_floor],
+    training_checks.check_carried_progress: [
+        lose_carried_record,
+        merge_record_in_two_rounds,
+        merge_omitted_expert,
+        keep_progress_carried,
+    ],
+    training_checks.check_outliers: [acknowledge_outlier],
+    checks.check_verdicts: [refuse_normal_input_as_outlier, refuse_fresh_base("reserved_expert")],
+    training_checks.check_reservations: [merge_reserved_expert],
+    training_checks.check_metrics: [lose_metrics, store_metric_below_floor, change_mean],
+}
+
+
 def list_cases(mutations):
     return [(check, mutation) for check in mutations for mutation in mutations[check]]
 
 
 def test_every_check_has_planted_defect():
-    assert MUTATIONS.keys() | LARGE_MUTATIONS.keys() == set(checks.CHECKS)
+    assert MUTATIONS.keys() | LARGE_MUTATIONS.keys() | TRAINING_MUTATIONS.keys() == set(checks.CHECKS)
 
 
 @pytest.mark.parametrize(("check", "mutate_history"), list_cases(MUTATIONS))
@@ -369,6 +533,13 @@ def test_check_detects_planted_defect_in_large_history(fault_histories, check, m
     events = copy.deepcopy(fault_histories["large"])
     mutate_history(events)
     # `find_violations` would recompute the large model's versions for every case.
+    assert list(check(checks.Analysis(events)))
+
+
+@pytest.mark.parametrize(("check", "mutate_history"), list_cases(TRAINING_MUTATIONS))
+def test_check_detects_planted_defect_in_training_history(fault_histories, check, mutate_history):
+    events = copy.deepcopy(fault_histories["training"])
+    mutate_history(events)
     assert list(check(checks.Analysis(events)))
 
 

@@ -1,0 +1,201 @@
+"""The checks of the workload in `training.py`. Each yields the evidence of its violations."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from .model import get_merge_weight
+from .training import (
+    LEARNING_RATE,
+    MIN_RECORDS,
+    NORMAL_INPUT,
+    RECORDS_PER_SITE,
+    RESERVATION_OWNER,
+    RESERVED_EXPERT,
+    TRAINING_SITES,
+)
+
+# The defaults in docs/merge.md.
+OUTLIER_FACTORS = {"token_count": 10_000, "rms": 300, "group_rms": 300}
+MIN_REFERENCE_COUNT = 5
+# A quantized upload rounds its step to bf16.
+MARKER_TOLERANCE = 0.01
+
+
+@dataclass(frozen=True)
+class MergedRecord:
+    round: int
+    tensor: str
+    record: int
+    contribution: dict | None
+    """The contribution whose merge weight explains the change of the record's marker."""
+
+
+def is_training_site(analysis, site):
+    return analysis.layout.has_markers and site in TRAINING_SITES
+
+
+def index_trainings(analysis):
+    """Return the `training` event and the expert of each record."""
+    events = analysis.select_events("training")
+    return {record: (it, expert) for it in events for record, expert in enumerate(it["experts"], it["first_record"])}
+
+
+def list_merged_records(analysis):
+    """Decode the published markers. Of a site's two contributions to one round, each has records of its own."""
+    merged, trainings = [], index_trainings(analysis)
+    for event in analysis.select_events("markers"):
+        if event["version"] in analysis.revert_rounds:
+            continue
+        contributions = sorted(analysis.records[event["version"]]["contributions"], key=lambda it: it["base_version"])
+        for name, changes in event["changes"].items():
+            weights = [get_merge_weight(name, it["tokens"]) for it in contributions]
+            for record, change in changes:
+                matches = (
+                    contribution
+                    for contribution, weight in zip(contributions, weights, strict=True)
+                    if record in trainings
+                    and contribution["site"] == TRAINING_SITES[record // RECORDS_PER_SITE]
+                    and contribution["base_version"] >= trainings[record][0]["base_version"]
+                    and weight
+                    and math.isclose(change, LEARNING_RATE * weight / sum(weights), rel_tol=MARKER_TOLERANCE)
+                )
+                merged.append(MergedRecord(event["version"], name, record, next(matches, None)))
+    return merged
+
+
+def count_merged_records(analysis):
+    """Return the record count of each (submission id, tensor)."""
+    merged = list_merged_records(analysis)
+    return Counter((it.contribution["submission_id"], it.tensor) for it in merged if it.contribution)
+
+
+def check_faithful_deltas(analysis):
+    """P3, P8: a marker changes by one step at its site's merge weight, and a count is the records in that delta."""
+    trainings = index_trainings(analysis)
+    for merged in list_merged_records(analysis):
+        if not merged.contribution:
+            yield f"no contribution explains {merged}"
+        elif merged.tensor not in ("gate.marker", f"experts.{trainings[merged.record][1]}.marker"):
+            yield f"{merged} is in an expert that the record did not train"
+    counts = count_merged_records(analysis)
+    for number, contribution in analysis.contributions:
+        if is_training_site(analysis, contribution["site"]) and analysis.is_complete:
+            actual = {
+                it: counts[contribution["submission_id"], f"experts.{it}.marker"] for it in contribution["tokens"]
+            }
+            if actual != contribution["tokens"]:
+                yield f"version {number} has the record counts {actual} for {contribution}"
+
+
+def check_privacy_floors(analysis):
+    """P7: no published tensor holds a delta of fewer than MIN_RECORDS records."""
+    for key, count in count_merged_records(analysis).items():
+        if count < MIN_RECORDS:
+            yield f"(submission, tensor) {key} has {count} records, expected at least {MIN_RECORDS}"
+
+
+def check_carried_progress(analysis):
+    """P2, P8: a record is merged once, unless its round was refused, its expert omitted or its base reverted.
+
+    A site that is killed before its submission returns may lose that round's records, but no earlier ones.
+    """
+    rounds = defaultdict(list)
+    for merged in list_merged_records(analysis):
+        rounds[merged.record, merged.tensor].append(merged.round)
+    selections = {event["first_record"]: event for event in analysis.select_events("selection")}
+    acknowledged = {(it["site"], it["base_version"]) for _, it in analysis.contributions}
+    finished_sites = {event["site"] for event in analysis.select_events("training_end")}
+    if analysis.layout.has_markers and finished_sites != set(TRAINING_SITES):
+        yield f"only the sites {sorted(finished_sites)} of {TRAINING_SITES} sent all their carried progress"
+    for record, (training, expert) in index_trainings(analysis).items() if analysis.is_complete else ():
+        selection, base = selections.get(training["first_record"]), training["base_version"]
+        next_revert = min((number for number in analysis.revert_rounds if number > base), default=math.inf)
+        for name in ("gate.marker", f"experts.{expert}.marker"):
+            if selection is None:
+                allowed_counts = {0, 1}
+            elif selection["tokens"] and (training["site"], base) not in acknowledged:
+                allowed_counts = {0}
+            elif name == "gate.marker":
+                # In a round that sends nothing, shared progress that already meets the floors does not grow.
+                allowed_counts = {1} if selection["tokens"] else {0, 1}
+            else:
+                allowed_counts = {0} if expert in selection["omitted"] else {1}
+            if next_revert < math.inf:
+                allowed_counts.add(0)
+            if len(rounds[record, name]) not in allowed_counts or max(rounds[record, name], default=0) > next_revert:
+                yield f"{name} has record {record} in the rounds {rounds[record, name]}: {training}, {selection}"
+
+
+def get_figures(contribution):
+    return contribution["magnitude"] | {"token_count": sum(contribution["tokens"].values())}
+
+
+def check_outliers(analysis):
+    """After a round of five contributions, none is far above all others of that round and of its own."""
+    if not (analysis.layout.has_markers and analysis.is_complete):
+        return
+    previous = []
+    for number, record in sorted(analysis.records.items()):
+        for contribution in record["contributions"] if len(previous) >= MIN_REFERENCE_COUNT else ():
+            others = [get_figures(it) for it in previous + record["contributions"] if it is not contribution]
+            for measure, factor in OUTLIER_FACTORS.items():
+                if get_figures(contribution)[measure] > factor * max(it[measure] for it in others):
+                    yield f"round {number} contains {contribution}, an outlier by {measure}"
+        previous = record["contributions"] or previous
+
+
+def violates_reservation(submission):
+    """Round 1 has no reservation, so base version 0 is exempt."""
+    is_exempt = submission["site"] == RESERVATION_OWNER or submission["base_version"] == 0
+    return str(RESERVED_EXPERT) in submission["tokens"] and not is_exempt
+
+
+def is_refusal_justified(analysis, submission_input, receipt):
+    """Return whether an `outlier` or `reserved_expert` refusal fits its input. No normal input is an outlier."""
+    if not analysis.layout.has_markers:
+        return False
+    if receipt["reason"] == "reserved_expert":
+        return violates_reservation(submission_input)
+    outlier, counts = receipt["outlier"], submission_input["tokens"].values()
+    if outlier["measure"] == "token_count":
+        is_extreme = max(counts) > NORMAL_INPUT["max_count"] and outlier["value"] == sum(counts)
+    else:
+        is_extreme = NORMAL_INPUT["scale"] < outlier["value"] <= submission_input["scale"]
+    return is_extreme and outlier["value"] > OUTLIER_FACTORS[outlier["measure"]] * outlier["reference"]
+
+
+def check_reservations(analysis):
+    """Only its owner contributes to a reserved expert, and a PyTorch site does not try to."""
+    if analysis.layout.has_markers:
+        submissions = [it for _, it in analysis.contributions] + analysis.select_events("selection")
+        yield from (f"{it} has reserved expert {RESERVED_EXPERT}" for it in submissions if violates_reservation(it))
+
+
+def check_metrics(analysis):
+    """P7: an accepted report is permanent, none below the floor is stored, and a mean is weighted by records."""
+    for listing in analysis.select_events("metrics"):
+        stored = {(name, it["version"]): v["loss"] for it in listing["versions"] for name, v in it["sites"].items()}
+        sent = {}
+        for event in analysis.select_events("metric"):
+            key, meets_floor = (event["site"], event["version"]), event["report"]["record_count"] >= MIN_RECORDS
+            if meets_floor:
+                sent[key] = event["report"]
+            if (event["status"] == "accepted" and key not in stored) or (event["status"] == "withheld" and meets_floor):
+                yield f"the metrics lack {event}"
+        yield from (f"no site may have sent {key}: {it}" for key, it in stored.items() if sent.get(key) != it)
+        for evaluation in listing["versions"]:
+            reports = [values["loss"] for values in evaluation["sites"].values()]
+            total = sum(it["value"] * it["record_count"] for it in reports)
+            if not math.isclose(evaluation["means"]["loss"]["mean"] * sum(it["record_count"] for it in reports), total):
+                yield f"wrong mean in {evaluation}"
+
+
+CHECKS = [
+    check_faithful_deltas,
+    check_privacy_floors,
+    check_carried_progress,
+    check_outliers,
+    check_reservations,
+    check_metrics,
+]
