@@ -1,6 +1,7 @@
 """The model's tensors, by the group that they are downloaded and merged with."""
 
-from dataclasses import dataclass
+import json
+from dataclasses import dataclass, field
 from typing import Any, Literal, Self, TypeAlias
 
 from moefed._arguments import check_integer
@@ -47,6 +48,11 @@ class Group:
         return cls(tuple(parts), tuple(value["stripes"]), word_offset)
 
 
+def _decode_special_float(value: dict[str, Any]) -> object:
+    """transformers writes an infinity as {"__float__": "Infinity"}."""
+    return float(value["__float__"]) if value.keys() == {"__float__"} else value
+
+
 @dataclass(frozen=True, repr=False)
 class Layout:
     """Experts are numbered consecutively across MoE layers, as `moefed model inspect` shows."""
@@ -55,11 +61,14 @@ class Layout:
     """The routers and every shared tensor."""
     experts: tuple[Group, ...]
     frozen: Group
+    config: dict[str, Any] = field(default_factory=dict, compare=False)
+    """The config.json that was imported with the model, if there was one."""
 
     @classmethod
     def from_json(cls, value: dict[str, Any]) -> Self:
         experts = tuple(Group.from_json(expert) for expert in value["experts"])
-        return cls(Group.from_json(value["gate"]), experts, Group.from_json(value["frozen"]))
+        config = json.loads(value["config"] or "{}", object_hook=_decode_special_float)
+        return cls(Group.from_json(value["gate"]), experts, Group.from_json(value["frozen"]), config)
 
     def check_expert(self, expert: object) -> int:
         return check_integer("the expert index", expert, 0, len(self.experts) - 1)

@@ -82,7 +82,7 @@ impl Checkpoint {
         let ties = self.resolve_ties(file.tied)?;
         let assignments = self.assign_roles(&rules, backbone, &ties)?;
         let mut metadata = self.metadata.clone();
-        metadata.retain(|key, _| !key.starts_with(ALIAS_KEY_PREFIX));
+        metadata.retain(|key, _| !key.starts_with("moefed."));
         metadata.extend(ties.into_iter().map(|(alias, source)| (format!("{ALIAS_KEY_PREFIX}{alias}"), source)));
         let layers = number_layers(&assignments, preset.is_some_and(|preset| preset != Preset::Default))?;
         let first_experts: BTreeMap<&str, _> = layers.iter().map(|layer| (&*layer.name, layer.first_expert)).collect();
@@ -94,6 +94,7 @@ impl Checkpoint {
             striping,
             tensors: assignments.iter().map(|assignment| assignment.to_tensor_info(&first_experts)).collect(),
             metadata,
+            files: Default::default(),
             statistics: assignments.iter().filter(|entry| entry.is_statistic).map(|entry| entry.name.into()).collect(),
         };
         let reasons = assignments.into_iter().map(|assignment| assignment.reason).collect();

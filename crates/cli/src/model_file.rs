@@ -4,19 +4,61 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use moefed_checkpoint::{Checkpoint, CheckpointWriter, ExportOptions, LayoutOptions};
-use moefed_client::{StripeSink, StripeSource};
-use moefed_protocol::{ModelLayout, StripeIndex};
+use moefed_checkpoint::{Checkpoint, CheckpointWriter, ExportDtype, ExportOptions, LayoutOptions, read_model_files};
+use moefed_client::{Admin, StripeSink, StripeSource};
+use moefed_protocol::layout::LayoutSpec;
+use moefed_protocol::{ModelLayout, StripeIndex, Version};
+
+struct ImportedModel {
+    weights: Arc<dyn StripeSource>,
+    file_blocks: Vec<Vec<u8>>,
+}
+
+impl StripeSource for ImportedModel {
+    fn read_stripe(&self, stripe: StripeIndex, output: &mut [f32]) -> Result<(), String> {
+        self.weights.read_stripe(stripe, output)
+    }
+
+    fn get_file_blocks(&self) -> &[Vec<u8>] {
+        &self.file_blocks
+    }
+}
 
 pub fn open_model(path: &Path, options: &LayoutOptions) -> Result<(ModelLayout, Arc<dyn StripeSource>)> {
     let checkpoint = Checkpoint::open(path)?;
-    let layout = checkpoint.build_layout(options)?;
-    Ok((layout.clone(), create_source(checkpoint, layout.into())))
+    let (files, file_blocks) = read_model_files(path)?;
+    let layout = ModelLayout::try_from(LayoutSpec { files, ..checkpoint.build_layout(options)?.get_spec().clone() })?;
+    Ok((layout.clone(), Arc::new(ImportedModel { weights: create_source(checkpoint, layout.into()), file_blocks })))
 }
 
 pub fn create_source(checkpoint: Checkpoint, layout: Arc<ModelLayout>) -> Arc<dyn StripeSource> {
     Arc::new(move |stripe: StripeIndex, output: &mut [f32]| {
         checkpoint.read_stripe(&layout, stripe, output).map_err(|error| error.to_string())
+    })
+}
+
+/// Writes a safetensors file, or a directory with the imported files too if `output` names one or has no extension.
+pub async fn export_version(admin: &Admin, version: Version, output: &Path, dtype: ExportDtype) -> Result<()> {
+    let (layout, options) = (admin.get_layout().await?, ExportOptions { experts: None, dtype });
+    let export_weights = async |sink| admin.export_model(version, sink).await;
+    let has_directory_name = output.extension().is_none() || output.as_os_str().as_encoded_bytes().ends_with(b"/");
+    if output.is_file() || !(output.is_dir() || has_directory_name) {
+        return write_model(output, &layout, options, export_weights).await;
+    }
+    // A version that is not retained must fail before the directory is created.
+    let (_, files) = tokio::try_join!(admin.get_stripe_hashes(version), admin.fetch_model_files())?;
+    let mut spec = layout.get_spec().clone();
+    spec.metadata.entry("format".into()).or_insert("pt".into());
+    spec.metadata.insert("moefed.cluster_id".into(), admin.get_cluster_id().into());
+    spec.metadata.insert("moefed.version".into(), version.to_string());
+    std::fs::create_dir_all(output).with_context(|| format!("cannot create {}", output.display()))?;
+    write_model(&output.join("model.safetensors"), &spec.try_into()?, options, export_weights).await?;
+    if files.is_empty() {
+        tracing::warn!("the model was imported without a config.json, so only model.safetensors is written");
+    }
+    files.iter().try_for_each(|(name, contents)| {
+        let path = output.join(name);
+        std::fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))
     })
 }
 

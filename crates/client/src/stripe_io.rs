@@ -25,6 +25,11 @@ pub trait StripeSource: Send + Sync {
     fn is_reproducible(&self) -> bool {
         true
     }
+
+    /// Returns, for a model that is imported, the blocks of the files that its layout lists.
+    fn get_file_blocks(&self) -> &[Vec<u8>] {
+        &[]
+    }
 }
 
 /// Called from several threads at once, in any order.

@@ -31,6 +31,7 @@ impl Ledger {
             .chain(rounds.map(format_round_key))
             .chain((0..self.get_action_count()).map(format_action_key))
             .chain(self.iterate_evaluated_versions(last_version).map(format_evaluation_key))
+            .chain(self.layout.iter().flat_map(|layout| layout.get_spec().files.iterate_block_keys()))
     }
 
     pub fn create_backup(&self, time_ms: u64) -> Result<Backup, ApiError> {
@@ -62,13 +63,14 @@ impl Ledger {
         histories.map(|(site, history)| (site.clone(), history.clone())).collect()
     }
 
-    /// Skips a record that has been imported, or that the backup does not list.
+    /// Skips a record that has been imported, or that neither the backup nor the layout lists.
     pub(crate) fn import_archive_records(
         &mut self,
         mut records: Vec<(String, Bytes)>,
         archive: &mut ArchiveRecords,
     ) -> Response {
-        let Some((_, backup_version)) = self.restores.last_key_value() else {
+        let has_files = self.layout.as_ref().is_some_and(|layout| !layout.get_spec().files.block_hashes.is_empty());
+        let Some(backup_version) = self.restores.values().next_back().or(has_files.then_some(&Version(0))) else {
             return Err(create_conflict("the cluster was not restored from a backup"));
         };
         records.retain(|(key, _)| self.missing_archive_keys.contains(key));

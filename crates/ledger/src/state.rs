@@ -66,7 +66,7 @@ pub struct Ledger {
     pub(crate) released_manifests: Vec<SubmissionId>,
     /// For each restore, the version that it published and the version of its backup.
     pub(crate) restores: BTreeMap<Version, Version>,
-    /// The records that a restore has yet to import.
+    /// The records that the creation or a restore has yet to import.
     pub(crate) missing_archive_keys: BTreeSet<String>,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) feature_level: FeatureLevel,
@@ -149,6 +149,7 @@ impl Ledger {
             settings: genesis.settings.convert_to(feature_level, &Settings::default()),
             feature_level,
             open_round: Version(1),
+            missing_archive_keys: genesis.layout.get_spec().files.iterate_block_keys().collect(),
             versions: BTreeMap::from([(Version(0), genesis.stripe_hashes.as_slice().into())]),
             ..Self::default()
         };
@@ -182,7 +183,7 @@ impl Ledger {
             return Err(create_conflict("the cluster has not been created"));
         }
         if let Some(key) = self.missing_archive_keys.first() {
-            return Err(create_conflict(format!("record {key} of the backup has not been imported")));
+            return Err(create_conflict(format!("record {key} of the backup or the model has not been imported")));
         }
         if !self.is_open() {
             if self.restores.is_empty() {

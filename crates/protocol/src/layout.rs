@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_EXPERT_COUNT, MAX_STRIPE_BYTES, MAX_STRIPE_COUNT, MAX_TENSOR_COUNT};
+use crate::model_files::ModelFiles;
 use crate::tensor::Statistic;
 use crate::{ApiError, ExpertIndex, StripeIndex, TensorInfo, TensorRole};
 
@@ -57,6 +58,8 @@ pub struct LayoutSpec {
     /// The names of merged tensors that are statistics. Standard names such as `*.running_var` need not be listed.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub statistics: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub files: ModelFiles,
 }
 
 impl LayoutSpec {
@@ -180,6 +183,7 @@ fn validate_spec(spec: &LayoutSpec) -> Result<(), String> {
             spec.striping
         ));
     }
+    spec.files.validate_names()?;
     if let Some(pair) = spec.tensors.windows(2).find(|pair| pair[0].name == pair[1].name) {
         return Err(format!("tensor {} appears twice", pair[0].name));
     }
@@ -270,8 +274,8 @@ fn append_stripes(
 
 impl ModelLayout {
     pub fn new(expert_count: u32, tensors: Vec<TensorInfo>, striping: Striping) -> Result<Self, LayoutError> {
-        let (metadata, statistics) = Default::default();
-        LayoutSpec { format: LAYOUT_FORMAT, expert_count, striping, tensors, metadata, statistics }.try_into()
+        let (metadata, statistics, files) = Default::default();
+        LayoutSpec { format: LAYOUT_FORMAT, expert_count, striping, tensors, metadata, statistics, files }.try_into()
     }
 
     pub fn get_spec(&self) -> &LayoutSpec {

@@ -12,6 +12,7 @@ pub mod instructions;
 pub mod layout;
 pub mod limits;
 pub mod magnitude;
+pub mod model_files;
 pub mod placement;
 pub mod plan;
 pub mod round;

@@ -11,6 +11,7 @@ pub fn describe_layout(layout: &ModelLayout) -> Value {
         "gate": describe_group(layout, Group::Gate),
         "frozen": describe_group(layout, Group::Frozen),
         "experts": experts,
+        "config": layout.get_spec().files.config,
     })
 }
 

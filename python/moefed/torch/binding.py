@@ -15,6 +15,7 @@ from torch.nn import Module, Parameter
 from moefed._arguments import TensorArgument
 from moefed.errors import ModelMismatchError
 from moefed.layout import Layout, TensorPart
+from moefed.torch.configuration import check_configuration
 from moefed.torch.conversion import Conversion, list_unexpected_names, plan_conversions
 from moefed.torch.model_tensors import ModelTensors
 from moefed.torch.ranks import RankGroup
@@ -85,6 +86,7 @@ class ModelBinding:
         self._check_absent_parts()
         self._check_tied_parts()
         self.tensors.bind_names(roles.keys(), [name for name in roles if roles[name] == {"frozen"}])
+        check_configuration(self.model, layout.config)
         self._read_cache: dict[Conversion, _SavedTensors] | None = None
         self.loaded_dtypes: dict[str, torch.dtype] = {}
         """The dtype to which each part was rounded by its last load."""

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use moefed_platform::load_config;
 use moefed_protocol::Settings;
-use moefed_protocol::config::AdminConfig;
 use moefed_simulator::demo::{DEMO_ROUND_COUNT, create_workload, format_summary};
 use moefed_simulator::local::{LocalOptions, LocalSimulation};
 
+use super::local_cluster::describe_dashboard;
 use super::simulate::{create_site_options, get_exit_status};
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
@@ -64,10 +63,10 @@ impl DemoCommand {
         };
         let simulation = LocalSimulation::start(workload, options).await?;
         if self.keep_running {
-            let path = simulation.get_admin_config_path();
-            let config: AdminConfig = load_config(&path)?;
-            eprintln!("Dashboard: https://{}/dashboard", config.connection.addresses[0]);
-            eprintln!("Sign in with operator_token from {}. Ctrl-C stops and deletes everything.", path.display());
+            eprintln!(
+                "{} Ctrl-C stops and deletes everything.",
+                describe_dashboard(&simulation.get_admin_config_path())?
+            );
         }
         let (history, report) = simulation.run().await?;
         let summary = format_summary(&history, &report)?;

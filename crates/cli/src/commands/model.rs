@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use moefed_checkpoint::{ExportDtype, ExportOptions};
+use moefed_checkpoint::ExportDtype;
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
 use serde_json::json;
@@ -12,7 +12,7 @@ use super::model_inspect::InspectCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::model_file::write_model;
+use crate::model_file::export_version;
 
 #[derive(clap::Subcommand)]
 pub enum ModelCommand {
@@ -29,7 +29,7 @@ pub enum ModelCommand {
     Revert(VersionArguments),
 }
 
-/// Write a retained version as a safetensors file with the original tensor names
+/// Write a retained version as a safetensors file, or as a directory that from_pretrained loads
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  moefed model export --version 5 --output model.safetensors --config admin.toml")]
 pub struct ExportCommand {
@@ -38,7 +38,8 @@ pub struct ExportCommand {
     /// [default: the latest]
     #[arg(long)]
     version: Option<Version>,
-    #[arg(long, value_name = "FILE")]
+    /// A directory, or a name without an extension, also receives the imported configuration and tokenizer files
+    #[arg(long, value_name = "FILE|DIR")]
     output: PathBuf,
     #[arg(long, value_enum, default_value_t)]
     dtype: ExportDtype,
@@ -73,9 +74,7 @@ impl ExportCommand {
     async fn run(self, context: &Context) -> Result<ExitStatus> {
         let client = self.admin.connect(context)?;
         let version = resolve_version(&client, self.version).await?;
-        let options = ExportOptions { experts: None, dtype: self.dtype };
-        let layout = client.get_layout().await?;
-        write_model(&self.output, &layout, options, async |sink| client.export_model(version, sink).await).await?;
+        export_version(&client, version, &self.output, self.dtype).await?;
         context.print_result(&json!({"version": version, "output": self.output}), || {
             format!("Wrote version {version} to {}.", self.output.display())
         })?;

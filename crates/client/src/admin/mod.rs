@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod model;
+mod model_files;
 mod restore;
 mod round_export;
 
