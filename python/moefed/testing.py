@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sysconfig
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self
@@ -12,9 +13,9 @@ from moefed.errors import MoefedError
 
 
 def find_binary() -> str:
-    """Return the binary that MOEFED_BINARY names, by default `moefed` on the PATH."""
+    """Return the binary that MOEFED_BINARY names, by default the installed package's `moefed` or the PATH's."""
     name = os.environ.get("MOEFED_BINARY", "moefed")
-    if (path := shutil.which(name)) is None:
+    if (path := shutil.which(name, path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))) is None:
         raise MoefedError(f"cannot find the executable {name!r}; put moefed on the PATH or set MOEFED_BINARY")
     return path
 
