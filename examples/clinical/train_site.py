@@ -1,7 +1,7 @@
-"""One site: trains on its own directory, and prints one JSON line for each version that it evaluates."""
+"""One site: trains on its own directory, and reports each version's held-out accuracy."""
 
 import argparse
-import json
+import os
 import sys
 from pathlib import Path
 
@@ -18,13 +18,14 @@ HELD_OUT_STRIDE = 5
 """Every fifth case is for evaluation only."""
 
 
-def train_site(config_path: Path, cases: Cases, round_count: int, step_count: int, encoding: moefed.Encoding) -> None:
+def train_site(config_path: Path, cases: Cases, step_count: int, encoding: moefed.Encoding) -> None:
     is_held_out = torch.arange(len(cases)) % HELD_OUT_STRIDE == 0
     training_cases, held_out_cases = cases.select_cases(~is_held_out), cases.select_cases(is_held_out)
     model = ClinicalModel()
     with moefed.torch.Site(config_path, model, moefed.torch.UploadPolicy(encoding=encoding)) as site:
-        for training_round in site.iterate_rounds(round_count):
-            evaluation = evaluate_model(model, held_out_cases)
+        for training_round in site.iterate_rounds():
+            training_round.load_experts()
+            training_round.report_metrics(evaluate_model(model, held_out_cases), record_count=len(held_out_cases))
             optimizer = torch.optim.Adam(model.parameters(), lr=LEARNING_RATE)
             for _ in range(step_count):
                 if not training_round.has_time_left():
@@ -35,9 +36,8 @@ def train_site(config_path: Path, cases: Cases, round_count: int, step_count: in
             receipt = training_round.submit()
             if receipt.status is moefed.Status.REFUSED:
                 sys.exit(f"error: the submission was refused ({receipt.reason}). {receipt.next_step}")
-            print_report(version=receipt.base_version, tokens=receipt.selection.tokens, **evaluation)
-        version = site.load_latest(min_version=receipt.round or receipt.base_version + 1)
-        print_report(version=version, tokens={}, **evaluate_model(model, held_out_cases))
+        version, metrics = site.load_latest(), evaluate_model(model, held_out_cases)
+        site.report_metrics(metrics, version=version, record_count=len(held_out_cases))
 
 
 def run_training_step(model: ClinicalModel, optimizer: torch.optim.Optimizer, batch: Cases) -> None:
@@ -47,14 +47,10 @@ def run_training_step(model: ClinicalModel, optimizer: torch.optim.Optimizer, ba
 
 
 @torch.no_grad()
-def evaluate_model(model: ClinicalModel, cases: Cases) -> dict[str, int]:
+def evaluate_model(model: ClinicalModel, cases: Cases) -> dict[str, float]:
     batches = map(cases.select_cases, torch.arange(len(cases)).split(BATCH_SIZE))  # type: ignore[no-untyped-call]
     correct_count = sum(int((model(it.images, it.notes).argmax(-1) == it.labels).sum()) for it in batches)
-    return {"correct_count": correct_count, "case_count": len(cases)}
-
-
-def print_report(**fields: object) -> None:
-    print(json.dumps(fields), flush=True)
+    return {"accuracy": correct_count / len(cases)}
 
 
 def parse_positive_integer(text: str) -> int:
@@ -64,24 +60,24 @@ def parse_positive_integer(text: str) -> int:
 
 
 def add_training_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--rounds", type=parse_positive_integer, default=10, help="rounds to train for")
     parser.add_argument("--steps", type=parse_positive_integer, default=25, help="most training steps in a round")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("config", type=Path, help="the site's TOML file")
-    parser.add_argument("directory", type=Path, help="holds labels.csv, images/ and notes/")
+    parser.add_argument("--config", type=Path, default=os.environ.get("MOEFED_SITE_CONFIG", "site.toml"), help="a kit")
+    parser.add_argument("directories", type=Path, nargs="+", help="the cases; under `moefed run`, one for each site")
     parser.add_argument("--encoding", choices=["lossless", "raw"], default="lossless", help="of the uploaded deltas")
     add_training_arguments(parser)
     arguments = parser.parse_args()
+    directory = arguments.directories[int(os.environ.get("MOEFED_SITE_INDEX", 0))]
     torch.set_num_threads(1)
     torch.manual_seed(0)
     try:
-        cases = read_cases(arguments.directory)
+        cases = read_cases(directory)
         if len(cases) < HELD_OUT_STRIDE:
-            raise CaseError(f"{arguments.directory} has {len(cases)} cases, expected at least {HELD_OUT_STRIDE}")
-        train_site(arguments.config, cases, arguments.rounds, arguments.steps, arguments.encoding)
+            raise CaseError(f"{directory} has {len(cases)} cases, expected at least {HELD_OUT_STRIDE}")
+        train_site(arguments.config, cases, arguments.steps, arguments.encoding)
     except (CaseError, moefed.MoefedError) as error:
         sys.exit(f"error: {error}")
 

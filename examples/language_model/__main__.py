@@ -5,7 +5,8 @@ import json
 import math
 import multiprocessing
 import os
-import shutil
+import subprocess
+import sys
 import tempfile
 from collections.abc import Mapping
 from concurrent.futures import Executor, ProcessPoolExecutor
@@ -15,49 +16,40 @@ from pathlib import Path
 import torch
 from transformers import AutoTokenizer, LlamaForCausalLM
 
-import moefed
-from moefed.testing import LocalCluster
+from moefed.testing import find_binary
 
 from .baselines import evaluate_checkpoint, train_baseline
 from .corpora import TEXT_READERS, Corpus, build_corpus
 from .model import PRETRAINED_NAME, upcycle_model
-from .train_site import RoundReport, train_site
+from .train_site import RoundReport
 
 SiteReports = dict[str, list[RoundReport]]
 Losses = dict[str, dict[str, float]]
 
 
+def count_site_threads(site_count: int) -> int:
+    return max(1, torch.get_num_threads() // site_count - 1)
+
+
 def start_site_processes(site_count: int) -> Executor:
-    thread_count = max(1, torch.get_num_threads() // site_count - 1)
+    thread_count = count_site_threads(site_count)
     return ProcessPoolExecutor(site_count, multiprocessing.get_context("spawn"), torch.set_num_threads, (thread_count,))
 
 
 def run_federation(arguments: argparse.Namespace, directory: Path, corpora: Mapping[str, Corpus]) -> SiteReports:
     """Train the model in `directory`/initial, and write the last version to `directory`/federated."""
-    with (
-        start_site_processes(len(corpora)) as processes,
-        LocalCluster(
-            directory / "cluster",
-            directory / "initial",
-            site_count=len(corpora),
-            round_duration=f"{arguments.round_seconds}s",
-            options=["--preset=fused", "--backbone=frozen", *["--public-data"] * arguments.public_data],
-        ) as cluster,
-    ):
-        limits = (arguments.rounds, arguments.max_steps, arguments.seed)
-        sites = [
-            processes.submit(train_site, cluster.get_site_config(index), directory / "initial", it.training, *limits)
-            for index, it in enumerate(corpora.values())
-        ]
-        reports = {domain: site.result() for domain, site in zip(corpora, sites, strict=True)}
-        version = max(report.round or 0 for site_reports in reports.values() for report in site_reports)
-        if math.isfinite(arguments.max_steps) and cluster.run_command("status")["open_round"] == version:
-            cluster.close_round()
-        with moefed.Site(cluster.get_site_config(0)) as site:
-            site.sync([], min_version=version)
-        shutil.copytree(directory / "initial", directory / "federated", ignore=shutil.ignore_patterns("model*"))
-        cluster.export_model(version, directory / "federated" / "model.safetensors")
-    return reports
+    for index, corpus in enumerate(corpora.values()):
+        torch.save((corpus.training, arguments.rounds, arguments.max_steps, arguments.seed), directory / f"{index}.pt")
+    options = [f"--model={directory}/initial", f"--data-dir={directory}/cluster", f"--output={directory}/federated"]
+    options += ["--preset=fused", "--backbone=frozen", "--nodes=3", f"--sites={len(corpora)}"]
+    options += [f"--round-duration={arguments.round_seconds}s", *["--public-data"] * arguments.public_data]
+    command = [find_binary(), "run", *options, "--", sys.executable, "-m", "examples.language_model.train_site"]
+    environment = os.environ | {"OMP_NUM_THREADS": str(count_site_threads(len(corpora)))}
+    subprocess.run([*command, directory], env=environment, stdout=subprocess.DEVNULL, check=True)
+    return {
+        domain: [RoundReport(**fields) for fields in json.loads((directory / f"{index}.json").read_text())]
+        for index, domain in enumerate(corpora)
+    }
 
 
 def compare_models(directory: Path, corpora: Mapping[str, Corpus], reports: SiteReports, seed: int) -> Losses:

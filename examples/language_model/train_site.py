@@ -1,8 +1,10 @@
 """One site: the README's loop with its defaults, on a link of 20 Mbps up and 100 Mbps down."""
 
+import json
+import os
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import torch
@@ -44,3 +46,14 @@ def train_site(
             reports.append(RoundReport(str(receipt.status), receipt.round, step_count, training_seconds, expert_count))
             print(f"{config_path.stem}, version {training_round.base_version}: {reports[-1]}", file=sys.stderr)
     return reports
+
+
+def main() -> None:
+    """Under `moefed run`, read the passages and limits from DIRECTORY/INDEX.pt, and write the reports beside them."""
+    path = Path(sys.argv[1], f"{os.environ['MOEFED_SITE_INDEX']}.pt")
+    reports = train_site(Path(os.environ["MOEFED_SITE_CONFIG"]), path.with_name("initial"), *torch.load(path))
+    path.with_suffix(".json").write_text(json.dumps(reports, default=asdict))
+
+
+if __name__ == "__main__":
+    main()

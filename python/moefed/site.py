@@ -26,6 +26,7 @@ from moefed._arguments import (
     convert_tokens,
 )
 from moefed._state_files import LOGGER
+from moefed.errors import InvalidInputError
 from moefed.layout import Layout
 from moefed.metrics import Evaluation, convert_metrics
 from moefed.privacy import Privacy, RecordCount, RecordCounts
@@ -60,6 +61,7 @@ class Site:
         timeout_seconds: How long a request may make no progress before `UnavailableError`. Not a limit on total time.
         weights_format: "bf16" and "quantized" download a rounded copy, in a half and a tenth of the bytes.
         max_uplink_mbps, max_downlink_mbps: Throttle transfers, to leave bandwidth for other traffic.
+            MOEFED_UPLINK_MBPS and MOEFED_DOWNLINK_MBPS, which `moefed run` sets, lower them.
     """
 
     def __init__(
@@ -72,8 +74,8 @@ class Site:
         max_downlink_mbps: float | None = None,
     ) -> None:
         check_positive("timeout_seconds", timeout_seconds)
-        check_positive("max_uplink_mbps", max_uplink_mbps)
-        check_positive("max_downlink_mbps", max_downlink_mbps)
+        self.max_uplink_mbps = max_uplink_mbps = _resolve_link_limit("uplink", max_uplink_mbps)
+        max_downlink_mbps = _resolve_link_limit("downlink", max_downlink_mbps)
         self._native_site = _native.Site(
             config_path, timedelta(seconds=timeout_seconds), weights_format, max_uplink_mbps, max_downlink_mbps
         )
@@ -231,6 +233,20 @@ class Site:
     def list_receipts(self) -> list[Receipt]:
         """Return the receipts in the state directory, by base version."""
         return [parse_receipt(receipt) for receipt in json.loads(self._native_site.list_receipts())]
+
+
+def _resolve_link_limit(direction: str, max_mbps: float | None) -> float | None:
+    """Return the lower of `max_mbps` and the environment's limit for `direction`."""
+    check_positive(f"max_{direction}_mbps", max_mbps)
+    variable = f"MOEFED_{direction.upper()}_MBPS"
+    if not (text := os.environ.get(variable)):
+        return max_mbps
+    try:
+        environment_mbps = float(text)
+    except ValueError:
+        raise InvalidInputError(f"{variable} is {text!r}, expected a number") from None
+    check_positive(variable, environment_mbps)
+    return min(environment_mbps, max_mbps or environment_mbps)
 
 
 def _build_input(

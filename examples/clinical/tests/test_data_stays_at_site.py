@@ -7,18 +7,26 @@ A last test looks for a planted note's rare words in the published weights.
 import base64
 import contextlib
 import json
+import os
+import subprocess
+import sys
+import time
 import tomllib
+from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 from PIL import Image
 from PIL.PngImagePlugin import PngInfo
 from safetensors.numpy import load_file
+from safetensors.torch import save_model
 
 import moefed
 from examples.clinical.cases import read_cases
-from examples.clinical.federation import run_rounds, start_cluster
+from examples.clinical.model import ClinicalModel
 from examples.clinical.synthetic import write_synthetic_site
+from moefed.testing import LocalCluster
 from recording_proxy import RecordingProxy
 
 # Every fourth byte is a digit, so that the marker is also a valid delta when it is read as f32.
@@ -56,8 +64,25 @@ def write_marked_site(directory):
 
 @pytest.fixture
 def cluster(tmp_path):
-    with start_cluster(tmp_path, site_count=1) as cluster:
+    torch.manual_seed(0)
+    save_model(ClinicalModel(), model_path := tmp_path / "initial.safetensors")
+    with LocalCluster(tmp_path / "cluster", model_path, site_count=1, options=["--backbone=shared"]) as cluster:
         yield cluster
+
+
+def run_rounds(cluster, directory, round_count, options):
+    command = [sys.executable, "-m", "examples.clinical.train_site", f"--config={cluster.get_site_config(0)}"]
+    environment = os.environ | {"MOEFED_LAST_VERSION": str(round_count)}
+    deadline = time.monotonic() + 300
+    with subprocess.Popen([*command, directory, *options], cwd=Path(__file__).parents[3], env=environment) as site:
+        while site.poll() is None:
+            # The cluster refuses to close a round until the site has submitted.
+            with contextlib.suppress(moefed.MoefedError):
+                cluster.close_round()
+            if time.monotonic() > deadline:
+                site.kill()
+            time.sleep(0.1)
+    assert site.returncode == 0
 
 
 @pytest.fixture
@@ -91,7 +116,7 @@ def test_marker_is_in_nothing_that_the_site_sends(cluster, proxy, tmp_path, enco
     paths = [path for path in directory.rglob("*") if path.is_file()]
     assert len(paths) == 2 * CASE_COUNT + 1 and all(contains_marker([path.read_bytes()]) for path in paths)
 
-    list(run_rounds(cluster, [directory], ROUND_COUNT, ["--steps=25", f"--encoding={encoding}"]))
+    run_rounds(cluster, directory, ROUND_COUNT, ["--steps=25", f"--encoding={encoding}"])
 
     stripes = [stripe for version in range(ROUND_COUNT) for stripe in export_decoded_stripes(cluster, version + 1)]
     uploads = {request.target: request.body for request in proxy.parse_requests() if request.method == "PUT"}
@@ -140,7 +165,7 @@ def test_rare_words_of_a_planted_note_are_published_only_without_the_floors(clus
     word_counts = read_cases(tmp_path / "data").notes.sum(0).numpy()
     is_planted = is_unused & (word_counts > 0)
 
-    list(run_rounds(cluster, [tmp_path / "data"], 1, ["--steps=80"]))
+    run_rounds(cluster, tmp_path / "data", 1, ["--steps=80"])
 
     cluster.export_model(1, tmp_path / "published.safetensors")
     base, published = (load_file(tmp_path / f"{name}.safetensors") for name in ("initial", "published"))

@@ -1,6 +1,7 @@
 """The training loop: resume, wait for a version, load it, and yield a round."""
 
 import itertools
+import os
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import replace
@@ -84,7 +85,7 @@ class Site:
                 max_downlink_mbps=max_downlink_mbps,
             )
             cleanup.callback(client.close)
-            planner = UploadPlanner(client, policy or UploadPolicy(), max_uplink_mbps)
+            planner = UploadPlanner(client, policy or UploadPolicy(), client.max_uplink_mbps)
             bind_model(client.layout, client._floors.min_records, client._floors.min_positions)
             working_copy = WorkingCopy(self._binding, self._site_counter, keep_local)
             self._session = ClusterSession(client, working_copy, planner, working_set, weights_format)
@@ -117,14 +118,27 @@ class Site:
 
         It first finishes any submission that a crash interrupted, and skips a version that the site has already
         contributed to. After the last round it waits for a background upload.
+
+        Under `moefed run --rounds`, the iteration ends at the run's last version, which the model then holds.
         """
 
+        def load_version() -> bool:
+            """Return False if the version is the last one."""
+            version = self._session.load_next_version().version
+            if version < float(os.environ.get("MOEFED_LAST_VERSION", "inf")):
+                return True
+            self._session.load_latest(version, None)
+            return False
+
         def start_round() -> TrainingRound:
-            return TrainingRound(self._session, self._session.load_next_version(), self._reserved_routing)
+            assert self._session.snapshot is not None
+            return TrainingRound(self._session, self._session.snapshot, self._reserved_routing)
 
         ranks = self._ranks
         self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.resume_submissions())
         for _ in itertools.count() if round_count is None else range(round_count):
+            if not ranks.run_call("iterate_rounds", load_version):
+                break
             if ranks.is_distributed:
                 proxy = DistributedRound(ranks, self._binding.tensors, self._counter, start_round)
                 training_round = cast(TrainingRound, proxy)

@@ -15,6 +15,7 @@ mod node;
 mod records;
 mod restore;
 mod round;
+mod run;
 mod settings;
 mod simulate;
 mod site;
@@ -32,6 +33,7 @@ const MAX_WORKER_COUNT: usize = 8;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::DemoCommand),
+    Run(Box<run::RunCommand>),
     /// Provision, create and resize a cluster, or run a local one
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -70,6 +72,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
             Self::Demo(command) => block_on(command.run(context)),
+            Self::Run(command) => block_on(command.run(context)),
             Self::Cluster(command) => block_on(command.run(context)),
             Self::Site(command) => block_on(command.run(context)),
             Self::Node(command) => block_on(command.run()),

@@ -64,12 +64,18 @@ pub struct SiteConfigOption {
 struct SiteOptions {
     #[command(flatten)]
     site: SiteConfigOption,
-    /// Limit the upload rate, in Mbit/s
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    uplink_mbps: Option<f64>,
-    /// Limit the download rate, in Mbit/s
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    downlink_mbps: Option<f64>,
+    #[command(flatten)]
+    link: LinkOptions,
+}
+
+#[derive(clap::Args)]
+pub struct LinkOptions {
+    /// Limit a site's upload rate, in Mbit/s
+    #[arg(long, value_name = "RATE", env = "MOEFED_UPLINK_MBPS", value_parser = parse_rate)]
+    pub uplink_mbps: Option<f64>,
+    /// Limit a site's download rate, in Mbit/s
+    #[arg(long, value_name = "RATE", env = "MOEFED_DOWNLINK_MBPS", value_parser = parse_rate)]
+    pub downlink_mbps: Option<f64>,
 }
 
 fn parse_rate(text: &str) -> Result<f64, String> {
@@ -79,7 +85,8 @@ fn parse_rate(text: &str) -> Result<f64, String> {
 
 impl SiteOptions {
     fn get_link_shape(&self) -> LinkShape {
-        LinkShape { uplink_mbps: self.uplink_mbps, downlink_mbps: self.downlink_mbps, round_trip: Duration::ZERO }
+        let LinkOptions { uplink_mbps, downlink_mbps } = self.link;
+        LinkShape { uplink_mbps, downlink_mbps, round_trip: Duration::ZERO }
     }
 
     async fn connect(&self, options: ClientOptions) -> Result<Site> {

@@ -1,0 +1,115 @@
+//! `moefed run`: a whole study on this machine.
+
+mod rounds;
+mod site_processes;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context as _, Result};
+use moefed_client::Admin;
+use moefed_protocol::Version;
+use moefed_protocol::admin::AdminAction;
+use moefed_provision::LocalCluster;
+use serde_json::json;
+
+use self::rounds::{follow_rounds, wait_for_sites};
+use self::site_processes::SiteProcesses;
+use super::local_cluster::{ClusterOptions, describe_dashboard, log_node_exits};
+use super::metrics::format_table;
+use super::site::LinkOptions;
+use crate::context::Context;
+use crate::exit::{ExitStatus, create_error};
+use crate::model_file::export_version;
+use crate::shutdown::run_until_signal;
+
+/// Run a study on this machine: a cluster, and your command once for each site
+///
+/// Each command gets MOEFED_SITE_CONFIG, MOEFED_SITE_INDEX and MOEFED_SITE_COUNT. A round closes at its deadline, or as
+/// soon as every site has submitted. If a site fails, everything stops.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  moefed run --model model.safetensors --sites 20 --rounds 5 -- python train.py")]
+pub struct RunCommand {
+    /// Stop after this many rounds [default: when every site has exited]
+    #[arg(long = "rounds", value_parser = clap::value_parser!(u32).range(1..))]
+    round_count: Option<u32>,
+    /// Keeps the cluster; an existing one continues [default: moefed-runs/DATE-TIME]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// Export the best version, or without --best-metric the last, as `model export` does
+    #[arg(long, value_name = "FILE|DIR")]
+    output: Option<PathBuf>,
+    /// Keep the cluster and its dashboard running after the last round, until Ctrl-C
+    #[arg(long)]
+    keep_running: bool,
+    /// How long the sites may run after the last round, as for a final evaluation
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    exit_timeout: Duration,
+    /// The program of one site, and its arguments
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+    #[command(flatten)]
+    link: LinkOptions,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl RunCommand {
+    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let cluster = run_until_signal(self.run_study(context)).await?.context("interrupted")?;
+        if self.keep_running {
+            eprintln!("{} Ctrl-C stops the cluster.", describe_dashboard(&cluster.get_admin_config_path())?);
+            run_until_signal(std::future::pending::<Result<()>>()).await?;
+        }
+        Ok(ExitStatus::Success)
+    }
+
+    async fn run_study(&self, context: &Context) -> Result<LocalCluster> {
+        let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string().replace(':', "-");
+        let directory = self.data_directory.clone().unwrap_or_else(|| ["moefed-runs", &time].iter().collect());
+        let cluster = self.cluster.start_cluster(&directory, context).await?;
+        eprintln!(
+            "The cluster is in {}. {}",
+            directory.display(),
+            describe_dashboard(&cluster.get_admin_config_path())?
+        );
+        let admin = cluster.connect_admin()?;
+        let version = tokio::select! {
+            result = self.run_sites(&cluster, &admin) => result,
+            never = log_node_exits(&cluster) => never,
+        }?;
+        let metrics = admin.list_evaluations(Default::default()).await?;
+        let exported_version = metrics.best.as_ref().map_or(version, |best| best.version);
+        if let Some(output) = &self.output {
+            export_version(&admin, exported_version, output, Default::default()).await?;
+            eprintln!("Wrote version {exported_version} to {}.", output.display());
+        }
+        let result = json!({"version": version, "metrics": metrics, "admin_config": cluster.get_admin_config_path()});
+        context.print_result(&result, || format_table(&metrics))?;
+        Ok(cluster)
+    }
+
+    /// Returns the last version. Rounds are then paused, so that no further submission is published.
+    async fn run_sites(&self, cluster: &LocalCluster, admin: &Admin) -> Result<Version> {
+        let config_paths = (0..).map(|index| cluster.get_site_config_path(index));
+        let config_paths: Vec<_> = config_paths.take_while(|path| path.exists()).collect();
+        if config_paths.is_empty() {
+            return Err(create_error(ExitStatus::BadInput, "the cluster has no site; --sites must be at least 1"));
+        }
+        admin.execute(AdminAction::ResumeRounds).await?;
+        let first_version = admin.get_round().await?.version;
+        let last_version = self.round_count.map(|count| Version(first_version.0 + u64::from(count)));
+        let environment = [
+            last_version.map(|version| ("MOEFED_LAST_VERSION", version.to_string())),
+            self.link.uplink_mbps.map(|rate| ("MOEFED_UPLINK_MBPS", rate.to_string())),
+            self.link.downlink_mbps.map(|rate| ("MOEFED_DOWNLINK_MBPS", rate.to_string())),
+        ];
+        let environment: Vec<_> = environment.into_iter().flatten().collect();
+        let sites = SiteProcesses::start(&self.command, &config_paths, &environment)?;
+        follow_rounds(admin, &sites, last_version).await?;
+        admin.execute(AdminAction::PauseRounds).await?;
+        wait_for_sites(admin, &sites, self.exit_timeout).await?;
+        Ok(admin.get_round().await?.version)
+    }
+}

@@ -1,0 +1,105 @@
+//! Follows the rounds of a run: prints their progress, and closes each once no running site can add to it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use moefed_client::{Admin, read_privacy_log};
+use moefed_platform::OsFileSystem;
+use moefed_protocol::Version;
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::config::SiteConfig;
+use moefed_protocol::round::RoundRecord;
+
+use super::site_processes::SiteProcesses;
+use crate::describe::format_list;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Returns once `last_version` is published, or without one once every site has exited and its work is published.
+pub async fn follow_rounds(admin: &Admin, sites: &SiteProcesses, last_version: Option<Version>) -> Result<()> {
+    let first_version = admin.get_round().await?.version;
+    let (mut printed_version, mut printed_at) = (first_version, Instant::now());
+    loop {
+        // A site that is seen to have exited has its submission in the record that is read afterwards.
+        let running_sites = sites.list_running_sites()?;
+        let round = admin.get_round().await?;
+        let record = admin.get_round_record(round.open_round).await?;
+        while printed_version < round.version {
+            (printed_version, printed_at) = (printed_version.get_next(), Instant::now());
+            eprintln!("{}", describe_published_round(&admin.get_round_record(printed_version).await?));
+        }
+        if last_version.is_some_and(|last_version| round.version >= last_version) {
+            return Ok(());
+        }
+        if round.open_round == round.version.get_next() {
+            let training_sites = list_training_sites(&running_sites, &record)?;
+            if training_sites.is_empty() && !record.contributions.is_empty() {
+                admin.execute(AdminAction::CloseRound { round: record.round }).await?;
+            } else if running_sites.is_empty() && last_version.is_none() && round.version > first_version {
+                return Ok(());
+            } else if running_sites.is_empty() {
+                bail!("every site has exited without a submission for round {}", record.round);
+            } else if printed_at.elapsed() >= PROGRESS_INTERVAL {
+                printed_at = Instant::now();
+                eprintln!("{}", describe_open_round(&record, &training_sites, round.remaining_ms.unwrap_or(0)));
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Lets the sites evaluate the last version: waits until each has exited or has trained another round.
+pub async fn wait_for_sites(admin: &Admin, sites: &SiteProcesses, timeout: Duration) -> Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let record = admin.get_round_record(admin.get_round().await?.open_round).await?;
+        let names = list_training_sites(&sites.list_running_sites()?, &record)?;
+        if names.is_empty() {
+            return Ok(());
+        }
+        if started_at.elapsed() >= timeout {
+            eprintln!("Stopping the sites that still run after --exit-timeout {timeout:?}: {}", format_list(&names));
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the sites that have neither submitted nor withheld their training of the round's base version.
+fn list_training_sites(running_sites: &[&SiteConfig], record: &RoundRecord) -> Result<Vec<String>> {
+    let is_current = |base_version: Version| base_version.get_next() == record.round;
+    let mut names = Vec::new();
+    for config in running_sites {
+        if record.contributions.iter().any(|entry| entry.site == config.site && is_current(entry.base_version)) {
+            continue;
+        }
+        // A site that withholds everything sends no request, so only its own log shows it.
+        let last_entry = read_privacy_log(config, &OsFileSystem)?.entries.pop();
+        if !last_entry.is_some_and(|entry| is_current(entry.base_version) && entry.tokens.0.is_empty()) {
+            names.push(config.site.clone());
+        }
+    }
+    Ok(names)
+}
+
+fn describe_published_round(record: &RoundRecord) -> String {
+    let uploaded_bytes: u64 = record.contributions.iter().map(|contribution| contribution.encoded_bytes).sum();
+    format!(
+        "Published version {} after {:.1} s: {} submissions, {:.1} MB",
+        record.round,
+        record.published_at_ms.unwrap_or(0).saturating_sub(record.opened_at_ms) as f64 / 1e3,
+        record.contributions.len(),
+        uploaded_bytes as f64 / 1e6
+    )
+}
+
+fn describe_open_round(record: &RoundRecord, training_sites: &[String], remaining_ms: u64) -> String {
+    let state = match training_sites {
+        [] => "no site reached the privacy floors, so all train again after it. For synthetic data, pass --public-data"
+            .to_owned(),
+        names => format!("waiting for {}", format_list(names)),
+    };
+    let (round, count) = (record.round, record.contributions.len());
+    format!("Round {round}: {count} submissions, {} s until the deadline; {state}", remaining_ms / 1000)
+}

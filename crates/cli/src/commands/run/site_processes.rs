@@ -1,0 +1,121 @@
+//! The user's command, once for each site.
+//!
+//! Each command leads a process group, so that its workers end with it.
+
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader, PipeReader, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use moefed_client::load_site_config;
+use moefed_platform::process::get_core_count;
+use moefed_protocol::config::SiteConfig;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_process_group, waitid};
+
+use crate::exit::{ExitStatus, create_error};
+
+/// The time between SIGTERM and SIGKILL.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_LINE_BYTES: u64 = 64 << 10;
+
+struct SiteProcess {
+    config: SiteConfig,
+    child: Child,
+    output_thread: JoinHandle<()>,
+}
+
+impl SiteProcess {
+    /// The process is not reaped, so no other process group can receive its id.
+    fn peek_exit_status(&self) -> rustix::io::Result<Option<WaitIdStatus>> {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), options)
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        if let Err(error) = kill_process_group(Pid::from_child(&self.child), signal) {
+            tracing::warn!(site = self.config.site, %error, "cannot signal a site's process group");
+        }
+    }
+}
+
+/// Dropping it ends every process group.
+pub struct SiteProcesses(Vec<SiteProcess>);
+
+impl SiteProcesses {
+    pub fn start(arguments: &[OsString], config_paths: &[PathBuf], environment: &[(&str, String)]) -> Result<Self> {
+        let thread_count = (get_core_count() / config_paths.len().max(1)).max(1).to_string();
+        let mut processes = Self(Vec::new());
+        for (index, config_path) in config_paths.iter().enumerate() {
+            let (config, (reader, writer)) = (load_site_config(config_path)?, std::io::pipe()?);
+            let child = Command::new(&arguments[0])
+                .args(&arguments[1..])
+                .env("OMP_NUM_THREADS", std::env::var("OMP_NUM_THREADS").as_ref().unwrap_or(&thread_count))
+                .env("PYTHONUNBUFFERED", "1")
+                .env("MOEFED_SITE_CONFIG", config_path)
+                .env("MOEFED_SITE_INDEX", index.to_string())
+                .env("MOEFED_SITE_COUNT", config_paths.len().to_string())
+                .envs(environment.iter().cloned())
+                .stdin(Stdio::null())
+                .stdout(writer.try_clone()?)
+                .stderr(writer)
+                .process_group(0)
+                .spawn()
+                .map_err(|error| {
+                    create_error(ExitStatus::BadInput, format!("cannot run {:?}: {error}", arguments[0]))
+                })?;
+            let prefix = format!("[{}] ", config.site);
+            let output_thread = std::thread::spawn(move || forward_output(reader, &prefix));
+            processes.0.push(SiteProcess { config, child, output_thread });
+        }
+        Ok(processes)
+    }
+
+    /// Returns the configurations of the sites that have not exited, or an error that names a site that failed.
+    pub fn list_running_sites(&self) -> Result<Vec<&SiteConfig>> {
+        let mut configs = Vec::new();
+        for process in &self.0 {
+            let name = &process.config.site;
+            match process.peek_exit_status()?.map(|status| (status.exit_status(), status.terminating_signal())) {
+                None => configs.push(&process.config),
+                Some((Some(status @ 1..), _)) => bail!("{name} exited with status {status}, so the run is stopped"),
+                Some((_, Some(signal))) => bail!("{name} was killed by signal {signal}, so the run is stopped"),
+                Some(_) => {}
+            }
+        }
+        Ok(configs)
+    }
+}
+
+impl Drop for SiteProcesses {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|process| process.send_signal(Signal::TERM));
+        let deadline = Instant::now() + TERMINATION_TIMEOUT;
+        for process in &mut self.0 {
+            while (matches!(process.peek_exit_status(), Ok(None)) || !process.output_thread.is_finished())
+                && Instant::now() < deadline
+            {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            process.send_signal(Signal::KILL);
+            // The status has been reported already, or results from these signals.
+            let _ = process.child.wait();
+        }
+    }
+}
+
+/// Copies each line to standard error, after `prefix`.
+fn forward_output(reader: PipeReader, prefix: &str) {
+    let (mut reader, mut line) = (BufReader::new(reader), Vec::from(prefix));
+    while let Ok(1..) = reader.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line) {
+        if !line.ends_with(b"\n") {
+            line.push(b'\n');
+        }
+        // A closed standard error must not block the site.
+        let _ = std::io::stderr().write_all(&line);
+        line.truncate(prefix.len());
+    }
+}

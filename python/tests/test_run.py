@@ -1,0 +1,112 @@
+"""`moefed run`, with sites that use the NumPy API."""
+
+import json
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from moefed.testing import find_binary
+from plain_model import wait_until
+
+PRELUDE = """
+import fcntl, itertools, os, pathlib, signal, sys, time
+import numpy as np
+import moefed
+index, site = int(os.environ["MOEFED_SITE_INDEX"]), moefed.Site(os.environ["MOEFED_SITE_CONFIG"])
+
+def train(min_version, **options):
+    snapshot = site.sync(min_version=min_version)
+    site.report_metrics({"loss": abs(snapshot.version - 1) + index}, version=snapshot.version, record_count=100)
+    deltas = {name: np.full_like(it, 1 + 2 * index) for name, it in snapshot.read_weights([0]).items()}
+    site.submit(snapshot.version, deltas, {0: 1000}, **options)
+"""
+SITE_WITH_WORKER = """
+    if index == 0:
+        fcntl.flock(lock_file := open("lock", "w"), fcntl.LOCK_EX)
+        if os.fork() == 0:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            os.closerange(1, 3)
+            pathlib.Path("started").touch()
+        time.sleep(600)
+    while not os.path.exists("started"):
+        time.sleep(0.01)
+"""
+
+
+@pytest.fixture(autouse=True)
+def enter_study_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_file({name: np.zeros((1, 4), np.float32) for name in ("gate.weight", "experts.0.weight")}, "model.safetensors")
+
+
+def build_command(script, options=""):
+    options = f"--model=model.safetensors --nodes=3 --sites=2 --data-dir=run {options}"
+    return [find_binary(), "run", *options.split(), "--", sys.executable, "-c", PRELUDE + textwrap.dedent(script)]
+
+
+def run_study(script, options="", expected_status=0):
+    result = subprocess.run(build_command(script, options), capture_output=True, text=True, timeout=240)
+    assert result.returncode == expected_status, result.stderr
+    return result
+
+
+def read_weight(path):
+    return load_file(path)["experts.0.weight"][0, 0]
+
+
+def verify_processes_have_ended():
+    node_ids = [path.read_text().strip() for path in Path("run/nodes").glob("*/pid")]
+    assert [Path("/proc", node_id).exists() for node_id in node_ids] == [False] * 3
+    subprocess.run(["flock", "--timeout=60", "lock", "true"], check=True)
+
+
+def test_endless_script_stops_after_the_last_round_and_the_best_version_is_exported():
+    script = "print('limit', site.max_uplink_mbps)\nfor version in itertools.count(): train(version)"
+    result = run_study(script, "--rounds=3 --best-metric=min:loss --output=best.safetensors --uplink-mbps=20 --json")
+    output = json.loads(result.stdout)
+    assert (output["version"], output["metrics"]["best"]["version"], read_weight("best.safetensors")) == (3, 1, 2)
+    assert [it["means"]["loss"]["mean"] for it in output["metrics"]["versions"]] == [1.5, 0.5, 1.5, 2.5]
+    assert "[site-001] limit 20.0" in result.stderr and "Published version 3" in result.stderr
+
+
+def test_run_ends_with_its_sites_and_continues_in_the_same_directory():
+    assert "loss" in run_study("train(0); train(1)").stdout.lower()
+    script = "train(2, records={0: 1 + 999 * index}); time.sleep(600)"
+    result = run_study(script, "--rounds=1 --exit-timeout=100ms --output=last")
+    assert read_weight("last/model.safetensors") == 2 + 2 + 3, "the round must close without the site that withheld"
+    assert "--exit-timeout 100ms: site-000, site-001" in result.stderr
+
+
+def test_sites_that_exit_before_the_last_round_fail_the_run():
+    assert "without a submission for round 2" in run_study("train(0)", "--rounds=2", expected_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("statement", "message"),
+    [("sys.exit(7)", "exited with status 7"), ("os.kill(os.getpid(), 9)", "was killed by signal 9")],
+)
+def test_failed_site_is_named_and_stops_everything(statement, message):
+    result = run_study(f"{SITE_WITH_WORKER}    print('the cause', end=''); {statement}", expected_status=1)
+    assert f"[site-001] the cause\nerror: site-001 {message}" in result.stderr
+    verify_processes_have_ended()
+
+
+def test_signal_stops_everything():
+    with subprocess.Popen(build_command(SITE_WITH_WORKER)) as process:
+        try:
+            wait_until(Path("started").exists)
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert process.returncode == 1
+    verify_processes_have_ended()
+
+
+def test_missing_program_is_bad_input():
+    result = subprocess.run([*build_command("")[:-3], "./absent"], capture_output=True, text=True, timeout=240)
+    assert result.returncode == 2 and 'cannot run "./absent"' in result.stderr
