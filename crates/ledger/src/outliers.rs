@@ -40,13 +40,18 @@ struct RoundSummary {
     refusals: BTreeMap<String, Outlier>,
 }
 
-/// The last two rounds that had a commit. It outlasts the release of their submissions, and a revert.
+/// The last two rounds, and the last earlier one with an acknowledgement. It outlasts their release, and a revert.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OutlierWindow(BTreeMap<Version, RoundSummary>);
 
 impl OutlierWindow {
+    /// A round with only refusals, which a revert can end, is no reference.
+    fn find_reference_round(&self, open_round: Version) -> Option<Version> {
+        self.0.range(..open_round).rfind(|(_, summary)| summary.acknowledged_count > 0).map(|(round, _)| *round)
+    }
+
     pub fn find_outlier(&self, open_round: Version, size: SubmissionSize, settings: &Settings) -> Option<Outlier> {
-        let previous = self.0.range(..open_round).next_back().map(|(_, summary)| summary);
+        let previous = self.find_reference_round(open_round).map(|round| &self.0[&round]);
         let summaries = previous.into_iter().chain(self.0.get(&open_round));
         if summaries.clone().map(|summary| summary.acknowledged_count).sum::<usize>() < MIN_REFERENCE_COUNT {
             return None;
@@ -80,9 +85,8 @@ impl OutlierWindow {
     }
 
     fn get_summary_mut(&mut self, open_round: Version) -> &mut RoundSummary {
-        if self.0.range(..open_round).count() > 1 {
-            self.0.pop_first();
-        }
+        let reference_round = self.find_reference_round(open_round);
+        self.0.retain(|round, _| Some(*round) == reference_round || round.get_next() >= open_round);
         self.0.entry(open_round).or_default()
     }
 }

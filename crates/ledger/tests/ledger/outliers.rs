@@ -92,6 +92,21 @@ fn reference_follows_the_learning_rate_and_outlasts_a_revert() {
 }
 
 #[test]
+fn reference_outlasts_reverts_of_rounds_with_only_a_refusal() {
+    let (mut harness, size) = (Harness::new(), (u32::MAX, 0.5, 1.0));
+    // Site 3's deferred submission is the fifth of round 2.
+    (0..3).for_each(|site| assert_eq!(submit_sized(&mut harness, site, USUAL_SIZE), Verdict::Accepted));
+    harness.close_round().unwrap();
+    harness.publish_round();
+    assert_eq!(harness.submit(3, 0).1.status, Verdict::Deferred);
+    run_round(&mut harness, USUAL_SIZE);
+    for _ in 0..3 {
+        assert_eq!(submit_sized(&mut harness, 0, size), Verdict::Refused);
+        harness.execute(AdminAction::RevertModel { version: harness.ledger.get_latest_version() }).unwrap();
+    }
+}
+
+#[test]
 fn outlier_beyond_the_limit_of_refusals_gets_an_error() {
     let (mut harness, size) = (create_reference(USUAL_SIZE), (u32::MAX, 0.5, 1.0));
     (0..MAX_REFUSALS_PER_BASE).for_each(|_| assert_eq!(submit_sized(&mut harness, 0, size), Verdict::Refused));
