@@ -15,6 +15,7 @@ mod feature_level;
 mod manifests;
 mod nodes;
 mod outliers;
+mod participation;
 pub mod placement;
 pub mod plan;
 pub mod planner;
@@ -30,6 +31,7 @@ mod version_series;
 
 pub use command::{Command, Operation, Outcome, Response};
 pub use nodes::{NodeRecord, NodeState};
+pub use participation::MAX_REFUSALS_PER_ROUND;
 pub use receipts::{BaseHistory, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, SubmissionLookup};
 pub use rounds::Round;
 pub use state::Ledger;

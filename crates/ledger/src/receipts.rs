@@ -121,6 +121,7 @@ impl Ledger {
                 for id in std::mem::take(&mut history.pending) {
                     self.submissions.remove(&id);
                     history.refusals.push(create_refusal(site, id, *base_version, reason));
+                    self.new_refusals.extend(history.refusals.last().cloned());
                 }
             }
         }

@@ -3,10 +3,12 @@
 //! One round is open and at most one, its predecessor, is closing. A closed round's submissions never change, and
 //! versions are published in order.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use moefed_protocol::admin::AccountState;
 use moefed_protocol::instructions::{Reservation, TrainingConfig};
-use moefed_protocol::round::{Contribution, RoundRecord, compute_version_hash};
+use moefed_protocol::round::{Contribution, Refusal, RoundRecord, compute_version_hash};
 use moefed_protocol::{ApiError, FeatureLevel, Hash, MergePolicy, RefusalReason, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,11 @@ pub struct Round {
     pub training_config: TrainingConfig,
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub reservations: Vec<Reservation>,
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub refusals: BTreeMap<String, Vec<Refusal>>,
+    /// Set by the close.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub uncounted_sites: BTreeMap<String, AccountState>,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -115,6 +122,11 @@ impl Ledger {
             feature_level: state.feature_level,
             training_config: state.training_config.clone(),
             reservations: state.reservations.clone(),
+            refusals: state.refusals.clone(),
+            uncounted_sites: match state.closed_at_ms {
+                Some(_) => state.uncounted_sites.clone(),
+                None => self.list_uncounted_sites(state),
+            },
         })
     }
 
@@ -184,7 +196,9 @@ impl Ledger {
 
     fn close_open_round(&mut self, due_at_ms: u64, time_ms: u64, archive: &mut ArchiveRecords) {
         let closed_round = self.open_round;
+        let uncounted_sites = self.list_uncounted_sites(&self.rounds[&closed_round]);
         let state = self.get_open_round_mut();
+        state.uncounted_sites = uncounted_sites;
         state.deadline_ms = due_at_ms;
         state.closed_at_ms = Some(time_ms);
         self.start_round(closed_round.get_next(), due_at_ms, time_ms);

@@ -58,6 +58,7 @@ impl Ledger {
         let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
         if base_version < self.min_base && !is_recorded {
             let refusal = create_refusal(site, id, base_version, RefusalReason::StaleBase);
+            self.new_refusals.push(refusal.clone());
             self.get_history_mut(site, self.latest_version.max(self.min_base)).record_derivable_refusal(refusal);
         }
         Ok(Outcome::Applied)

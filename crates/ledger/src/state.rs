@@ -44,6 +44,9 @@ pub struct Ledger {
     pub(crate) min_base: Version,
     /// The open round, the closing round, and the published rounds whose chunks are retained.
     pub(crate) rounds: BTreeMap<Version, Round>,
+    /// The refusals of the entry that is being applied. It is empty between entries.
+    #[serde(skip)]
+    pub(crate) new_refusals: Vec<moefed_protocol::Receipt>,
     pub(crate) open_round: Version,
     pub(crate) latest_version: Version,
     pub(crate) is_paused: bool,
@@ -86,7 +89,12 @@ pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
 impl Ledger {
     /// Applies one log entry, and appends the records that it makes permanent to `archive`.
     pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
-        let Command { time_ms, operation } = command;
+        let response = self.apply_operation(command.operation, command.time_ms, archive);
+        self.record_new_refusals(command.time_ms);
+        response
+    }
+
+    fn apply_operation(&mut self, operation: Operation, time_ms: u64, archive: &mut ArchiveRecords) -> Response {
         self.check_feature_level(&operation)?;
         let (initial_level, operation) = match operation {
             Operation::Initialize { feature_level, operation } => (feature_level, *operation),

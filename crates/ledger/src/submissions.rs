@@ -111,6 +111,9 @@ impl Ledger {
             self.register_submission(id, &manifest)?;
             return Ok(Outcome::Registered);
         };
+        if let SubmissionLookup::Decided(refusal) = &lookup {
+            self.new_refusals.push(refusal.clone());
+        }
         Ok(Outcome::Submission(lookup))
     }
 
@@ -148,6 +151,7 @@ impl Ledger {
         history.pending.push(id);
         if let Some(superseded_id) = superseded_id {
             self.submissions.remove(&superseded_id);
+            self.new_refusals.push(create_refusal(site, superseded_id, base_version, RefusalReason::Superseded));
         }
         let max_abs_delta = self.settings.max_abs_delta;
         let record = SubmissionRecord {
@@ -174,6 +178,7 @@ impl Ledger {
         history.pending.retain(|pending_id| *pending_id != id);
         history.refusals.push(refusal.clone());
         self.submissions.remove(&id);
+        self.new_refusals.push(refusal.clone());
         self.outlier_window.record_refusal(self.open_round, site, outlier);
         Ok(Outcome::Submission(SubmissionLookup::Decided(refusal)))
     }
@@ -227,6 +232,7 @@ impl Ledger {
         }
         for duplicate_id in &duplicate_ids {
             self.submissions.remove(duplicate_id);
+            self.new_refusals.push(create_refusal(site, *duplicate_id, base_version, RefusalReason::Duplicate));
         }
         Ok(Outcome::Submission(SubmissionLookup::Decided(receipt)))
     }

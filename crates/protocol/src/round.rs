@@ -1,10 +1,13 @@
 //! The permanent record of a round.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::admin::AccountState;
 use crate::instructions::{Reservation, TrainingConfig};
-use crate::{Encoding, FeatureLevel, Hash, Magnitude, MergePolicy, SubmissionId, TokenCounts, Version};
+use crate::{Encoding, FeatureLevel, Hash, Magnitude, MergePolicy, RefusalReason, SubmissionId, TokenCounts, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Contribution {
@@ -20,6 +23,14 @@ pub struct Contribution {
     /// As in the receipt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub encoding: Option<Encoding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    pub submission_id: SubmissionId,
+    pub base_version: Version,
+    pub reason: RefusalReason,
+    pub refused_at_ms: u64,
 }
 
 /// Times are Unix milliseconds on the clock of the node that proposed the entry.
@@ -48,6 +59,13 @@ pub struct RoundRecord {
     pub training_config: TrainingConfig,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub reservations: Vec<Reservation>,
+    /// By site, its last 8 refusals while the round was open. Empty at feature level 1.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub refusals: BTreeMap<String, Vec<Refusal>>,
+    /// Each site without a contribution, with its state at the close or, while the round is open, now. Empty at feature
+    /// level 1 and for a revert.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub uncounted_sites: BTreeMap<String, AccountState>,
 }
 
 pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {

@@ -26,6 +26,7 @@ mod peer;
 mod peer_filter;
 mod probes;
 mod problems;
+mod recent_uploads;
 mod replicated_ledger;
 mod request_metrics;
 mod response_cache;

@@ -1,6 +1,6 @@
 //! What a node reports of itself, in reply to the leader's heartbeat or to a probe for the status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +72,9 @@ pub(crate) struct Probe {
     pub certificates: Vec<CertificateExpiry>,
     #[serde(default)]
     pub exceeded_connection_limit: Option<usize>,
+    /// Release 0.1.0 reports none.
+    #[serde(default)]
+    pub uploading_sites: Option<BTreeSet<String>>,
 }
 
 impl Probe {
@@ -151,6 +154,7 @@ pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
     Probe {
         has_quorum,
         exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
+        uploading_sites: Some(context.recent_uploads.list_sites()),
         certificates: read_expiries(context).await,
         report: build_report(context),
     }

@@ -1,4 +1,5 @@
-//! The conditions that delay rounds or need an operator, each as one sentence that names what it affects.
+//! The conditions that delay rounds or need an operator, each with what it affects. An outage also says whether rounds
+//! are blocked, and gives the first step of its runbook.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -25,26 +26,20 @@ pub(crate) fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> Str
 
 /// Returns the most severe problems first.
 pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterView) -> Vec<String> {
-    let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
+    let mut problems = list_blocking_problems(ledger, probes, view);
+    let down_node_effect = if problems.is_empty() { " Rounds continue without it." } else { "" };
     problems.extend(view.digests.diverged_nodes.iter().map(|node| {
         let name = probes.get_name(*node);
         format!("The ledger of {name} has diverged from other nodes': follow the runbook MoefedLedgerDiverged.")
     }));
-    if let Some(layout) = ledger.get_layout() {
-        let is_reachable = |node| probes.find_probe(node).is_some();
-        if let Some(description) = describe_missing_majority(ledger, probes, is_reachable) {
-            problems.push(format!("There is {description}. Submissions and rounds that need them wait."));
-        }
-        problems.extend(describe_lost_chunks(ledger, layout, probes));
-    }
-    if let (Some(round), Some(cause)) = (ledger.get_closing_round(), &view.publication_delay) {
-        problems.push(format!("Round {round} is closed but not published: {cause}."));
-    }
     for (node, result) in probes.0.values() {
         match result {
             Ok(probe) if ledger.is_open() => problems.extend(describe_node(&node.name, probe, probes)),
             Ok(_) => {}
-            Err(cause) => problems.push(format!("{} is down ({cause}).", node.name)),
+            Err(cause) => problems.push(format!(
+                "{} is down ({cause}).{down_node_effect} Read its log and start it (runbook MoefedNodeDown).",
+                node.name
+            )),
         }
         if result.as_ref().is_ok_and(|probe| probe.report.feature_level.max(1) < ledger.get_feature_level().into()) {
             let (name, level) = (&node.name, ledger.get_feature_level());
@@ -67,11 +62,38 @@ pub(crate) fn list_problems(ledger: &Ledger, probes: &NodeProbes, view: &Cluster
     problems
 }
 
+fn list_blocking_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterView) -> Vec<String> {
+    let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
+    if let Some(layout) = ledger.get_layout() {
+        let is_reachable = |node| probes.find_probe(node).is_some();
+        if let Some(description) = describe_missing_majority(ledger, probes, is_reachable) {
+            problems.push(format!(
+                "There is {description}. Submissions and rounds that need them are blocked. Start these nodes, and do \
+                 not wipe or remove them (runbook MoefedStripesWithoutMajority)."
+            ));
+        }
+        problems.extend(describe_lost_chunks(ledger, layout, probes));
+    }
+    if let (Some(round), Some(cause)) = (ledger.get_closing_round(), &view.publication_delay) {
+        problems.push(format!(
+            "Round {round} is closed but not published: {cause}. The close of the next round is blocked. Start any \
+             node that is down; if none is, add memory or nodes (runbook MoefedRoundLate)."
+        ));
+    }
+    problems
+}
+
 fn describe_outliers(ledger: &Ledger) -> Vec<String> {
     let mut refusals = ledger.list_outlier_refusals().into_iter();
     let listed = refusals.by_ref().take(MAX_LISTED_COUNT);
-    let mut problems: Vec<_> =
-        listed.map(|(site, outlier)| format!("Site {site} was refused as an outlier: {outlier}.")).collect();
+    let mut problems: Vec<_> = listed
+        .map(|(site, outlier)| {
+            format!(
+                "Site {site} was refused as an outlier: {outlier}. Ask it to check its learning rate and its counts \
+             (runbook MoefedOutlierRefused)."
+            )
+        })
+        .collect();
     if refusals.len() > 0 {
         problems.push(format!("More sites were refused as outliers: {}.", format_list(refusals.map(|(site, _)| site))));
     }
@@ -88,12 +110,14 @@ fn describe_ledger(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
     Some(if statuses().all(|status| status.term == 0) {
         "No node that answers has a ledger: create the cluster, or start the nodes that hold it.".to_owned()
     } else if awaited_nodes.is_empty() {
-        "The ledger has no leader: nothing is acknowledged or published until a majority of its voters is up."
+        "The ledger has no leader, so rounds are blocked until a majority of its voters is up. Start the nodes that \
+         are down, and check that the nodes reach each other's peer ports (runbook MoefedNoQuorum)."
             .to_owned()
     } else {
         format!(
-            "The ledger has no leader: the restarted voters wait for {}. Start the missing nodes or, if no disk was \
-             restored from an older image, run `moefed cluster resume`.",
+            "The ledger has no leader, so rounds are blocked: the restarted voters wait for {}. Start the missing \
+             nodes or, if no disk was restored from an older image, run `moefed cluster resume` (runbook \
+             MoefedNoQuorum).",
             format_list(awaited_nodes.into_iter().map(|node| probes.get_name(node)))
         )
     })
@@ -126,7 +150,8 @@ fn describe_lost_chunks(ledger: &Ledger, layout: &ModelLayout, probes: &NodeProb
             chunks.iter().map(|chunk| format!("stripe {} of {}", chunk.stripe, layout.get_stripe(chunk.stripe).group));
         Some(format!(
             "Round {} needs {} from submission {id}, which no reachable replica holds. Site {} uploads them again from \
-             its spool when it next contacts the cluster.",
+             its spool when it next contacts the cluster. The round is blocked: start any node that is down, or ask the \
+             site to submit again (runbook MoefedChunksLost).",
             record.round?,
             format_list(stripes),
             record.manifest.site

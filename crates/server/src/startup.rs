@@ -78,6 +78,7 @@ impl Node {
             view,
             responses: Default::default(),
             recent_rounds: Default::default(),
+            recent_uploads: Default::default(),
             hold_requests: Default::default(),
             metrics: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),

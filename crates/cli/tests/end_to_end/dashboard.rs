@@ -2,10 +2,31 @@
 
 use moefed_platform::load_config;
 use moefed_protocol::config::{AdminConfig, SiteConfig};
+use serde_json::json;
 
 use crate::support::{Browser, TestCluster};
 
 const ENTER_KEY: char = '\u{e007}';
+
+fn open_dashboard(cluster: &TestCluster) -> Browser {
+    let admin: AdminConfig = load_config(cluster.nodes.get_admin_config_path()).unwrap();
+    let browser = Browser::start(&cluster.get_path("ca.pem"));
+    browser.open_url(&format!("https://{}/", admin.connection.addresses.last().unwrap()));
+    browser
+}
+
+fn sign_in(browser: &Browser, cluster: &TestCluster) {
+    let admin: AdminConfig = load_config(cluster.nodes.get_admin_config_path()).unwrap();
+    browser.type_text("#token", &format!(" \"{}\"{ENTER_KEY}", admin.operator_token.unwrap().0));
+}
+
+fn report_loss(browser: &Browser, cluster: &TestCluster, site_index: usize, record_count: u32, loss: f64) {
+    let site: SiteConfig = load_config(cluster.nodes.get_site_config_path(site_index)).unwrap();
+    let report = json!({"version": cluster.get_version(), "record_count": record_count, "metrics": {"loss": loss}});
+    let headers = json!({"authorization": format!("Bearer {}", site.token.0)});
+    let request = json!({"method": "POST", "headers": headers, "body": report.to_string()});
+    assert_eq!(browser.run_script("return (await fetch('v1/evaluations', arguments[0])).status", vec![request]), 200);
+}
 
 #[test]
 fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
@@ -26,38 +47,48 @@ fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
 
     let admin: AdminConfig = load_config(cluster.nodes.get_admin_config_path()).unwrap();
     let site: SiteConfig = load_config(cluster.nodes.get_site_config_path(0)).unwrap();
-    let browser = Browser::start();
-    browser.open_url(&format!("https://{}/", admin.connection.addresses[4]));
-    for (token, expected_text) in
-        [("<b>", "unknown"), (&site.token.0, "Site"), (&admin.auditor_token.unwrap().0, "Auditor")]
-    {
+    let browser = open_dashboard(&cluster);
+    for (token, expected_text) in [
+        (site.token.0.as_str(), "not an active operator's"),
+        ("<b>", "does not know this token"),
+        (&admin.auditor_token.unwrap().0, "not an active operator's"),
+    ] {
         browser.type_text("#token", &format!("{token}{ENTER_KEY}"));
         browser.wait_for_text("#sign-in-error", expected_text);
         assert_eq!(browser.read_text("main"), "");
     }
-    browser.type_text("#token", &format!(" \"{}\"{ENTER_KEY}", admin.operator_token.unwrap().0));
+    sign_in(&browser, &cluster);
 
     browser.wait_for_text("#progress", "4 of 8 sites counted 3 accepted 1 deferred 1 refused 2 absent 1 suspended");
-    browser.wait_for_text("#diagnosis", "On schedule");
+    browser.wait_for_text("#diagnosis", "the median, counted in round 2: site-002.");
+    browser.wait_for_text("#diagnosis", "1 site with a refusal in round 2: site-003.");
+    browser.wait_for_text("#expert-ranking tbody", "1 3 2 400 2 2 2 20 3 5 1 7");
     browser.wait_for_text("#expert-shares", "site-001 300 75.0% site-000 100 25.0%");
     browser.wait_for_text("#site-table tbody tr", "2.5e-1 outlier");
     assert_eq!(browser.read_text("#site-table").matches("outlier").count(), 1);
-    browser.wait_for_text("#site-table", "site-003 refused unknown_base");
+    browser.wait_for_text("#site-table", "site-003 refused unpublished base");
     browser.click_element("#expert-2");
     browser.wait_for_text("#expert-shares", "site-004 10 50.0%");
     let leader = cluster.run_admin_command("status")["experts"][2]["stripes"][0]["leader"].take();
     browser.wait_for_text("#expert-stripes tbody td:nth-child(2)", leader.as_str().unwrap());
     browser.click_element("#contributor-site-004");
-    browser.wait_for_text("#site-receipts", "0 deferred round 2");
+    browser.wait_for_text("#site-receipts", "2 0 deferred It missed its own round");
+    browser.click_element("#refusals-2-site-003");
+    browser.wait_for_text("#site-receipts", "2 9 refused Its base version was not published");
+    browser.wait_for_text("#site-receipts td", ":");
     browser.click_element("#round-1");
     browser.click_element("#expert-9");
     browser.wait_for_text("#expert-shares", "site-000 1 100.0%");
+    browser.wait_for_text("#site-table", "site-007 absent");
+    assert_eq!(browser.run_script("return location.hash", vec![]), "#expert=9&site=site-003&round=1");
+    browser.run_script("history.back()", vec![]);
+    browser.wait_for_text("#expert-name", "Expert 2");
     browser.type_text("#site-filter", "accepted");
     assert_eq!(browser.read_text("#site-table").matches("site-").count(), 1);
 
     let list_origins =
         "return [...new Set(performance.getEntriesByType('resource').map((entry) => new URL(entry.name).host))]";
-    assert_eq!(browser.run_script(list_origins, vec![]), serde_json::json!([admin.connection.addresses[4]]));
+    assert_eq!(browser.run_script(list_origins, vec![]), json!([admin.connection.addresses[4]]));
     let insert_markup =
         "try { document.body.insertAdjacentHTML('beforeend', '<b>'); } catch (error) { return error.name; }";
     assert_eq!(browser.run_script(insert_markup, vec![]), "TypeError");
@@ -65,9 +96,90 @@ fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
     for name in ["node-0", "node-1", "node-2"] {
         cluster.nodes.kill_node(name).unwrap();
     }
-    browser.wait_for_text("#diagnosis", "The ledger has no leader");
+    browser.wait_for_text("#diagnosis", "The ledger has no leader, so rounds are blocked");
+    browser.wait_for_text("#countdown", "Blocked");
+    browser.wait_for_text("#sites .notice", "Out of date: the ledger has no leader");
+    browser.click_element("#site-link-site-000");
+    browser.wait_for_text("#verdicts", "Verdicts of site-000 Unavailable");
+    assert_eq!(browser.read_text("#site-receipts"), "");
     browser.wait_for_text("#node-table", "node-2 – down");
     browser.click_element("#sign-out");
     assert_eq!(browser.read_text("main"), "");
     assert_eq!(browser.run_script("return sessionStorage.length", vec![]), 0);
+    sign_in(&browser, &cluster);
+    browser.wait_for_text("#diagnosis", "runbook MoefedNoQuorum");
+    browser.wait_for_text("#sites .notice", "Unavailable: the ledger has no leader");
+}
+
+#[test]
+fn dashboard_shows_no_healthy_state_while_its_node_hangs_or_is_dead() {
+    // The page's own timers fire in order, so a loaded machine does not change the result.
+    const READ_OVERVIEW_AT_AGE_LIMIT: &str = "
+        const { sources } = await import('./dashboard/sources.js');
+        const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+        while (performance.now() - sources.status.updatedAtMs < 4500) await sleep(50);
+        await sleep(400);
+        return document.getElementById('overview').innerText;";
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 3);
+    cluster.submit_accepted("site-000", &[(1, 10)]);
+    let browser = open_dashboard(&cluster);
+    sign_in(&browser, &cluster);
+    browser.wait_for_text("#overview", "Nodes ready 3 / 3 On schedule. Nothing needs attention.");
+    let check_unknown_state = || {
+        browser.wait_for_text("#overview", "Nodes ready ? The state of the cluster is unknown");
+        browser.wait_for_text("#sites .notice", "Out of date");
+        assert_eq!(browser.read_text("#node-table").matches("unknown").count(), 3);
+        assert!(!browser.read_text("#diagnosis").contains("Nothing needs attention"));
+    };
+
+    let serving_node = cluster.nodes.get_node("node-2").unwrap();
+    serving_node.pause().unwrap();
+    let overview = browser.run_script(READ_OVERVIEW_AT_AGE_LIMIT, vec![]);
+    assert!(overview.as_str().unwrap().contains("does not answer"), "{overview}");
+    check_unknown_state();
+    serving_node.resume().unwrap();
+    browser.wait_for_text("#diagnosis", "Nothing needs attention");
+
+    cluster.nodes.kill_node("node-0").unwrap();
+    browser.wait_for_text("#diagnosis", "Rounds continue without it. Read its log and start it");
+    cluster.nodes.kill_node("node-2").unwrap();
+    check_unknown_state();
+    cluster.nodes.kill_node("node-1").unwrap();
+    check_unknown_state();
+    browser.click_element("#sign-out");
+    sign_in(&browser, &cluster);
+    browser.wait_for_text("#sign-in-error", "does not answer. Try another node");
+}
+
+#[test]
+fn dashboard_plots_quality_names_missing_sites_and_keeps_a_text_selection() {
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 3);
+    let browser = open_dashboard(&cluster);
+    sign_in(&browser, &cluster);
+    browser.wait_for_text("#quality", "No site has reported a metric");
+    for loss in [4.0, 2.0, 1.0] {
+        cluster.submit_accepted("site-000", &[(1, 10)]);
+        cluster.close_round();
+        report_loss(&browser, &cluster, 0, 300, loss);
+        report_loss(&browser, &cluster, 1, 100, 2.0 * loss);
+    }
+    browser.wait_for_text("#quality-version", "version 3, mean 1.25");
+    browser.wait_for_text("#quality-table", "site-001 2 100 site-000 1 300");
+    let list_titles = "return [...document.querySelectorAll('#quality-plot title')].map((title) => title.textContent)";
+    assert_eq!(
+        browser.run_script(list_titles, vec![]),
+        json!(["site-000", "site-001", "Version 1: 5, 2 sites", "Version 2: 2.5, 2 sites", "Version 3: 1.25, 2 sites"])
+    );
+    browser.click_element("#quality-of-site-001");
+    browser.wait_for_text("#quality-legend", "site-001");
+    browser.wait_for_text("#diagnosis", "7 sites missed the last 3 rounds: site-001, site-002");
+
+    // The submission moves the selected text's row to the top of the table.
+    browser.run_script("getSelection().selectAllChildren(document.getElementById('site-link-site-005'))", vec![]);
+    cluster.submit_accepted("site-005", &[(1, 10)]);
+    browser.wait_for_text("#site-table tbody tr", "site-005 accepted");
+    assert_eq!(browser.run_script("return getSelection().toString()", vec![]), "site-005");
+
+    browser.type_text("#round-number", &format!("99{ENTER_KEY}"));
+    browser.wait_for_text("#sites .notice", "Unavailable: there is no round 99");
 }

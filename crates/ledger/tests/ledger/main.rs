@@ -7,6 +7,7 @@ mod feature_levels;
 mod harness;
 mod instructions;
 mod outliers;
+mod participation;
 mod placement;
 mod plans;
 mod properties;

@@ -199,6 +199,7 @@ pub(super) async fn begin_submission(
     caller.check_rate(&context.admission.submission_requests)?;
     let (manifest, _reservation) =
         read_json::<Manifest>(&context, &caller.name, body, get_max_manifest_bytes(&context)).await?;
+    context.recent_uploads.record_request(&caller.name);
     if manifest.site != *caller.name {
         let message = format!(
             "the manifest names site {}, but the token belongs to {}",
@@ -239,6 +240,7 @@ pub(super) async fn upload_chunk(
     let chunk =
         chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
     let (data, reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
+    context.recent_uploads.record_request(&caller.name);
     // The copy to the third replica may outlive this request.
     context.shard.uploads.upload_chunk(id, stripe, attach_reservation(data, reservation)).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -1,16 +1,20 @@
 //! One round as the dashboard shows it: every site's state and delta size, and every expert's contributors.
+//!
+//! A closed round is described by its record alone, so later events never change it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_ledger::Ledger;
 use moefed_merge::list_capped_tokens;
-use moefed_protocol::admin::Account;
 use moefed_protocol::admin::{AccountState, Role};
 use moefed_protocol::round::{Contribution, RoundRecord};
-use moefed_protocol::{RefusalReason, TokenCounts, Version};
+use moefed_protocol::{FeatureLevel, RefusalReason, TokenCounts, Version};
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use crate::node::NodeContext;
+use crate::probes::NodeProbes;
 
 /// A site is an outlier if its largest delta is over this many times above or below the round's median.
 const OUTLIER_FACTOR: f32 = 5.0;
@@ -26,6 +30,8 @@ enum SiteState {
     Suspended,
     Revoked,
     Uploading,
+    /// A submission is pending, but no node has received a part of one from the site for 60 s.
+    Stalled,
     Refused,
     Absent,
 }
@@ -34,7 +40,7 @@ enum SiteState {
 struct SiteActivity {
     name: String,
     state: SiteState,
-    /// The refusals under this round's base version, until that base is stale.
+    /// The refusals while the round was open.
     refusal_reasons: Vec<RefusalReason>,
     expert_count: usize,
     token_count: u64,
@@ -58,6 +64,8 @@ pub(crate) struct RoundActivity {
     /// Absent once the round's chunks are released.
     duration_ms: Option<u64>,
     deadline_extension_ms: u64,
+    /// False at feature level 1, whose records have neither refusals nor the sites without a contribution.
+    has_all_sites: bool,
     sites: Vec<SiteActivity>,
     /// The contributors of each expert, largest first.
     experts: Vec<Vec<Share>>,
@@ -65,18 +73,40 @@ pub(crate) struct RoundActivity {
     outlier_factor: f32,
 }
 
-pub(crate) fn build_activity(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
+pub(crate) async fn build_activity(context: &NodeContext, record: &RoundRecord) -> RoundActivity {
+    let mut activity = context.ledger.read(|ledger| summarize_round(ledger, record));
+    if activity.sites.iter().any(|site| site.state == SiteState::Uploading) {
+        let probes = NodeProbes::probe_nodes(context).await;
+        for site in activity.sites.iter_mut().filter(|site| site.state == SiteState::Uploading) {
+            let mut reports = probes.iterate_probes().map(|(_, probe)| probe.uploading_sites.as_ref());
+            if reports.all(|sites| sites.is_some_and(|sites| !sites.contains(&site.name))) {
+                site.state = SiteState::Stalled;
+            }
+        }
+    }
+    activity
+}
+
+fn list_account_states<'a>(ledger: &'a Ledger, record: &'a RoundRecord) -> BTreeMap<&'a str, AccountState> {
+    if record.closed_at_ms.is_none() && record.published_at_ms.is_none() {
+        let accounts = ledger.iterate_accounts().filter(|account| account.spec.role == Role::Site);
+        return accounts.map(|account| (account.spec.name.as_str(), account.state)).collect();
+    }
+    let contributors = record.contributions.iter().map(|entry| &entry.site);
+    let active_sites = contributors.chain(record.refusals.keys()).map(|name| (name.as_str(), AccountState::Active));
+    active_sites.chain(record.uncounted_sites.iter().map(|(name, state)| (name.as_str(), *state))).collect()
+}
+
+fn summarize_round(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
     let mut contributions_by_site = BTreeMap::<&str, (Vec<&Contribution>, Vec<TokenCounts>)>::new();
     for (contribution, capped_tokens) in record.contributions.iter().zip(list_capped_tokens(record)) {
         contributions_by_site.entry(&contribution.site).or_default().extend([(contribution, capped_tokens)]);
     }
     let expert_count = ledger.get_layout().map_or(0, |layout| layout.get_expert_count());
     let (mut sites, mut experts) = (Vec::new(), vec![Vec::<Share>::new(); expert_count as usize]);
-    for (site_index, account) in ledger.iterate_accounts().filter(|account| account.spec.role == Role::Site).enumerate()
-    {
-        let (contributions, capped_tokens) =
-            contributions_by_site.remove(account.spec.name.as_str()).unwrap_or_default();
-        sites.push(summarize_site(ledger, record.round, account, &contributions));
+    for (site_index, (name, account_state)) in list_account_states(ledger, record).into_iter().enumerate() {
+        let (contributions, capped_tokens) = contributions_by_site.remove(name).unwrap_or_default();
+        sites.push(summarize_site(ledger, record, name, account_state, &contributions));
         for (expert, count) in capped_tokens.into_iter().flat_map(|tokens| tokens.0) {
             let shares = &mut experts[expert.0 as usize];
             match shares.last_mut().filter(|share| share.site_index == site_index) {
@@ -90,6 +120,7 @@ pub(crate) fn build_activity(ledger: &Ledger, record: &RoundRecord) -> RoundActi
         round: record.round,
         duration_ms: ledger.get_round(record.round).map(|round| round.duration_ms),
         deadline_extension_ms: record.deadline_extension_ms,
+        has_all_sites: record.feature_level >= FeatureLevel::V2,
         median_delta: mark_outliers(&mut sites),
         outlier_factor: OUTLIER_FACTOR,
         sites,
@@ -97,15 +128,17 @@ pub(crate) fn build_activity(ledger: &Ledger, record: &RoundRecord) -> RoundActi
     }
 }
 
-fn summarize_site(ledger: &Ledger, round: Version, account: &Account, contributions: &[&Contribution]) -> SiteActivity {
-    let (name, is_open) = (&account.spec.name, round == ledger.get_open_round());
-    // A refused base can be `u64::MAX`, which has no successor.
-    let is_current_base = |base: Version| Some(base) == round.get_previous() || (is_open && base >= round);
-    let histories = ledger.iterate_histories(name).filter(|(base, _)| is_current_base(*base));
-    let refusal_reasons: Vec<_> =
-        histories.flat_map(|(_, history)| &history.refusals).filter_map(|receipt| receipt.reason).collect();
+fn summarize_site(
+    ledger: &Ledger,
+    record: &RoundRecord,
+    name: &str,
+    account_state: AccountState,
+    contributions: &[&Contribution],
+) -> SiteActivity {
+    let (round, is_open) = (record.round, record.round == ledger.get_open_round());
+    let refusal_reasons: Vec<_> = record.refusals.get(name).into_iter().flatten().map(|entry| entry.reason).collect();
     let is_uploading = is_open && ledger.iterate_histories(name).any(|(_, history)| !history.pending.is_empty());
-    let state = match account.state {
+    let state = match account_state {
         _ if contributions.iter().any(|entry| entry.base_version.get_next() == round) => SiteState::Accepted,
         _ if !contributions.is_empty() => SiteState::Deferred,
         AccountState::Suspended => SiteState::Suspended,
@@ -116,7 +149,7 @@ fn summarize_site(ledger: &Ledger, round: Version, account: &Account, contributi
     };
     let experts: BTreeSet<_> = contributions.iter().flat_map(|entry| entry.tokens.iterate_experts()).collect();
     SiteActivity {
-        name: name.clone(),
+        name: name.to_owned(),
         state,
         is_outlier: refusal_reasons.contains(&RefusalReason::Outlier),
         refusal_reasons,

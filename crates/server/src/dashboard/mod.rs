@@ -25,7 +25,9 @@ macro_rules! embed_script {
 const ASSETS: &[(&str, &str, &str)] = &[
     ("/dashboard", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
+    embed_script!("api.js"),
     embed_script!("delta-plot.js"),
+    embed_script!("diagnosis.js"),
     embed_script!("dom.js"),
     embed_script!("experts.js"),
     embed_script!("format.js"),
@@ -33,7 +35,11 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_script!("main.js"),
     embed_script!("nodes.js"),
     embed_script!("overview.js"),
+    embed_script!("quality.js"),
+    embed_script!("selection.js"),
     embed_script!("sites.js"),
+    embed_script!("sources.js"),
+    embed_script!("verdicts.js"),
 ];
 
 pub(crate) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

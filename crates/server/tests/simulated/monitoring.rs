@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use moefed_platform::FileSystem;
 use moefed_platform::process::get_unix_millis;
+use moefed_protocol::Hash;
+use moefed_protocol::admin::{AccountSpec, AccountState, AdminAction, Role};
 use moefed_test_cluster::{ClusterOptions, TestNode, run_with_cluster};
 
 use crate::requests::RawSubmission;
@@ -74,5 +76,48 @@ fn round_activity_lists_a_refusal_for_the_largest_base_version() {
         RawSubmission::new(&cluster, 0, u64::MAX, &[1]).submit(&node).await.unwrap();
         let activity: serde_json::Value = node.call_json("operator", "GET /v1/rounds/1/activity", ()).await.unwrap();
         assert_eq!(activity["sites"][0]["refusal_reasons"], serde_json::json!(["unknown_base"]));
+    });
+}
+
+async fn read_site_activities(node: &TestNode, round: u64) -> Vec<serde_json::Value> {
+    let endpoint = format!("GET /v1/rounds/{round}/activity");
+    let activity: serde_json::Value = node.call_json("operator", &endpoint, ()).await.unwrap();
+    activity["sites"].as_array().unwrap().clone()
+}
+
+#[test]
+fn closed_round_keeps_its_own_refusals_and_site_states() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let node = cluster.get_node(0);
+        RawSubmission::new(&cluster, 1, 2, &[1]).submit(&node).await.unwrap();
+        cluster.close_and_verify_round(&[cluster.submit_accepted(0).await]).await;
+        let sites = read_site_activities(&node, 1).await;
+        assert_eq!(Vec::from_iter(sites[..3].iter().map(|site| &site["state"])), ["accepted", "refused", "absent"]);
+
+        let name = sites[2]["name"].as_str().unwrap().to_owned();
+        cluster.execute_action(AdminAction::SetAccountState { name, state: AccountState::Suspended }).await;
+        let account = AccountSpec { name: "zone-clinic".into(), role: Role::Site, token_hash: Hash::compute(b"new") };
+        cluster.execute_action(AdminAction::AddAccounts { accounts: vec![account] }).await;
+        for round in 2..=8 {
+            cluster.close_and_verify_round(&[cluster.submit_accepted(0).await]).await;
+            assert_eq!(read_site_activities(&node, 1).await, sites);
+            let later_sites = read_site_activities(&node, round).await;
+            assert_eq!([&later_sites[1]["state"], &later_sites[2]["state"]], ["absent", "suspended"]);
+            assert_eq!(later_sites.len(), sites.len() + 1);
+        }
+    });
+}
+
+#[test]
+fn upload_is_stalled_while_no_node_receives_a_chunk_of_it() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let read_state = async || read_site_activities(&cluster.get_node(0), 1).await[0]["state"].clone();
+        let submission = RawSubmission::new(&cluster, 0, 0, &[1]);
+        submission.begin(&cluster.get_node(1)).await.unwrap();
+        assert_eq!(read_state().await, "uploading");
+        tokio::time::sleep(Duration::from_secs(61)).await;
+        assert_eq!(read_state().await, "stalled");
+        submission.upload_chunk(&cluster.get_node(2), 0).await.unwrap();
+        assert_eq!(read_state().await, "uploading");
     });
 }

@@ -143,8 +143,6 @@ fn create_publication(
 ) -> Publication {
     let due_at_ms = round.0 * 1000 * ROUND_SECONDS as u64;
     let record = RoundRecord {
-        training_config: Default::default(),
-        reservations: Vec::new(),
         round,
         policy,
         contributions,
@@ -156,6 +154,7 @@ fn create_publication(
         deadline_extension_ms: 0,
         feature_level: moefed_protocol::FeatureLevel::LATEST,
         version_hash: Some(compute_version_hash(&hashes)),
+        ..RoundRecord::default()
     };
     let observed_at = due_at_ms as f64 / 1000.0 + 0.25;
     Publication { record, stripe_hashes: Some(hashes), observed_at, node_chunk_bytes: vec![100, 100, 100 * round.0] }

@@ -1,12 +1,14 @@
 //! Headless Chromium, driven through `chromedriver` from `PATH`.
 
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use fantoccini::{Client, ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use moefed_provision::PortReservation;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::{Background, wait_until};
@@ -15,25 +17,41 @@ pub struct Browser {
     runtime: Runtime,
     client: Client,
     _driver: Background,
+    _home_directory: TempDir,
+}
+
+/// Returns a home directory whose certificate database trusts the authority in `ca_path`.
+fn create_home_directory(ca_path: &Path) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let database_directory = directory.path().join(".pki/nssdb");
+    std::fs::create_dir_all(&database_directory).unwrap();
+    let mut command = Command::new("certutil");
+    command.args(["-A", "-n", "moefed", "-t", "C,,", "-d"]).arg(database_directory).arg("-i").arg(ca_path);
+    assert!(command.status().expect("this test needs certutil, from Debian's libnss3-tools").success());
+    directory
 }
 
 impl Browser {
-    pub fn start() -> Self {
+    pub fn start(ca_path: &Path) -> Self {
+        let home_directory = create_home_directory(ca_path);
         let port = PortReservation::reserve_any().unwrap();
-        let driver =
-            Command::new("chromedriver").arg(format!("--port={}", port.address.port())).stdout(Stdio::null()).spawn();
+        let driver = Command::new("chromedriver")
+            .arg(format!("--port={}", port.address.port()))
+            .env("HOME", home_directory.path())
+            .stdout(Stdio::null())
+            .spawn();
         let driver = Background(driver.expect("this test needs chromedriver, from Debian's chromium-driver"));
         wait_until("chromedriver to listen", || TcpStream::connect(port.address).is_ok());
         let flags = "--headless --disable-gpu --disable-quic --no-first-run --no-proxy-server --disable-sync \
                      --disable-background-networking --disable-component-update --window-size=1500,1400";
         let mut arguments = Vec::from_iter(flags.split_whitespace());
         arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-        let capabilities = json!({"acceptInsecureCerts": true, "goog:chromeOptions": {"args": arguments}});
+        let capabilities = json!({"goog:chromeOptions": {"args": arguments}});
         let runtime = Runtime::new().unwrap();
         let mut builder = ClientBuilder::new(HttpConnector::new());
         builder.capabilities(capabilities.as_object().unwrap().clone());
         let client = runtime.block_on(builder.connect(&format!("http://{}", port.address))).unwrap();
-        Self { runtime, client, _driver: driver }
+        Self { runtime, client, _driver: driver, _home_directory: home_directory }
     }
 
     pub fn open_url(&self, url: &str) {
@@ -44,7 +62,7 @@ impl Browser {
         self.runtime.block_on(self.client.execute(script, arguments)).unwrap()
     }
 
-    /// Retries, because the page may replace the element between its lookup and the click.
+    /// Waits until the element exists and is visible.
     pub fn click_element(&self, selector: &str) {
         let click = async || self.client.find(Locator::Css(selector)).await?.click().await;
         wait_until(&format!("a click on {selector}"), || self.runtime.block_on(click()).is_ok());

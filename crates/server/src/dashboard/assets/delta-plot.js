@@ -1,10 +1,10 @@
 // Each site's largest delta against its token count, on logarithmic axes, with the outliers named.
 
-import { createNote, createSvgElement, replaceContent } from "./dom.js";
+import { createNote, createRule, createSvgElement, createSvgText, getLinkAttributes, replaceContent } from "./dom.js";
 import { findMaximum, formatCount, formatMagnitude, formatPlural } from "./format.js";
 
-const AREA = { left: 44, right: 404, top: 8, bottom: 186 };
-const VIEW_BOX = "0 0 420 222";
+const AREA = { left: 44, right: 404, top: 8, bottom: 274 };
+const VIEW_BOX = "0 0 420 310";
 const MAX_TICK_COUNT = 6;
 const MAX_LABEL_COUNT = 8;
 
@@ -20,18 +20,20 @@ function createLogAxis(values, start, end) {
   };
 }
 
-const createText = (x, y, anchor, text, className = "") =>
-  createSvgElement("text", { x, y, "text-anchor": anchor, class: className }, text);
-
-const createRule = (y, className) =>
-  createSvgElement("line", { x1: AREA.left, x2: AREA.right, y1: y, y2: y, class: className });
-
 export function renderDeltaPlot(state) {
   const { median_delta: median, outlier_factor: outlierFactor } = state.shownRound;
   const sites = state.shownRound.sites.filter((site) => site.largest_delta !== null);
   if (!sites.length) return replaceContent("delta-plot", createNote("No delta of this round has been measured."));
-  const xAxis = createLogAxis(sites.map((site) => site.token_count), AREA.left, AREA.right);
-  const yAxis = createLogAxis(sites.map((site) => site.largest_delta), AREA.bottom, AREA.top);
+  const xAxis = createLogAxis(
+    sites.map((site) => site.token_count),
+    AREA.left,
+    AREA.right,
+  );
+  const yAxis = createLogAxis(
+    sites.map((site) => site.largest_delta),
+    AREA.bottom,
+    AREA.top,
+  );
   const createPoint = (site) => {
     const isSelected = site.name === state.selection.site;
     const attributes = {
@@ -39,26 +41,25 @@ export function renderDeltaPlot(state) {
       cy: yAxis.project(site.largest_delta),
       r: site.is_outlier || isSelected ? 4.5 : 2.5,
       class: `${site.is_outlier ? "outlier" : ""} ${isSelected ? "selected" : ""}`,
-      onSelect: () => state.select({ site: site.name }),
     };
     const title = createSvgElement("title", {}, `${site.name}: ${formatMagnitude(site.largest_delta)}`);
-    return createSvgElement("circle", attributes, title);
+    return createSvgElement("a", getLinkAttributes({ site: site.name }), title, createSvgElement("circle", attributes));
   };
   const createLabel = (site) => {
     const [x, y] = [xAxis.project(site.token_count), yAxis.project(site.largest_delta) + 4];
     const isOnLeftHalf = x < (AREA.left + AREA.right) / 2;
-    return createText(x + (isOnLeftHalf ? 8 : -8), y, isOnLeftHalf ? "start" : "end", site.name, "outlier");
+    return createSvgText(x + (isOnLeftHalf ? 8 : -8), y, isOnLeftHalf ? "start" : "end", site.name, "outlier");
   };
   const outliers = sites.filter((site) => site.is_outlier);
   const plot = createSvgElement(
     "svg",
     { viewBox: VIEW_BOX, role: "img", "aria-label": "Each site's largest delta against its tokens" },
-    yAxis.ticks.map((tick) => createRule(yAxis.project(tick), "grid")),
-    yAxis.ticks.map((tick) => createText(AREA.left - 8, yAxis.project(tick) + 4, "end", tick.toExponential(0))),
-    xAxis.ticks.map((tick) => createText(xAxis.project(tick), AREA.bottom + 16, "middle", formatCount(tick))),
-    createText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "tokens"),
+    yAxis.ticks.map((tick) => createRule(AREA, yAxis.project(tick), "grid")),
+    yAxis.ticks.map((tick) => createSvgText(AREA.left - 8, yAxis.project(tick) + 4, "end", tick.toExponential(0))),
+    xAxis.ticks.map((tick) => createSvgText(xAxis.project(tick), AREA.bottom + 16, "middle", formatCount(tick))),
+    createSvgText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "tokens"),
     sites.map(createPoint),
-    createRule(yAxis.project(median), "median"),
+    createRule(AREA, yAxis.project(median), "median"),
     outliers.slice(0, MAX_LABEL_COUNT).map(createLabel),
   );
   const caption =

@@ -1,13 +1,14 @@
-// Builds elements. Strings only ever become text nodes or attribute values, never markup.
+// Builds elements, and updates the page in place. Strings only ever become text nodes or attribute values, never markup.
+
+import { formatFragment } from "./selection.js";
 
 export const findElement = (id) => document.getElementById(id);
 
 function fillElement(element, attributes, children) {
-  const { onSelect, style, ...plainAttributes } = attributes;
+  const { style, ...plainAttributes } = attributes;
   for (const [name, value] of Object.entries(plainAttributes)) element.setAttribute(name, value);
   for (const [name, value] of Object.entries(style ?? {})) element.style.setProperty(name, value);
-  if (onSelect) element.addEventListener("click", onSelect);
-  element.append(...children.flat());
+  for (const child of children.flat()) element.append(child);
   return element;
 }
 
@@ -19,24 +20,91 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-/** Replaces the children of the element `id`, and keeps the focus on the descendant with the same id. */
-export function replaceContent(id, ...children) {
-  const focusedId = document.activeElement?.id;
-  findElement(id).replaceChildren(...children.flat());
-  if (focusedId) findElement(focusedId)?.focus({ preventScroll: true });
+/** A table row is identified by its first descendant with an id. */
+const getNodeKey = (node) =>
+  `${node.nodeName}#${node.id || (node.nodeName === "TR" && node.querySelector("[id]")?.id) || ""}`;
+
+const isInUse = (node) => node.contains(document.activeElement) || getSelection().containsNode(node, true);
+
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) return;
+  if (node.nodeType === Node.TEXT_NODE) return void (node.data = template.data);
+  for (const name of new Set([...node.getAttributeNames(), ...template.getAttributeNames()])) {
+    const value = template.getAttribute(name);
+    if (value === null) node.removeAttribute(name);
+    // The security policy forbids setting this attribute directly.
+    else if (name === "style") node.style.cssText = value;
+    else if (value !== node.getAttribute(name)) node.setAttribute(name, value);
+  }
+  reconcileChildren(node, [...template.childNodes]);
+}
+
+/** Keeps every node that still exists, because replacing or moving one loses its click, focus and text selection. */
+function reconcileChildren(parent, templates) {
+  const unmatchedNodes = Map.groupBy(parent.childNodes, getNodeKey);
+  const nodes = templates.map((template) => {
+    const node = unmatchedNodes.get(getNodeKey(template))?.shift();
+    if (node) updateNode(node, template);
+    return node ?? template;
+  });
+  for (const node of [...unmatchedNodes.values()].flat()) node.remove();
+  let previous = null;
+  for (const node of nodes) {
+    const getSuccessor = () => (previous ? previous.nextSibling : parent.firstChild);
+    while (getSuccessor() !== node) {
+      if (node.parentNode === parent && isInUse(node)) getSuccessor().remove();
+      else parent.insertBefore(node, getSuccessor());
+    }
+    previous = node;
+  }
+}
+
+/** The links in `parent` form one tab stop: the focused one, or else the first. */
+export function updateChildren(parent, ...children) {
+  const template = createElement("div", {}, ...children);
+  const links = [...template.querySelectorAll("a[id]")];
+  (links.find((link) => link.id === document.activeElement?.id) ?? links[0])?.setAttribute("tabindex", 0);
+  parent.toggleAttribute("data-link-group", links.length > 0);
+  reconcileChildren(parent, [...template.childNodes]);
+}
+
+export const replaceContent = (id, ...children) => updateChildren(findElement(id), ...children);
+
+/** Moves the focus among the links of one tab stop with the arrow keys. */
+export function moveFocus(event) {
+  const group = event.target.closest("[data-link-group]");
+  if (!group) return;
+  const columnCount = getComputedStyle(group).gridTemplateColumns.split(" ").length;
+  const offset = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  const links = [...group.querySelectorAll("a[id]")];
+  const link = links[links.indexOf(event.target) + offset];
+  if (!link) return;
+  event.preventDefault();
+  [event.target.tabIndex, link.tabIndex] = [-1, 0];
+  link.focus();
 }
 
 /** `columns` is a list of `{title, isNumeric, getCell}`. */
 export function createTable(columns, rows, isSelected = () => false) {
-  const createCell = (tag, column, content) => createElement(tag, { class: column.isNumeric ? "numeric" : "" }, content);
-  const createRow = (row) =>
+  const createCell = (tag, column, content) =>
+    createElement(tag, { class: column.isNumeric ? "numeric" : "" }, content);
+  const createRow = (row, index) =>
     createElement(
       "tr",
       { class: isSelected(row) ? "selected" : "" },
-      columns.map((column) => createCell("td", column, column.getCell(row))),
+      columns.map((column) => createCell("td", column, column.getCell(row, index))),
     );
-  const header = createElement("tr", {}, columns.map((column) => createCell("th", column, column.title)));
-  return createElement("table", {}, createElement("thead", {}, header), createElement("tbody", {}, rows.map(createRow)));
+  const header = createElement(
+    "tr",
+    {},
+    columns.map((column) => createCell("th", column, column.title)),
+  );
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, header),
+    createElement("tbody", {}, rows.map(createRow)),
+  );
 }
 
 export function createBar(fraction) {
@@ -49,4 +117,14 @@ export const createBadge = (state, text = state) => createElement("span", { clas
 
 export const createNote = (text) => createElement("p", { class: "note" }, text);
 
-export const createLink = (id, text, onSelect) => createElement("button", { id, class: "link", onSelect }, text);
+/** Returns the attributes of a link that applies `change` to the selection. */
+export const getLinkAttributes = (change) => ({ href: formatFragment(change), tabindex: -1 });
+
+export const createLink = (id, text, change, attributes = {}) =>
+  createElement("a", { id, ...getLinkAttributes(change), ...attributes }, text);
+
+export const createSvgText = (x, y, anchor, text, className = "") =>
+  createSvgElement("text", { x, y, "text-anchor": anchor, class: className }, text);
+
+export const createRule = ({ left, right }, y, className) =>
+  createSvgElement("line", { x1: left, x2: right, y1: y, y2: y, class: className });

@@ -1,10 +1,10 @@
-// The heat map of experts, and one expert's contributors and replicas.
+// The heat map and the ranking of experts, and one expert's contributors and replicas.
 
-import { createBar, createElement, createLink, createNote, createTable, findElement, replaceContent } from "./dom.js";
+import { createBar, createElement, createLink, createNote, createTable, replaceContent } from "./dom.js";
 import { computeSum, findMaximum, formatCount, formatPlural } from "./format.js";
 
-/** Above this heat, a cell is dark enough for light text. */
-const DARK_CELL_HEAT = 0.55;
+/** Above this heat, a cell's text takes the card's color. */
+const HOT_CELL_HEAT = 0.55;
 
 export function renderExperts(state) {
   const { shownRound, selection } = state;
@@ -16,29 +16,42 @@ export function renderExperts(state) {
   const createCell = (tokenCount, expert) => {
     const heat = tokenCount && (logRange ? Math.log(tokenCount / minTokenCount) / logRange : 1);
     const attributes = {
-      id: `expert-${expert}`,
-      class: !tokenCount ? "unused" : heat > DARK_CELL_HEAT ? "dark" : "",
+      class: !tokenCount ? "unused" : heat > HOT_CELL_HEAT ? "hot" : "",
       title: `Expert ${expert}: ${describeUse(shownRound.experts[expert], tokenCount)}`,
-      "aria-pressed": expert === selectedExpert,
+      "aria-current": expert === selectedExpert,
       style: { "--heat": `${100 * heat}%` },
-      onSelect: () => state.select({ expert }),
     };
-    return createElement("button", attributes, expert);
+    return createLink(`expert-${expert}`, expert, { expert }, attributes);
   };
   replaceContent("heat-map", tokenCounts.map(createCell));
   const scale = createElement("span", { class: "scale" });
   const legend = [formatCount(minTokenCount), scale, `${formatCount(maxTokenCount)} tokens, logarithmic`];
   replaceContent("heat-legend", maxTokenCount ? legend : "No expert has been used");
-  renderExpertDetail(state, selectedExpert, tokenCounts[selectedExpert]);
+  renderRanking(shownRound, tokenCounts, selectedExpert);
+  renderExpertDetail(state, selectedExpert, tokenCounts[selectedExpert] ?? 0);
+}
+
+function renderRanking(shownRound, tokenCounts, selectedExpert) {
+  const experts = [...tokenCounts.keys()].sort((left, right) => tokenCounts[right] - tokenCounts[left]);
+  const columns = [
+    { title: "Rank", getCell: (_, index) => index + 1 },
+    { title: "Expert", getCell: (expert) => createLink(`ranked-expert-${expert}`, expert, { expert }) },
+    { title: "Sites", isNumeric: true, getCell: (expert) => shownRound.experts[expert].length },
+    { title: "Tokens", isNumeric: true, getCell: (expert) => formatCount(tokenCounts[expert]) },
+  ];
+  replaceContent(
+    "expert-ranking",
+    createTable(columns, experts, (expert) => expert === selectedExpert),
+  );
 }
 
 const describeUse = (shares, tokenCount) => `${formatPlural(shares.length, "site")}, ${formatCount(tokenCount)} tokens`;
 
 function renderExpertDetail(state, expert, tokenCount) {
-  const shares = state.shownRound.experts[expert];
+  const shares = state.shownRound.experts[expert] ?? [];
   const createSiteLink = (share) => {
     const site = state.shownRound.sites[share.site_index].name;
-    return createLink(`contributor-${site}`, site, () => state.select({ site }));
+    return createLink(`contributor-${site}`, site, { site });
   };
   const formatShare = (share) => `${((100 * share.token_count) / tokenCount).toFixed(1)}%`;
   const shareColumns = [
@@ -52,9 +65,14 @@ function renderExpertDetail(state, expert, tokenCount) {
     { title: "Leader", getCell: ([, stripe]) => stripe.leader ?? "none is up" },
     { title: "Replicas", getCell: ([, stripe]) => stripe.replicas.join(", ") },
   ];
-  findElement("expert-name").textContent = `Expert ${expert}`;
-  findElement("expert-use").textContent = describeUse(shares, tokenCount);
-  const unusedNote = createNote("No site used this expert, so its weights carry forward unchanged.");
+  replaceContent("expert-name", `Expert ${expert}`);
+  replaceContent("expert-use", describeUse(shares, tokenCount));
+  const unusedNote = createNote(
+    expert in state.shownRound.experts ? "No site used this expert in this round." : "The model has no such expert.",
+  );
   replaceContent("expert-shares", shares.length ? createTable(shareColumns, shares) : unusedNote);
-  replaceContent("expert-stripes", createTable(stripeColumns, [...(state.status.experts[expert]?.stripes ?? []).entries()]));
+  replaceContent(
+    "expert-stripes",
+    createTable(stripeColumns, [...(state.status.experts[expert]?.stripes ?? []).entries()]),
+  );
 }

@@ -12,6 +12,11 @@ export const formatMagnitude = (magnitude) => (magnitude === null ? ABSENT : mag
 
 export const formatSeconds = (durationMs) => `${(durationMs / 1000).toFixed(1)} s`;
 
+/** The Swedish locale gives ISO 8601's order, in the browser's time zone. */
+const dateFormat = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" });
+
+export const formatDate = (timeMs) => dateFormat.format(timeMs);
+
 export function formatBytes(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
   return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;

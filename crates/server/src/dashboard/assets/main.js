@@ -1,131 +1,124 @@
-// Signs the operator in, polls the API and renders every view. The token lives in this tab's session storage only.
+// Signs the operator in, renders every card from its sources, and marks a card whose data is stale or missing.
 
-import { findElement } from "./dom.js";
+import { TOKEN_KEY, fetchJson } from "./api.js";
+import { renderDeltaPlot } from "./delta-plot.js";
+import { renderDiagnosis } from "./diagnosis.js";
+import { createLink, findElement, moveFocus, replaceContent, updateChildren } from "./dom.js";
 import { renderExperts } from "./experts.js";
-import { HISTORY_LENGTH, renderHistory, summarizeRound } from "./history.js";
+import { formatDate } from "./format.js";
+import { renderHistory } from "./history.js";
 import { renderNodes } from "./nodes.js";
 import { renderCountdown, renderOverview } from "./overview.js";
+import { renderQuality } from "./quality.js";
+import { formatFragment, readSelection } from "./selection.js";
 import { renderSites } from "./sites.js";
+import { PAGE_LENGTH, discardSources, refreshSources, sources } from "./sources.js";
+import { renderVerdicts } from "./verdicts.js";
 
-const POLL_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 15000;
-const COUNTDOWN_INTERVAL_MS = 250;
-const TOKEN_KEY = "moefed-token";
-
-/** What the views render. A `null` selection follows the cluster. */
-const state = {
-  status: null,
-  statusTimeMs: 0,
-  openRound: null,
-  shownRound: null,
-  receipts: [],
-  summaries: new Map(),
-  selection: { round: null, expert: null, site: null },
-  select(change) {
-    Object.assign(state.selection, change);
-    if ("site" in change) state.receipts = [];
-    renderViews();
-    poll();
-  },
+const TICK_INTERVAL_MS = 250;
+/** Responses that arrive within this time are rendered together. */
+const RENDER_DELAY_MS = 50;
+const DENIAL_MESSAGES = {
+  401: "The cluster does not know this token. Copy the current operator_token from its admin.toml.",
+  403: "This token is not an active operator's. Those of sites and auditors cannot open the dashboard.",
 };
 
-let pollTimer;
-let pollCount = 0;
+let state = null;
+let renderTimer = null;
 
-async function fetchJson(path) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.ok) return response.json();
-  const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  const { status } = response;
-  throw Object.assign(new Error(message), { status, isDenied: [401, 403].includes(status) });
-}
+const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
-/** Returns `null` for a version number that a restore skipped. */
-async function fetchRoundSummary(round) {
-  try {
-    return summarizeRound(await fetchJson(`rounds/${round}`));
-  } catch (error) {
-    if (error.status === 404) return null;
-    throw error;
-  }
-}
-
-/** Published rounds never change, so each is fetched once. */
-async function fetchSummaries(latestVersion) {
-  const rounds = Array.from({ length: Math.min(HISTORY_LENGTH, latestVersion) }, (_, index) => latestVersion - index);
-  const fetchSummary = async (round) => state.summaries.get(round) ?? fetchRoundSummary(round);
-  const summaries = await Promise.all(rounds.map(async (round) => [round, await fetchSummary(round)]));
-  return new Map(summaries.filter(([, summary]) => summary !== null));
-}
-
-async function fetchRounds(status) {
-  const { round, site } = state.selection;
-  const firstBase = Math.max(0, status.version - HISTORY_LENGTH);
-  const [openRound, selectedRound, receipts, summaries] = await Promise.all([
-    fetchJson(`rounds/${status.open_round}/activity`),
-    round === null ? null : fetchJson(`rounds/${round}/activity`),
-    site === null ? [] : fetchJson(`sites/${encodeURIComponent(site)}/receipts?from_version=${firstBase}`),
-    fetchSummaries(status.version),
-  ]);
-  return { openRound, shownRound: selectedRound ?? openRound, receipts, summaries };
-}
-
-async function poll() {
-  clearTimeout(pollTimer);
-  const pollIndex = ++pollCount;
-  const applyUpdate = (update) => {
-    if (pollIndex !== pollCount) return;
-    Object.assign(state, update);
-    renderViews();
+/** Returns the selection, each source's value under its name, and in `failures` why a value is stale or missing. */
+function collectState() {
+  const selection = readSelection();
+  const entries = Object.entries({
+    ...sources,
+    shownRound: selection.round === null ? sources.openRound : sources.selectedRound,
+  });
+  const quorumFailure = sources.status.value?.ledger_leader === null ? "the ledger has no leader" : null;
+  const describeFailure = (source) =>
+    sources.status.describeFailure() ??
+    (source === sources.status || !sources.status.value ? null : (quorumFailure ?? source.describeFailure()));
+  return {
+    ...Object.fromEntries(entries.map(([name, source]) => [name, source.value])),
+    failures: Object.fromEntries(entries.map(([name, source]) => [name, describeFailure(source)])),
+    statusTimeMs: sources.status.updatedAtMs,
+    selection,
   };
-  let failure = null;
-  try {
-    // The status needs no quorum, so it is shown even when the requests after it fail.
-    const status = await fetchJson("status");
-    applyUpdate({ status, statusTimeMs: performance.now() });
-    applyUpdate(await fetchRounds(status));
-  } catch (error) {
-    failure = error;
-  }
-  if (pollIndex !== pollCount) return;
-  if (failure?.isDenied) return signOut(failure.message);
-  const connection = findElement("connection");
-  connection.textContent = failure ? `Not up to date: ${failure.message}` : `Updated ${new Date().toLocaleTimeString()}`;
-  connection.classList.toggle("failed", failure !== null);
-  pollTimer = setTimeout(poll, POLL_INTERVAL_MS);
+}
+
+function markCard(card) {
+  const [value, failure] = [state[card.dataset.source], state.failures[card.dataset.source]];
+  card.classList.toggle("stale", failure !== null);
+  card.classList.toggle("missing", value === null);
+  const notice = failure ? `${value ? "Out of date" : "Unavailable"}: ${failure}.` : value ? [] : "Loading…";
+  updateChildren(card.querySelector(".notice"), notice);
 }
 
 function renderViews() {
-  if (!state.status) return;
-  document.querySelector("main").hidden = false;
+  clearTimeout(renderTimer);
+  renderTimer = null;
+  if (!isSignedIn()) return;
+  if (sources.status.error?.status in DENIAL_MESSAGES) return signOut(DENIAL_MESSAGES[sources.status.error.status]);
+  state = collectState();
+  const { status, failures, selection, shownRound } = state;
+  const updateTime = formatDate(Date.now() - performance.now() + state.statusTimeMs);
+  replaceContent("connection", status ? `${failures.status ? "No update since" : "Updated"} ${updateTime}` : []);
+  findElement("connection").classList.toggle("failed", failures.status !== null);
+  replaceContent(
+    "live-link",
+    (selection.round ?? selection.before) === null
+      ? []
+      : createLink("follow", "Follow the open round", { round: null, before: null }),
+  );
+  document.querySelectorAll("[data-source]").forEach(markCard);
+  const round = selection.round ?? shownRound?.round;
+  for (const label of document.querySelectorAll(".shown-round"))
+    updateChildren(label, round === undefined ? [] : `round ${round}`);
   renderOverview(state);
-  renderNodes(state);
-  renderHistory(state);
-  if (!state.shownRound) return;
-  for (const label of document.querySelectorAll(".shown-round")) label.textContent = `round ${state.shownRound.round}`;
-  renderExperts(state);
-  renderSites(state);
+  renderDiagnosis(state);
+  renderVerdicts(state);
+  if (status) renderNodes(state);
+  if (state.records) renderHistory(state);
+  if (state.evaluations) renderQuality(state);
+  if (shownRound) [renderExperts, renderSites, renderDeltaPlot].forEach((render) => render(state));
 }
 
-function signIn(token) {
+function pollSources() {
+  if (!isSignedIn()) return;
+  for (const refresh of refreshSources(readSelection())) {
+    refresh.then((hasLoaded) => hasLoaded && (renderTimer ??= setTimeout(renderViews, RENDER_DELAY_MS)));
+  }
+  if (JSON.stringify(collectState().failures) === JSON.stringify(state?.failures)) renderCountdown(state);
+  else renderViews();
+}
+
+function showPage() {
+  findElement("sign-in").hidden = isSignedIn();
+  findElement("sign-out").hidden = document.querySelector("main").hidden = !isSignedIn();
+  pollSources();
+  renderViews();
+}
+
+async function signIn(token) {
+  replaceContent("sign-in-error", "Checking the token…");
+  try {
+    await fetchJson("status", token);
+  } catch (error) {
+    const outageMessage = `The token could not be checked: ${error.message}. Try another node, or run moefed status.`;
+    return signOut(DENIAL_MESSAGES[error.status] ?? outageMessage);
+  }
   sessionStorage.setItem(TOKEN_KEY, token);
-  findElement("sign-in").hidden = true;
-  findElement("sign-out").hidden = false;
-  poll();
+  showPage();
 }
 
 function signOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
-  clearTimeout(pollTimer);
-  pollCount++;
-  state.status = null;
-  document.querySelector("main").hidden = true;
-  findElement("sign-out").hidden = true;
-  findElement("sign-in").hidden = false;
+  discardSources();
   findElement("sign-in").reset();
-  findElement("sign-in-error").textContent = message;
-  findElement("connection").textContent = "";
+  replaceContent("sign-in-error", message);
+  for (const id of ["connection", "live-link"]) replaceContent(id);
+  showPage();
 }
 
 findElement("sign-in").addEventListener("submit", (event) => {
@@ -133,10 +126,19 @@ findElement("sign-in").addEventListener("submit", (event) => {
   // A token that was copied from a TOML file may still have its quotes.
   signIn(encodeURIComponent(findElement("token").value.replace(/["'\s]/g, "")));
 });
+findElement("round-search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const round = findElement("round-number").valueAsNumber;
+  location.hash = formatFragment({ round, before: round + PAGE_LENGTH <= state.status?.open_round ? round + 1 : null });
+});
 findElement("sign-out").addEventListener("click", () => signOut(""));
 findElement("site-filter").addEventListener("input", renderViews);
-setInterval(() => state.status && renderCountdown(state), COUNTDOWN_INTERVAL_MS);
-
-const storedToken = sessionStorage.getItem(TOKEN_KEY);
-if (storedToken) signIn(storedToken);
-else signOut("");
+document.addEventListener("keydown", (event) => {
+  if (event.target.matches("input") || event.altKey || event.ctrlKey || event.metaKey) return;
+  if (event.key !== "/") return moveFocus(event);
+  event.preventDefault();
+  findElement("site-filter").focus();
+});
+window.addEventListener("hashchange", showPage);
+setInterval(pollSources, TICK_INTERVAL_MS);
+showPage();

@@ -3,15 +3,18 @@
 import { createBadge, createBar, createTable, replaceContent } from "./dom.js";
 import { ABSENT, findMaximum, formatBytes } from "./format.js";
 
-function createStateBadge(node) {
+function createStateBadge(node, status) {
   if (!node.is_reachable) return createBadge("failed", "down");
+  if (status.ledger_leader === null) return createBadge("deferred", "no quorum");
   if (node.is_draining) return createBadge("deferred", "draining");
   return node.ready ? createBadge("accepted", "ready") : createBadge("uploading", "catching up");
 }
 
-export function renderNodes({ status, shownRound }) {
+export function renderNodes({ status, shownRound, failures }) {
   const round = shownRound?.round ?? status.open_round;
-  const leaders = [...status.gate, ...status.experts.flatMap((expert) => expert.stripes)].map((stripe) => stripe.leader);
+  const leaders = [...status.gate, ...status.experts.flatMap((expert) => expert.stripes)].map(
+    (stripe) => stripe.leader,
+  );
   const stripesByLeader = Map.groupBy(leaders, (leader) => leader);
   const getLoadBytes = (node) => new Map(node.shard?.round_chunk_bytes).get(round) ?? 0;
   const maxLoadBytes = findMaximum(status.nodes.map(getLoadBytes));
@@ -20,7 +23,10 @@ export function renderNodes({ status, shownRound }) {
   const columns = [
     { title: "Node", getCell: (node) => node.name },
     { title: "Zone", getCell: (node) => node.zone ?? ABSENT },
-    { title: "State", getCell: createStateBadge },
+    {
+      title: "State",
+      getCell: (node) => (failures.status ? createBadge("absent", "unknown") : createStateBadge(node, status)),
+    },
     { title: "Ledger", getCell: getLedgerRole },
     { title: "Stripes led", isNumeric: true, getCell: (node) => stripesByLeader.get(node.name)?.length ?? 0 },
     { title: "Replicas", isNumeric: true, getCell: (node) => node.stripe_count },

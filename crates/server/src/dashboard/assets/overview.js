@@ -1,31 +1,47 @@
-// The open round: its countdown, its progress, and why it is late.
+// The open round: its countdown and its progress. A figure whose source is stale is shown as unknown.
 
-import { createBadge, createBar, createElement, findElement, replaceContent } from "./dom.js";
-import { computeSum, formatBytes, formatClock, formatPlural, formatSeconds } from "./format.js";
+import { createBadge, createBar, createElement, replaceContent } from "./dom.js";
+import { ABSENT, computeSum, formatBytes, formatClock, formatPlural } from "./format.js";
 import { SITE_STATES } from "./sites.js";
 
-export function renderCountdown({ status, statusTimeMs, openRound }) {
-  const remainingMs = Math.max(0, status.remaining_ms - (performance.now() - statusTimeMs));
-  const hasDeadline = status.remaining_ms !== null;
-  findElement("countdown").textContent = hasDeadline ? formatClock(remainingMs) : status.is_paused ? "Paused" : "–";
-  replaceContent("elapsed", createBar(hasDeadline && openRound ? 1 - remainingMs / openRound.duration_ms : 0));
+const UNKNOWN = "?";
+
+const getCurrentValue = (state, name) => (state.failures[name] ? null : state[name]);
+
+function describeStoppedClock(status) {
+  if (!status) return "Unknown";
+  if (status.ledger_leader === null) return "Blocked";
+  return status.is_paused ? "Paused" : status.remaining_ms === null ? ABSENT : null;
+}
+
+export function renderCountdown(state) {
+  const status = getCurrentValue(state, "status");
+  const stoppedText = describeStoppedClock(status);
+  const remainingMs = Math.max(0, status?.remaining_ms - (performance.now() - state.statusTimeMs));
+  replaceContent("open-round", status ? `Round ${status.open_round}${stoppedText ? "" : " closes in"}` : "Round");
+  replaceContent("countdown", stoppedText ?? formatClock(remainingMs));
+  replaceContent("elapsed", createBar(stoppedText ? 0 : 1 - remainingMs / state.openRound?.duration_ms));
 }
 
 export function renderOverview(state) {
-  const { status, openRound } = state;
-  findElement("open-round").textContent = `Round ${status.open_round}${status.remaining_ms === null ? "" : " closes in"}`;
+  const [status, openRound] = [getCurrentValue(state, "status"), getCurrentValue(state, "openRound")];
   renderCountdown(state);
-  renderDiagnosis(state);
-  if (!openRound) return;
-  renderProgress(openRound.sites);
+  if (openRound) renderProgress(openRound.sites);
+  else
+    replaceContent(
+      "progress",
+      createElement("h2", {}, `${UNKNOWN} sites counted`),
+      createElement("div", { class: "stack" }),
+    );
   const figures = {
-    "Latest version": status.version,
-    "Experts used": `${openRound.experts.filter((shares) => shares.length).length} / ${status.experts.length}`,
-    Acknowledged: formatBytes(computeSum(openRound.sites.map((site) => site.encoded_bytes))),
-    "Nodes ready": `${status.nodes.filter((node) => node.ready).length} / ${status.nodes.length}`,
+    "Latest version": status?.version,
+    "Experts used":
+      openRound && `${openRound.experts.filter((shares) => shares.length).length} / ${openRound.experts.length}`,
+    Acknowledged: openRound && formatBytes(computeSum(openRound.sites.map((site) => site.encoded_bytes))),
+    "Nodes ready": status && `${status.nodes.filter((node) => node.ready).length} / ${status.nodes.length}`,
   };
   const createFigure = ([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value ?? UNKNOWN));
   replaceContent("figures", Object.entries(figures).map(createFigure));
 }
 
@@ -42,22 +58,4 @@ function renderProgress(sites) {
     createElement("div", { class: "stack" }, siteStates.map(createSegment)),
     createElement("div", { class: "legend" }, siteStates.map(createLabel)),
   );
-}
-
-function renderDiagnosis({ status, openRound }) {
-  const notes = [];
-  if (status.closing_round !== null && !status.problems.length) {
-    notes.push(`Round ${status.closing_round} has closed and is not published yet; the next cannot close before it.`);
-  }
-  if (openRound?.deadline_extension_ms) {
-    const extension = formatSeconds(openRound.deadline_extension_ms);
-    notes.push(`The previous round was published late, so this round's deadline has moved by ${extension}.`);
-  }
-  if (!status.acknowledged_count) {
-    notes.push("No site has submitted yet. A round that is empty at its deadline stays open for another period.");
-  }
-  const sentences = [...status.problems, ...notes];
-  if (!sentences.length) sentences.push("On schedule. Nothing needs attention.");
-  findElement("diagnosis").className = status.problems.length ? "failed" : notes.length ? "uploading" : "accepted";
-  replaceContent("diagnosis", sentences.map((sentence) => createElement("p", {}, sentence)));
 }

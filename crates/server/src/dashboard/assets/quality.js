@@ -1,0 +1,151 @@
+// One of the sites' metrics by version: its weighted mean, each site's series, and the sites' values for one version.
+
+import { createBadge, createLink, createNote, createRule, createSvgElement, createSvgText } from "./dom.js";
+import { createTable, getLinkAttributes, replaceContent } from "./dom.js";
+import { formatCount, formatPlural } from "./format.js";
+
+const AREA = { left: 52, right: 860, top: 10, bottom: 206 };
+const VIEW_BOX = "0 0 880 240";
+const MAX_TICK_COUNT = 6;
+/** With more versions, the means are a line without points. */
+const MAX_POINT_COUNT = 100;
+/** The axis leaves out this fraction of the sites' values at each end, so that one diverged site does not flatten it. */
+const CLIPPED_FRACTION = 0.01;
+
+const formatValue = (value) => String(Number(value.toPrecision(4)));
+
+/** Sites and metrics may have the names of inherited properties, such as `constructor`. */
+const getOwnValue = (object, key) => (Object.hasOwn(object, key) ? object[key] : undefined);
+
+/** Maps `values` to `start..end`, with ticks at least `minStep` apart. Other values are clamped. */
+function createLinearAxis(values, start, end, minStep = 0) {
+  const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
+  const margin = minimum === maximum ? minStep / 2 || Math.abs(minimum) / 10 || 1 : 0;
+  const [low, high] = [minimum - margin, maximum + margin];
+  const roughStep = Math.max(minStep, (high - low) / MAX_TICK_COUNT);
+  const step = [1, 2, 5, 10]
+    .map((factor) => factor * 10 ** Math.floor(Math.log10(roughStep)))
+    .find((size) => size >= roughStep);
+  const firstIndex = Math.ceil(low / step);
+  return {
+    ticks: Array.from({ length: Math.floor(high / step) - firstIndex + 1 }, (_, index) => (firstIndex + index) * step),
+    project: (value) =>
+      Number((start + (end - start) * Math.min(1, Math.max(0, (value - low) / (high - low)))).toFixed(1)),
+  };
+}
+
+function createPlot(metric, means, reports, best, selection) {
+  const seriesBySite = Map.groupBy(reports, (report) => report.site);
+  const selectedSeries = seriesBySite.get(selection.site) ?? [];
+  const siteValues = Float64Array.from(reports, (report) => report.value).sort();
+  const clippedCount = Math.floor(CLIPPED_FRACTION * siteValues.length);
+  const values = [...means, ...selectedSeries].map((point) => point.value);
+  const xAxis = createLinearAxis(
+    means.map((point) => point.version),
+    AREA.left,
+    AREA.right,
+    1,
+  );
+  const yAxis = createLinearAxis(
+    [...values, siteValues[clippedCount], siteValues.at(-1 - clippedCount)],
+    AREA.bottom,
+    AREA.top,
+  );
+  // The first point is repeated, so that a series with one point is drawn as a dot.
+  const createLine = (series, className) => {
+    const points = [series[0], ...series].map(
+      ({ version, value }) => `${xAxis.project(version)},${yAxis.project(value)}`,
+    );
+    return createSvgElement("polyline", { class: className, points: points.join(" ") });
+  };
+  const createTarget = (change, title, shape) =>
+    createSvgElement("a", getLinkAttributes(change), createSvgElement("title", {}, title), shape);
+  const createPoint = ({ version, value, siteCount }) => {
+    const className = `mean ${version === best?.version ? "best" : ""} ${version === selection.round ? "selected" : ""}`;
+    const attributes = {
+      cx: xAxis.project(version),
+      cy: yAxis.project(value),
+      r: version === best?.version ? 6 : 4,
+      class: className,
+    };
+    const title = `Version ${version}: ${formatValue(value)}, ${formatPlural(siteCount, "site")}`;
+    return createTarget({ round: version }, title, createSvgElement("circle", attributes));
+  };
+  const hasPoint = ({ version }) =>
+    means.length <= MAX_POINT_COUNT || [best?.version, selection.round].includes(version);
+  return createSvgElement(
+    "svg",
+    {
+      viewBox: VIEW_BOX,
+      role: "img",
+      "aria-label": `${metric} by version`,
+      style: { "--site-opacity": Math.max(0.06, 1.2 / Math.sqrt(seriesBySite.size)) },
+    },
+    yAxis.ticks.map((tick) => createRule(AREA, yAxis.project(tick), "grid")),
+    yAxis.ticks.map((tick) =>
+      createSvgText(AREA.left - 10, yAxis.project(tick) + 4, "end", Number(tick.toPrecision(7))),
+    ),
+    xAxis.ticks.map((tick) => createSvgText(xAxis.project(tick), AREA.bottom + 16, "middle", tick)),
+    createSvgText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "version"),
+    [...seriesBySite].map(([site, series]) =>
+      createTarget({ site }, site, createLine(series, series.length > 1 ? "site" : "site single")),
+    ),
+    createLine(means, "mean"),
+    selectedSeries.length ? createLine(selectedSeries, `highlighted ${selectedSeries.length > 1 ? "" : "single"}`) : [],
+    means.filter(hasPoint).map(createPoint),
+  );
+}
+
+function renderSiteValues(metric, means, reports, selection) {
+  const mean = means.findLast(({ version }) => version <= (selection.round ?? Infinity)) ?? means[0];
+  const rows = reports
+    .filter((report) => report.version === mean.version)
+    .sort((left, right) => right.value - left.value);
+  const columns = [
+    { title: "Site", getCell: ({ site }) => createLink(`quality-of-${site}`, site, { site }) },
+    { title: metric, isNumeric: true, getCell: (report) => formatValue(report.value) },
+    { title: "Records", isNumeric: true, getCell: (report) => formatCount(report.record_count) },
+  ];
+  replaceContent("quality-version", `version ${mean.version}, mean ${formatValue(mean.value)}`);
+  replaceContent(
+    "quality-table",
+    createTable(columns, rows, ({ site }) => site === selection.site),
+  );
+}
+
+export function renderQuality({ evaluations, selection }) {
+  const { versions } = evaluations;
+  const metrics = [...new Set(versions.flatMap(({ means }) => Object.keys(means)))].sort();
+  const metric =
+    [selection.metric, evaluations.best?.metric, "loss"].find((name) => metrics.includes(name)) ?? metrics[0];
+  replaceContent(
+    "metrics",
+    metrics.map((name) => createLink(`metric-${name}`, name, { metric: name }, { "aria-current": name === metric })),
+  );
+  if (!metrics.length) {
+    for (const id of ["quality-version", "quality-table", "quality-legend"]) replaceContent(id);
+    return replaceContent(
+      "quality-plot",
+      createNote("No site has reported a metric. A training script does so with report_metrics."),
+    );
+  }
+  const means = versions.flatMap(({ version, means }) => {
+    const mean = getOwnValue(means, metric);
+    return mean ? { version, value: mean.mean, siteCount: mean.site_count } : [];
+  });
+  const reports = versions
+    .flatMap(({ version, sites }) =>
+      Object.entries(sites).map(([site, values]) => ({ version, site, ...getOwnValue(values, metric) })),
+    )
+    .filter((report) => report.value !== undefined);
+  const best = evaluations.best?.metric === metric ? evaluations.best : null;
+  replaceContent("quality-plot", createPlot(metric, means, reports, best, selection));
+  replaceContent(
+    "quality-legend",
+    createBadge("mean", "mean, weighted by records"),
+    createBadge("site", "each site"),
+    reports.some(({ site }) => site === selection.site) ? createBadge("highlighted", selection.site) : [],
+    best ? createBadge("best", `best: version ${best.version}, ${formatValue(best.mean)}`) : [],
+  );
+  renderSiteValues(metric, means, reports, selection);
+}

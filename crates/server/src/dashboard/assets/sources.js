@@ -1,0 +1,105 @@
+// The data of the views. Each source is polled by itself, so a request that fails or hangs affects only its own cards.
+
+import { Source, fetchJson } from "./api.js";
+import { readSelection } from "./selection.js";
+
+export const PAGE_LENGTH = 20;
+/** A site is reported once it has missed this many rounds in a row. */
+export const MISSED_ROUND_COUNT = 3;
+const POLL_INTERVAL_MS = 1500;
+/** Sites may still report the metrics of this many versions before the latest. */
+const MAX_REPORT_AGE = 3;
+const MAX_PLOTTED_VERSION_COUNT = 1000;
+const MAX_CACHED_COUNT = 64;
+
+/** The responses for published rounds, which never change, least recently used first. */
+const cache = new Map();
+
+const getStatus = () => sources.status.value;
+
+async function fetchRound(round, suffix = "") {
+  const path = `rounds/${round}${suffix}`;
+  if (round > getStatus().version) return fetchJson(path);
+  const response = cache.get(path) ?? (await fetchJson(path));
+  cache.delete(path);
+  cache.set(path, response);
+  if (cache.size > MAX_CACHED_COUNT) cache.delete(cache.keys().next().value);
+  return response;
+}
+
+/** Omits the round numbers that a restore skipped. */
+async function fetchRounds(rounds, suffix) {
+  const skipMissingRound = (error) => (error.status === 404 ? [] : Promise.reject(error));
+  return (await Promise.all(rounds.map((round) => fetchRound(round, suffix).catch(skipMissingRound)))).flat();
+}
+
+/** Newest first. */
+const listRounds = (lastRound, count) =>
+  Array.from({ length: Math.min(count, lastRound) }, (_, index) => lastRound - index);
+
+/** Returns one page of the history, and the selected round. */
+function fetchRecords(before) {
+  const rounds = listRounds(getLastPageRound(before), PAGE_LENGTH);
+  return fetchRounds([...new Set([...rounds, readSelection().round ?? rounds[0]])].sort((left, right) => right - left));
+}
+
+/** A receipt has no time, and a refusal's has no round: both come from the rounds' records. */
+async function fetchVerdicts(site, before) {
+  if (site === null) return [];
+  const { open_round: openRound, settings } = getStatus();
+  const lastRound = getLastPageRound(before);
+  const range = `from_version=${Math.max(0, lastRound - PAGE_LENGTH)}${lastRound < openRound ? `&to_version=${lastRound - 1}` : ""}`;
+  const laterRoundCount = Math.min(openRound - lastRound, settings.max_staleness + 1, PAGE_LENGTH);
+  const receipts = await fetchJson(`sites/${encodeURIComponent(site)}/receipts?${range}`);
+  const verdicts = new Map(receipts.map((receipt) => [receipt.submission_id, receipt]));
+  for (const { round, contributions, refusals } of await fetchRounds(
+    listRounds(lastRound + laterRoundCount, PAGE_LENGTH + laterRoundCount),
+  )) {
+    for (const { submission_id: id, committed_at_ms: timeMs } of contributions) {
+      if (verdicts.has(id)) verdicts.get(id).timeMs = timeMs;
+    }
+    for (const refusal of new Map(Object.entries(refusals ?? {})).get(site) ?? []) {
+      verdicts.set(refusal.submission_id, { ...refusal, status: "refused", round, timeMs: refusal.refused_at_ms });
+    }
+  }
+  return [...verdicts.values()];
+}
+
+/** After the first request, only the versions whose metrics can still change are fetched. */
+async function fetchEvaluations(before) {
+  const previous = sources.evaluations.value ?? { versions: [], firstOpenVersion: 0 };
+  const firstOpenVersion = Math.max(0, getStatus().version - MAX_REPORT_AGE);
+  const range = `from_version=${previous.firstOpenVersion}${before === null ? "" : `&to_version=${getLastPageRound(before)}`}`;
+  const page = await fetchJson(`evaluations?all_sites=true&${range}`);
+  const finalVersions = previous.versions.filter(({ version }) => version < previous.firstOpenVersion);
+  const versions = [...finalVersions, ...page.versions].slice(-MAX_PLOTTED_VERSION_COUNT);
+  return { versions, best: page.best, firstOpenVersion };
+}
+
+export const getLastPageRound = (before) => Math.max(1, Math.min(getStatus().open_round, (before ?? Infinity) - 1));
+
+const createSource = (load) => new Source(POLL_INTERVAL_MS, load);
+
+export const sources = {
+  status: createSource(() => fetchJson("status")),
+  openRound: createSource(() => fetchRound(getStatus().open_round, "/activity")),
+  selectedRound: createSource((round) => (round === null ? null : fetchRound(round, "/activity"))),
+  recentRounds: createSource(() =>
+    fetchRounds(listRounds(getStatus().open_round - 1, MISSED_ROUND_COUNT), "/activity"),
+  ),
+  records: createSource(fetchRecords),
+  verdicts: createSource(fetchVerdicts),
+  evaluations: createSource(fetchEvaluations),
+};
+
+/** Starts the requests that are due. Returns a promise for each source, as `Source.refreshValue` does. */
+export function refreshSources({ round, site, before }) {
+  const parameters = { selectedRound: [round], records: [before], verdicts: [site, before], evaluations: [before] };
+  const names = getStatus() ? Object.keys(sources) : ["status"];
+  return names.map((name) => sources[name].refreshValue(...(parameters[name] ?? [])));
+}
+
+export function discardSources() {
+  cache.clear();
+  for (const source of Object.values(sources)) source.discardValue();
+}
