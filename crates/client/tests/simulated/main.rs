@@ -7,6 +7,7 @@ mod compatibility;
 mod downloads;
 mod early_upload;
 mod failover;
+mod slow_leader;
 mod slow_nodes;
 mod submissions;
 mod upload_window;
