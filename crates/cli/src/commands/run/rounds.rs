@@ -7,6 +7,7 @@ use moefed_client::{Admin, read_privacy_log};
 use moefed_platform::OsFileSystem;
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::api::RoundInfo;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::round::RoundRecord;
 
@@ -33,7 +34,7 @@ pub async fn follow_rounds(admin: &Admin, sites: &SiteProcesses, last_version: O
             return Ok(());
         }
         if round.open_round == round.version.get_next() {
-            let training_sites = list_training_sites(&running_sites, &record)?;
+            let training_sites = list_training_sites(&running_sites, &round, &record)?;
             if training_sites.is_empty() && !record.contributions.is_empty() {
                 admin.execute(AdminAction::CloseRound { round: record.round }).await?;
             } else if running_sites.is_empty() && last_version.is_none() && round.version > first_version {
@@ -53,8 +54,9 @@ pub async fn follow_rounds(admin: &Admin, sites: &SiteProcesses, last_version: O
 pub async fn wait_for_sites(admin: &Admin, sites: &SiteProcesses, timeout: Duration) -> Result<()> {
     let started_at = Instant::now();
     loop {
-        let record = admin.get_round_record(admin.get_round().await?.open_round).await?;
-        let names = list_training_sites(&sites.list_running_sites()?, &record)?;
+        let round = admin.get_round().await?;
+        let record = admin.get_round_record(round.open_round).await?;
+        let names = list_training_sites(&sites.list_running_sites()?, &round, &record)?;
         if names.is_empty() {
             return Ok(());
         }
@@ -67,15 +69,19 @@ pub async fn wait_for_sites(admin: &Admin, sites: &SiteProcesses, timeout: Durat
 }
 
 /// Returns the sites that have neither submitted nor withheld their training of the round's base version.
-fn list_training_sites(running_sites: &[&SiteConfig], record: &RoundRecord) -> Result<Vec<String>> {
+fn list_training_sites(running_sites: &[&SiteConfig], round: &RoundInfo, record: &RoundRecord) -> Result<Vec<String>> {
     let is_current = |base_version: Version| base_version.get_next() == record.round;
+    // An empty round begins another period, in which the sites that withheld train again.
+    let due_at_ms = round.remaining_ms.map_or(0, |remaining_ms| round.server_time_ms + remaining_ms);
+    let period_start_ms = due_at_ms.saturating_sub(round.settings.round_duration.as_millis() as u64);
     let mut names = Vec::new();
     for config in running_sites {
         if record.contributions.iter().any(|entry| entry.site == config.site && is_current(entry.base_version)) {
             continue;
         }
         // A site that withholds everything sends no request, so only its own log shows it.
-        let last_entry = read_privacy_log(config, &OsFileSystem)?.entries.pop();
+        let last_entry =
+            read_privacy_log(config, &OsFileSystem)?.entries.pop().filter(|entry| entry.unix_ms >= period_start_ms);
         if !last_entry.is_some_and(|entry| is_current(entry.base_version) && entry.tokens.0.is_empty()) {
             names.push(config.site.clone());
         }
