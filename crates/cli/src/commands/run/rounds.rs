@@ -104,6 +104,7 @@ fn describe_open_round(record: &RoundRecord, training_sites: &[String], remainin
     let state = match training_sites {
         [] => "no site reached the privacy floors, so all train again after it. For synthetic data, pass --public-data"
             .to_owned(),
+        names if names.len() > 5 => format!("waiting for {} sites, such as {}", names.len(), names[0]),
         names => format!("waiting for {}", format_list(names)),
     };
     let (round, count) = (record.round, record.contributions.len());
