@@ -11,15 +11,19 @@ import subprocess
 import sys
 import tempfile
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 from peers.workload import RUN_DIRECTORY_VARIABLE
-from scenarios import PEERS, SCENARIOS, Document, Scenario
+from scenarios import MOEFED_OPTIONS, PEER_COMMANDS, SCENARIOS, Document, Scenario
 
 RUN_TIMEOUT_SECONDS = 1200
 # Two i64 limbs would take 16. The sums widen to that only if their deltas and counts require it, and these do not.
 SUM_BYTES_PER_PARAMETER = 8
 REPLICA_COUNT = 3
+
+# By round and site.
+SiteEvents = dict[int, dict[int, Document]]
 
 
 def run_logged(command: list[str], directory: Path, environment: dict[str, str] | None = None) -> None:
@@ -36,7 +40,8 @@ def run_peer(peer: str, directory: Path) -> Document:
     environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
     environment |= dict.fromkeys([RUN_DIRECTORY_VARIABLE, "HOME", "TMPDIR"], str(directory))
     environment |= {"PYTHONPATH": str(Path(__file__).resolve().parent), "PYTHONUNBUFFERED": "1", "OMP_NUM_THREADS": "1"}
-    run_logged([*namespaces, "sh", "-c", script, "sh", sys.executable, "-m", f"peers.{peer}"], directory, environment)
+    command = [*namespaces, "sh", "-c", script, "sh", sys.executable, "-m", *PEER_COMMANDS[peer]]
+    run_logged(command, directory, environment)
     result: Document = json.loads((directory / "result.json").read_text())
     return result
 
@@ -51,16 +56,32 @@ def compute_sum_bytes(workload: Document, node_count: int) -> float:
     return model_bytes / 4 * SUM_BYTES_PER_PARAMETER * REPLICA_COUNT / node_count
 
 
-def compute_generation_delays(history_path: Path) -> dict[int, float]:
-    """Returns how much earlier each round's last receipt would have come if generating the deltas took no time.
-
-    This holds only if the links, and no shared resource, limit the sites.
-    """
-    events: dict[int, dict[int, Document]] = defaultdict(lambda: defaultdict(dict))
+def load_site_events(history_path: Path) -> SiteEvents:
+    events: SiteEvents = defaultdict(lambda: defaultdict(dict))
     for line in history_path.read_text().splitlines():
         if site_event := json.loads(line)["event"].get("site"):
             key, event = site_event
             events[key["round"]][key["site"]].update(event)
+    return events
+
+
+def compute_held_download_bits(events: SiteEvents, workload: Document) -> list[float]:
+    """Returns the bits a parameter of each sync whose site had used all of its experts in the previous round."""
+    bit_counts, model = [], workload["model"]
+    for round_number, (previous_plan, plan) in enumerate(pairwise(workload["rounds"]), start=2):
+        for previous, submission in zip(previous_plan["submissions"], plan["submissions"], strict=True):
+            if submission["tokens"].keys() <= previous["tokens"].keys():
+                f32_bytes = len(submission["tokens"]) * model["expert_bytes"] + model["gate_bytes"]
+                sync = events[round_number][submission["site"]]["synced"]
+                bit_counts.append(32 * sync["downloaded_bytes"] / f32_bytes)
+    return bit_counts
+
+
+def compute_generation_delays(events: SiteEvents) -> dict[int, float]:
+    """Returns how much earlier each round's last receipt would have come if generating the deltas took no time.
+
+    This holds only if the links, and no shared resource, limit the sites.
+    """
 
     def compute_receipt_time(site_events: Document, includes_generation: bool) -> float:
         sync, decision = site_events["synced"], site_events["decided"]
@@ -74,8 +95,8 @@ def compute_generation_delays(history_path: Path) -> dict[int, float]:
     }
 
 
-def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Document, directory: Path) -> Document:
-    command = [str(binary), "simulate", "--workload", str(directory / "workload.json"), "--encoding", encoding]
+def run_moefed(binary: Path, system: str, scenario: Scenario, workload: Document, directory: Path) -> Document:
+    command = [str(binary), "simulate", "--workload", str(directory / "workload.json"), *MOEFED_OPTIONS[system]]
     command += ["--nodes", str(scenario.node_count), "--data-dir", str(directory / "cluster")]
     command += ["--site-data-dir", "/dev/shm", "--report", str(directory / "report.json")]
     run_logged(command + ["--close-early"] * scenario.closes_early, directory)
@@ -88,15 +109,17 @@ def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Docume
         "load_ratio": report["node_load_max_over_mean"],
     }
     if scenario.closes_early:
-        delays = compute_generation_delays(directory / "cluster" / "history.jsonl")
         if not scenario.is_throttled:
-            delays = dict.fromkeys(delays, 0.0)
+            return result | {"round_seconds": [entry["wall_seconds"] for entry in rounds]}
+        events = load_site_events(directory / "cluster" / "history.jsonl")
+        delays = compute_generation_delays(events)
         return result | {
             "round_seconds": [entry["wall_seconds"] - delays[entry["round"]] for entry in rounds],
             "floor_seconds": [entry["link_floor_seconds"] for entry in rounds],
             "excluded_seconds": [delays[entry["round"]] for entry in rounds],
             "upload_bits": report["upload_bits_per_parameter"],
             "download_bits": report["download_bits_per_parameter"],
+            "held_download_bits": sorted(compute_held_download_bits(events, workload))[-1:],
         }
     return result | {
         "p99_seconds": report["overhead_seconds"]["p99"],
@@ -105,15 +128,15 @@ def run_moefed(binary: Path, encoding: str, scenario: Scenario, workload: Docume
     }
 
 
-def measure_run(scenario: Scenario, system: str, binary: Path, work_directory: Path) -> Document:
+def measure_run(scenario: Scenario, system: str, binary: Path, seed: int, work_directory: Path) -> Document:
     """Keeps the run's directory only if the run fails."""
     directory = Path(tempfile.mkdtemp(prefix=f"{system}-", dir=work_directory)).resolve()
-    workload = scenario.create_workload(binary)
+    workload = scenario.create_workload(binary, seed)
     (directory / "workload.json").write_text(json.dumps(workload))
-    if system in PEERS:
+    if system in PEER_COMMANDS:
         result = run_peer(system, directory)
     else:
-        result = run_moefed(binary, "bf16" if system == "moefed-bf16" else "lossless", scenario, workload, directory)
+        result = run_moefed(binary, system, scenario, workload, directory)
     shutil.rmtree(directory)
     # The next run must not pay for this one's writeback and discards.
     os.sync()
@@ -130,17 +153,20 @@ def main() -> None:
     parser.add_argument("--work-directory", type=Path, required=True, help="on a real disk, with 45 GB free")
     parser.add_argument("--results", type=Path, required=True, help="the JSON Lines file to append to")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
-    systems = ["moefed", "moefed-bf16", "baseline", *PEERS]
+    systems = [*MOEFED_OPTIONS, *PEER_COMMANDS]
     parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=2027, help="of the workloads")
     arguments = parser.parse_args()
     for _ in range(arguments.repeats):
         for name in arguments.scenarios:
             binaries = dict.fromkeys(SCENARIOS[name].systems, arguments.binary)
-            if arguments.baseline_binary:
+            if "baseline" in binaries:
                 binaries["baseline"] = arguments.baseline_binary
-            for system in filter(binaries.__contains__, arguments.systems):
-                result = measure_run(SCENARIOS[name], system, binaries[system], arguments.work_directory)
+            for system in filter(binaries.get, arguments.systems):
+                result = measure_run(
+                    SCENARIOS[name], system, binaries[system], arguments.seed, arguments.work_directory
+                )
                 line = json.dumps({"scenario": name, "system": system, **result}, separators=(",", ":"))
                 print(line, flush=True)
                 with arguments.results.open("a") as file:

@@ -1,34 +1,45 @@
 """Prints each speed target beside its measurement as Markdown, and plots the comparison with the peers.
 
-A figure is the median of its samples, followed by their range. A target is met only if the worst run meets it, where a
-run's round time is the median of its rounds. A row whose runs are absent is left out.
+A figure is the median of its samples, followed by their range. Round times start at round 2. A target is met only if
+the worst sample meets it, and "no worse" if the median is at most the baseline's worst sample. A row whose runs are
+absent is left out.
 """
 
 import argparse
 import json
 from collections.abc import Iterator
-from itertools import chain
 from pathlib import Path
 from statistics import median
 from typing import Any
 
 import matplotlib.pyplot as plt
-from scenarios import FAILOVER_FAULTS, PEERS, SCENARIOS
+from scenarios import FAILOVER_FAULTS, MOEFED_OPTIONS, SCENARIOS
 
 Row = tuple[str, str, str, bool]
 
+QUANTIZED = "moefed-quantized"
 SYSTEM_STYLES = {
     "flare": ("NVIDIA FLARE", "#b0b0b0"),
-    "flower": ("Flower, legacy API", "#707070"),
-    "baseline": ("moefed, baseline", "#9ecae1"),
-    "moefed": ("moefed", "#2171b5"),
-    "moefed-bf16": ("moefed, bf16 deltas", "#41ab5d"),
+    "flower": ("Flower", "#707070"),
+    "flower-4bit": ("4-bit Flower", "#909090"),
+    "baseline": ("moefed 0.1.0", "#9ecae1"),
+    "moefed": ("lossless moefed", "#2171b5"),
+    QUANTIZED: ("quantized moefed", "#41ab5d"),
 }
-COMPARISON_TITLES = {
-    "throttled-40": "40 sites, 20/100 Mbps",
-    "throttled-100": "100 sites, 20/100 Mbps",
-    "unthrottled-100": "100 sites, unthrottled",
-}
+COMPARISON_TITLES = {"throttled-40": "40 sites, 20/100 Mbps", "unthrottled-100": "100 sites, unthrottled"}
+SPEEDUP_TARGETS = [
+    ("throttled-40", QUANTIZED, "flower", 10),
+    ("throttled-40", QUANTIZED, "flower-4bit", 2),
+    ("unthrottled-100", QUANTIZED, "flower", 15),
+    ("throttled-40", "moefed", "flower", 2),
+    ("unthrottled-100", "moefed", "flower", 4),
+]
+BIT_TARGETS = [("upload_bits", "up on the socket", 3.7), ("held_download_bits", "down for held experts", 4.5)]
+BASELINE_FIGURES = [
+    ("throttled-40", "round_seconds", "round, 40 sites"),
+    ("meridale", "p99_seconds", "p99 overhead, `meridale`"),
+    ("deadline-burst", "p99_seconds", "p99 overhead, `deadline-burst`"),
+]
 PLOTTED_FIGURES = {
     "round_seconds": "Round wall time, s",
     "cpu_seconds_per_gb": "Server CPU, s per GB of deltas",
@@ -44,12 +55,9 @@ class Results:
         return [run for run in self.runs if (run["scenario"], run["system"]) == (scenario, system)]
 
     def list_samples(self, scenario: str, figure: str, system: str = "moefed") -> list[float]:
-        values = [run[figure] for run in self.list_runs(scenario, system)]
+        runs = self.list_runs(scenario, system)
+        values = [run[figure][1:] if figure == "round_seconds" else run[figure] for run in runs]
         return [sample for value in values for sample in (value if isinstance(value, list) else [value])]
-
-    def find_best_peer(self, scenario: str, figure: str) -> float | None:
-        samples = (self.list_samples(scenario, figure, peer) for peer in PEERS)
-        return min(map(median, filter(None, samples)), default=None)
 
 
 def format_samples(samples: list[float], digits: int = 1) -> str:
@@ -57,46 +65,47 @@ def format_samples(samples: list[float], digits: int = 1) -> str:
     return middle if low == high else f"{middle} ({low} to {high})"
 
 
-def compute_floor_excess_percentages(run: dict[str, Any]) -> list[float]:
-    return [100 * (wall / floor - 1) for wall, floor in zip(run["round_seconds"], run["floor_seconds"], strict=True)]
-
-
-def iterate_comparison_rows(results: Results, scenario: str, title: str) -> Iterator[Row]:
-    is_throttled = SCENARIOS[scenario].is_throttled
-    peer_seconds = results.find_best_peer(scenario, "round_seconds")
-    for system, encoding, factor in [("moefed", "lossless", 2 if is_throttled else 4), ("moefed-bf16", "bf16", 3)]:
-        if peer_seconds and (seconds := results.list_samples(scenario, "round_seconds", system)):
-            speedup = peer_seconds / median(seconds)
-            measured = f"{speedup:.2f}x: {format_samples(seconds)} s against {peer_seconds:.1f} s"
-            worst_seconds = max(median(run["round_seconds"]) for run in results.list_runs(scenario, system))
-            yield f"Round, {title}, {encoding}", f"{factor}x faster", measured, peer_seconds / worst_seconds >= factor
-    if is_throttled and (runs := results.list_runs(scenario)):
-        excess_by_run = [compute_floor_excess_percentages(run) for run in runs]
-        measured = f"{format_samples(list(chain.from_iterable(excess_by_run)))} %"
-        yield f"Round over the link floor, {title}", "8%", measured, max(map(median, excess_by_run)) <= 8
+def iterate_speedup_rows(results: Results) -> Iterator[Row]:
+    for scenario, system, peer, factor in SPEEDUP_TARGETS:
+        seconds, peer_seconds = (results.list_samples(scenario, "round_seconds", name) for name in (system, peer))
+        if seconds and peer_seconds:
+            speedup = median(peer_seconds) / median(seconds)
+            yield (
+                f"Round, {COMPARISON_TITLES[scenario]}: {SYSTEM_STYLES[system][0]} against {SYSTEM_STYLES[peer][0]}",
+                f"{factor}x",
+                f"{speedup:.2f}x: {format_samples(seconds, 2)} s against {format_samples(peer_seconds)} s",
+                median(peer_seconds) / max(seconds) >= factor,
+            )
 
 
 def iterate_overhead_rows(results: Results) -> Iterator[Row]:
-    for scenario in ("meridale", "deadline-burst"):
-        if seconds := results.list_samples(scenario, "p99_seconds"):
-            on_time = min(results.list_samples(scenario, "on_time_fraction"))
-            measured = f"{format_samples(seconds, 2)} s, {on_time:.1%} on time"
-            yield f"p99 overhead, `{scenario}`", "1 s, all on time", measured, max(seconds) <= 1 and on_time == 1
-    if runs := results.list_runs("failover"):
-        on_time = min(run["on_time_fraction"] for run in runs)
-        for round_index, (leader, action) in enumerate(FAILOVER_FAULTS, start=1):
-            seconds = [run["round_p99_seconds"][round_index] for run in runs]
-            measured = f"{format_samples(seconds, 2)} s, {on_time:.1%} on time over all rounds"
-            yield f"p99 overhead, {action} the {leader} leader", "2.5 s", measured, max(seconds) <= 2.5
+    def build_row(scenario: str, title: str, seconds: list[float], max_seconds: float) -> Row:
+        on_time = min(results.list_samples(scenario, "on_time_fraction", QUANTIZED))
+        measured = f"{format_samples(seconds, 2)} s, {on_time:.1%} on time"
+        return f"p99 overhead, quantized, {title}", f"{max_seconds} s", measured, max(seconds) <= max_seconds
+
+    if seconds := results.list_samples("deadline-burst", "p99_seconds", QUANTIZED):
+        yield build_row("deadline-burst", "`deadline-burst`", seconds, 0.5)
+    for round_index, (leader, action) in enumerate(FAILOVER_FAULTS, start=1):
+        if seconds := [run["round_p99_seconds"][round_index] for run in results.list_runs("failover", QUANTIZED)]:
+            yield build_row("failover", f"{action} the {leader} leader", seconds, 1.5)
+
+
+def iterate_baseline_rows(results: Results) -> Iterator[Row]:
+    for scenario, figure, title in BASELINE_FIGURES:
+        seconds, baseline = (results.list_samples(scenario, figure, system) for system in ("moefed", "baseline"))
+        if seconds and baseline:
+            measured = f"{format_samples(seconds, 2)} s against {format_samples(baseline, 2)} s"
+            yield f"Lossless against release 0.1.0: {title}", "no worse", measured, median(seconds) <= max(baseline)
 
 
 def iterate_rows(results: Results) -> Iterator[Row]:
-    for scenario, title in COMPARISON_TITLES.items():
-        yield from iterate_comparison_rows(results, scenario, title)
+    yield from iterate_speedup_rows(results)
+    for figure, title, max_bits in BIT_TARGETS:
+        if bits := results.list_samples("throttled-40", figure, QUANTIZED):
+            yield f"Bits a parameter, quantized, {title}", str(max_bits), format_samples(bits, 2), max(bits) <= max_bits
     yield from iterate_overhead_rows(results)
-    for direction in ("upload", "download"):
-        if bits := results.list_samples("throttled-100", f"{direction}_bits"):
-            yield f"Lossless {direction}, bits a parameter", "21.5", format_samples(bits, 2), max(bits) <= 21.5
+    yield from iterate_baseline_rows(results)
     if excess := [run["peak_rss_mb"] - run["sums_mb"] for run in results.list_runs("memory-4000")]:
         measured = f"{format_samples(excess, 0)} MB"
         yield "Node memory beyond its sums, 4,000 sites", "1,500 MB", measured, max(excess) <= 1500
@@ -111,7 +120,7 @@ def draw_panel(axes: Any, results: Results, scenario: str, figure: str) -> None:
         middle, text = median(samples), "{:,.0f}" if figure == "peak_rss_mb" else "{:.1f}"
         axes.barh(position, middle, color=color, xerr=[[middle - min(samples)], [max(samples) - middle]], capsize=2)
         axes.annotate(text.format(middle), (max(samples), position), (5, 0), textcoords="offset points", va="center")
-        if figure == "round_seconds" and system not in PEERS and SCENARIOS[scenario].is_throttled:
+        if figure == "round_seconds" and system in MOEFED_OPTIONS and SCENARIOS[scenario].is_throttled:
             floor = median(results.list_samples(scenario, "floor_seconds", system))
             axes.vlines(floor, position - 0.45, position + 0.45, color="#e6550d", linewidth=2)
     axes.set_yticks(range(len(SYSTEM_STYLES)), [label for label, _ in SYSTEM_STYLES.values()])
@@ -122,7 +131,7 @@ def draw_panel(axes: Any, results: Results, scenario: str, figure: str) -> None:
 
 
 def draw_plot(results: Results, path: Path) -> None:
-    plot, grid = plt.subplots(3, 3, figsize=(12, 7.5), sharey=True, layout="constrained")
+    plot, grid = plt.subplots(3, 2, figsize=(11, 7.5), sharey=True, layout="constrained")
     for row, figure in zip(grid, PLOTTED_FIGURES, strict=True):
         for axes, scenario in zip(row, COMPARISON_TITLES, strict=True):
             draw_panel(axes, results, scenario, figure)

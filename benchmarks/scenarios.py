@@ -9,7 +9,12 @@ from typing import Any
 
 Document = dict[str, Any]
 
-PEERS = ("flower", "flare")
+MOEFED_OPTIONS = {
+    "moefed-quantized": ["--encoding", "quantized", "--weights-format", "quantized"],
+    "moefed": [],
+    "baseline": [],
+}
+PEER_COMMANDS = {"flower": ["peers.flower", "f32"], "flower-4bit": ["peers.flower", "4bit"], "flare": ["peers.flare"]}
 # Rounds 2 to 5 of the `failover` scenario.
 FAILOVER_FAULTS = [("shard", "kill"), ("shard", "pause"), ("ledger", "kill"), ("ledger", "pause")]
 
@@ -35,10 +40,10 @@ class Scenario:
     node_count: int = 5
     expert_bytes: int = 1_000_000
 
-    def create_workload(self, binary: Path) -> Document:
+    def create_workload(self, binary: Path, seed: int) -> Document:
         command = [str(binary), "simulate", "--print-workload", "--workload", self.builtin_name]
         command += ["--sites", str(self.site_count), "--rounds", str(self.round_count)]
-        command += ["--expert-bytes", str(self.expert_bytes)]
+        command += ["--expert-bytes", str(self.expert_bytes), "--seed", str(seed)]
         command += ["--no-training", "--round-duration", "10m"] if self.closes_early else []
         command += [] if self.is_throttled else ["--unthrottled"]
         workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
@@ -48,13 +53,13 @@ class Scenario:
 
 
 SCENARIOS = {
-    "throttled-40": Scenario("meridale", 40, ("moefed", "moefed-bf16", *PEERS), closes_early=True),
-    # With its default timeouts FLARE stalls here: its sites time out while sending their results.
-    "throttled-100": Scenario("meridale", 100, ("moefed", "moefed-bf16", "flower"), closes_early=True),
-    "unthrottled-100": Scenario("meridale", 100, ("moefed", *PEERS), closes_early=True, is_throttled=False),
-    "meridale": Scenario("meridale", 100),
-    "deadline-burst": Scenario("deadline-burst", 100),
-    "failover": Scenario("deadline-burst", 100, has_faults=True, round_count=5),
+    "throttled-40": Scenario("meridale", 40, (*MOEFED_OPTIONS, *PEER_COMMANDS), closes_early=True),
+    "unthrottled-100": Scenario(
+        "meridale", 100, (*MOEFED_OPTIONS, *PEER_COMMANDS), closes_early=True, is_throttled=False
+    ),
+    "meridale": Scenario("meridale", 100, ("moefed", "baseline")),
+    "deadline-burst": Scenario("deadline-burst", 100, tuple(MOEFED_OPTIONS)),
+    "failover": Scenario("deadline-burst", 100, ("moefed-quantized",), has_faults=True, round_count=5),
     "memory-4000": Scenario("meridale", 4000, closes_early=True, round_count=2, expert_bytes=32_000),
     "hot-experts": Scenario("hot-experts", 400, closes_early=True, node_count=12),
 }

@@ -10,7 +10,8 @@ from nvflare.apis.executor import Executor
 from nvflare.apis.impl.controller import Controller
 from nvflare.app_common.decomposers import numpy_decomposers
 
-from peers.workload import Tensor, WeightedSum, Workload, load_run_workload, record_publication, save_model
+from peers.encodings import Tensor
+from peers.workload import WeightedSum, Workload, load_run_workload, record_publication, save_model
 
 PREPARE_TASK = "prepare"
 

@@ -1,50 +1,54 @@
 """The Flower strategy and client.
 
-Usage: python -m peers.flower_app server | site SITE_INDEX PORT
+Usage: python -m peers.flower_app ENCODING (server | site SITE_INDEX PORT)
 """
 
 import sys
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import numpy as np
 from flwr.client import Client, start_client
 from flwr.common import Code, FitIns, FitRes, GetPropertiesIns, GetPropertiesRes, Parameters, Status
 from flwr.server import Server, ServerConfig, SimpleClientManager, start_server
 from flwr.server.client_proxy import ClientProxy
 from flwr.server.strategy import FedAvg
 
+from peers.encodings import ENCODINGS, Encoding, Tensor
 from peers.harness import SERVER_PORT
-from peers.workload import Tensor, WeightedSum, Workload, load_run_workload, record_publication, save_model
+from peers.workload import WeightedSum, Workload, load_run_workload, record_publication, save_model
 
 STATUS_OK = Status(Code.OK, "")
+CODEC_THREAD_COUNT = 8
 
 
-def encode_tensors(tensors: Iterable[Tensor]) -> Parameters:
-    return Parameters([tensor.tobytes() for tensor in tensors], "float32")
+def decode_tensors(
+    workload: Workload, encoding: Encoding, keys: Iterable[str], parameters: Parameters
+) -> dict[str, Tensor]:
+    pairs = zip(sorted(keys), parameters.tensors, strict=True)
+    return {key: encoding.decode_tensor(encoded, workload.get_tensor_bytes(key) // 4) for key, encoded in pairs}
 
 
 class SparseClient(Client):
-    def __init__(self, workload: Workload, site_index: int) -> None:
-        self.workload, self.site_index = workload, site_index
-        self.deltas: dict[int, Parameters] = {}
-        for round_number in workload.round_numbers:
-            deltas = workload.generate_submission(round_number, site_index)
-            self.deltas[round_number] = encode_tensors(deltas[key] for key in sorted(deltas))
+    def __init__(self, workload: Workload, encoding: Encoding, site_index: int) -> None:
+        self.workload, self.encoding, self.site_index = workload, encoding, site_index
+        self.deltas = {number: workload.generate_submission(number, site_index) for number in workload.round_numbers}
 
     def get_properties(self, ins: GetPropertiesIns) -> GetPropertiesRes:
         return GetPropertiesRes(STATUS_OK, {"site_index": self.site_index})
 
     def fit(self, ins: FitIns) -> FitRes:
-        key = (int(ins.config["round"]), self.site_index)
-        assert sum(map(len, ins.parameters.tensors)) == self.workload.count_submission_bytes(*key)
-        return FitRes(STATUS_OK, self.deltas.pop(key[0]), 1, dict(self.workload.token_counts[key]))
+        round_number = int(ins.config["round"])
+        token_counts, deltas = self.workload.token_counts[round_number, self.site_index], self.deltas[round_number]
+        decode_tensors(self.workload, self.encoding, token_counts, ins.parameters)
+        tensors = [self.encoding.encode_tensor(deltas.pop(key)) for key in sorted(token_counts)]
+        return FitRes(STATUS_OK, Parameters(tensors, ""), 1, dict(token_counts))
 
 
 class SparseStrategy(FedAvg):
-    def __init__(self, workload: Workload) -> None:
-        super().__init__(fraction_evaluate=0.0, initial_parameters=Parameters([], "float32"))
-        self.workload = workload
+    def __init__(self, workload: Workload, encoding: Encoding) -> None:
+        super().__init__(fraction_evaluate=0.0, initial_parameters=Parameters([], ""))
+        self.workload, self.encoding, self.executor = workload, encoding, ThreadPoolExecutor(CODEC_THREAD_COUNT)
         self.model = workload.generate_initial_model()
         self.proxies: dict[int, ClientProxy] = {}
 
@@ -56,29 +60,31 @@ class SparseStrategy(FedAvg):
             for proxy in client_manager.all().values():
                 self.proxies[proxy.get_properties(GetPropertiesIns({}), None, 0).properties["site_index"]] = proxy
             record_publication(0)
-        encoded_model = {key: tensor.tobytes() for key, tensor in self.model.items()}
+        encoded_tensors = self.executor.map(self.encoding.encode_tensor, self.model.values())
+        encoded_model = dict(zip(self.model, encoded_tensors, strict=True))
 
         def create_instruction(site_index: int) -> FitIns:
-            tensors = [encoded_model[key] for key in self.workload.token_counts[server_round, site_index]]
-            return FitIns(Parameters(tensors, "float32"), {"round": server_round})
+            tensors = [encoded_model[key] for key in sorted(self.workload.token_counts[server_round, site_index])]
+            return FitIns(Parameters(tensors, ""), {"round": server_round})
 
         return [(proxy, create_instruction(site_index)) for site_index, proxy in self.proxies.items()]
 
     def aggregate_fit(
         self, server_round: int, results: list[tuple[ClientProxy, FitRes]], failures: list[Any]
     ) -> tuple[None, dict[str, Any]]:
+        def decode_result(result: FitRes) -> tuple[dict[str, Tensor], dict[str, int]]:
+            return decode_tensors(self.workload, self.encoding, result.metrics, result.parameters), result.metrics
+
         weighted_sum = WeightedSum()
-        for _, result in results:
-            token_counts = {key: int(result.metrics[key]) for key in sorted(result.metrics)}
-            deltas = (np.frombuffer(tensor, np.float32) for tensor in result.parameters.tensors)
-            weighted_sum.add_submission(dict(zip(token_counts, deltas, strict=True)), token_counts)
+        for deltas, token_counts in self.executor.map(decode_result, (result for _, result in results)):
+            weighted_sum.add_submission(deltas, token_counts)
         weighted_sum.apply_mean(self.model)
         record_publication(weighted_sum.submission_count)
         return None, {}
 
 
-def run_server(workload: Workload) -> None:
-    strategy = SparseStrategy(workload)
+def run_server(workload: Workload, encoding: Encoding) -> None:
+    strategy = SparseStrategy(workload, encoding)
     server = Server(client_manager=SimpleClientManager(), strategy=strategy)
     # The default pool has at most 32 threads, so further sites would wait for a slow link.
     server.set_max_workers(workload.site_count)
@@ -88,8 +94,8 @@ def run_server(workload: Workload) -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1] == "server":
-        run_server(load_run_workload())
+    if sys.argv[2] == "server":
+        run_server(load_run_workload(), ENCODINGS[sys.argv[1]])
     else:
-        client = SparseClient(load_run_workload(), int(sys.argv[2]))
-        start_client(server_address=f"127.0.0.1:{sys.argv[3]}", client=client, insecure=True)
+        client = SparseClient(load_run_workload(), ENCODINGS[sys.argv[1]], int(sys.argv[3]))
+        start_client(server_address=f"127.0.0.1:{sys.argv[4]}", client=client, insecure=True)

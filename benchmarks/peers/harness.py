@@ -17,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
+from peers.encodings import ENCODINGS
 from peers.workload import Link, get_run_directory, load_run_workload
 
 SERVER_PORT = 18000
@@ -82,11 +83,11 @@ class Harness:
                     self.samples.append(Sample(time.monotonic(), sum(cpu_seconds.values()), rss_bytes))
                     time.sleep(SAMPLE_INTERVAL_SECONDS)
 
-    def finish_run(self) -> None:
+    def finish_run(self, encoding_name: str = "f32") -> None:
         """Waits for the last round, verifies the model and writes the result."""
         workload, model_path = self.workload, self.directory / "model.npz"
         self.wait_until(model_path.exists)
-        workload.verify_model(dict(np.load(model_path)))
+        workload.verify_model(dict(np.load(model_path)), ENCODINGS[encoding_name])
         publications = [json.loads(line) for line in (self.directory / "publications.jsonl").read_text().splitlines()]
         submission_counts = [publication["submission_count"] for publication in publications[1:]]
         if submission_counts != [workload.site_count] * len(workload.round_numbers):

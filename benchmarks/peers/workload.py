@@ -1,8 +1,8 @@
 """The peers' view of a `moefed simulate` workload file: links, token counts, synthetic deltas and the merge.
 
 A tensor is an expert, keyed by its index, or the gate. Sites generate the deltas of every round before the first one,
-so generation is outside the round time. Their base is therefore the initial model; no peer compresses, so the values
-do not affect its speed.
+so generation is outside the round time. Their base is therefore the initial model; the peers' encodings have a fixed
+rate, so the values do not affect their speed.
 """
 
 import json
@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-Tensor = NDArray[np.float32]
+from peers.encodings import Encoding, Tensor
 
 GATE_KEY = "gate"
 RUN_DIRECTORY_VARIABLE = "PEER_RUN_DIRECTORY"
@@ -75,7 +75,7 @@ class Workload:
         keys = self.token_counts[round_number, site_index]
         return {key: self.generate_deltas(key, round_number, [site_index])[0] for key in keys}
 
-    def verify_model(self, model: dict[str, Tensor]) -> None:
+    def verify_model(self, model: dict[str, Tensor], encoding: Encoding) -> None:
         """Raises ValueError unless `model` equals a recomputation of all rounds that does not use WeightedSum."""
 
         def compute_error(key: str) -> float:
@@ -84,7 +84,9 @@ class Workload:
                 sites = [site for site in range(self.site_count) if key in self.token_counts[round_number, site]]
                 if sites:
                     weights = [float(self.token_counts[round_number, site][key]) for site in sites]
-                    mean = np.average(self.generate_deltas(key, round_number, sites), axis=0, weights=weights)
+                    encoded_deltas = map(encoding.encode_tensor, self.generate_deltas(key, round_number, sites))
+                    deltas = [encoding.decode_tensor(encoded, len(expected)) for encoded in encoded_deltas]
+                    mean = np.average(deltas, axis=0, weights=weights)
                     expected = (expected + mean).astype(np.float32)
             return float(np.abs(expected - model[key]).max())
 
