@@ -36,8 +36,13 @@ The simulation now breaks links for good at the end of each run, and starts its 
 
 Of the 2,378 checks in that last run, 1,722 had their first acknowledgement within 1 s, 2,376 within 4 s, and one took 5.09 s. In that
 one, every site uploaded to a node that could not connect to its peers while another replica was marked slow, which makes a site wait
-4 s before it hedges. That is not fixed. In the other two failures, `replace_node_after` was 0.5 s, and the badly linked leader moved
+4 s before it hedges. It now waits 2 s unless that node completes other transfers. With 1 s, a node that was merely slow got a chunk
+twice, because concurrent transfers all end together. In the other two failures, `replace_node_after` was 0.5 s, and the badly linked leader moved
 a stripe onto two faulty nodes before it had checked its links. Nodes are now replaced after 2 s at the earliest.
+
+The check of the links made a slow leader transfer up to 0.7 s later, and a commit through it takes 0.4 s. A node that became slow during an
+upload then cost 1.05 to 1.08 s on 3 of 60 seeds, against a limit of 1 s. Halving the client's check interval left two of them. A leader
+whose only symptom is slowness now skips the check, at most once in two minutes, and all 60 pass.
 
 A leader that can send but not receive costs 3 s, because it falls silent only after 2.4 s. Silence after 1.6 s failed the test
 of elections on disks slower than the election timeout, so it stayed.
@@ -73,7 +78,12 @@ Wrong guess: any recent refusal may release a round. A refusal just before a clo
 
 With six sites, 4 s rounds, 800 MiB disks and `retained_rounds = 50`, all 25 rounds were published. The 13 on full disks took 3.0 to
 14.2 s, against 3.6 to 4.1 s before. A round there is half a segment of 64 MiB, so several steps of 2 s can pass before a file is
-deleted, and a refused site retries after up to 3 s.
+deleted, and a refused site retried after up to 3 s. Now one step releases 192 MiB of small rounds, and a site retries after 0.5 s.
+Three of those 13 rounds then took 7.8 s, because their refused sites waited for the close, and the other ten at most 4.0 s.
+
+The shorter retry made evicted sites return together, and all were admitted to the same free space again. Six uploads into the space of two
+got no acknowledgement within 20 s on 3 of 13 seeds before, and on 8 of 12 with retries spread over 0.5 to 2.2 s. Admission now counts each
+begin of the last 0.5 s as another submission of the same size, which leaves 1 of 24 seeds.
 
 ## A sync that outlasts retention
 

@@ -20,7 +20,7 @@ use crate::slow_nodes::SlowNodes;
 /// A view that no heartbeat has renewed for this many ticks is discarded. A node that has heard no successor by then is
 /// probably cut off itself, and must stop telling sites that the leader is down.
 const VIEW_EXPIRY_TICK_COUNT: u32 = 14;
-const DISK_FULL_RETRY_AFTER_MS: u64 = 2000;
+const DISK_FULL_RETRY_AFTER_MS: u64 = 500;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -31,6 +31,8 @@ pub(crate) struct ClusterView {
     pub slow_nodes: SlowNodes,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
+    /// The pending submissions at each recent tick, latest first. `unreserved_bytes` may predate all but the fewest.
+    pub pending_counts: Vec<usize>,
     pub lost_chunks: BTreeSet<LostChunk>,
     pub digests: DigestComparison,
     /// Why the closing round is not published yet.
@@ -48,12 +50,17 @@ impl ClusterView {
     }
 
     /// Fails unless a majority of each stripe's replicas has disk space for its part of `manifest`, which must be valid.
+    /// Each submission that began too recently to be reserved counts as another of the same size.
     pub fn check_disk_space(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
         let placements = manifest.chunks.iter().map(|chunk| ledger.get_placement().get_stripe(chunk.stripe));
+        let reserved_count = self.pending_counts.iter().copied().min().unwrap_or(usize::MAX);
+        let submission_count = 1 + ledger.get_pending_count().saturating_sub(reserved_count) as i64;
         let mut full_nodes = self.unreserved_bytes.clone();
         for (chunk, placement) in manifest.chunks.iter().zip(placements.clone()) {
             for node in placement.iterate_holders() {
-                full_nodes.entry(node).and_modify(|free_bytes| *free_bytes -= i64::from(chunk.length));
+                full_nodes
+                    .entry(node)
+                    .and_modify(|free_bytes| *free_bytes -= submission_count * i64::from(chunk.length));
             }
         }
         full_nodes.retain(|_, free_bytes| *free_bytes < 0);

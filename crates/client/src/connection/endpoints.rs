@@ -44,6 +44,8 @@ struct Endpoint {
     marked_slow_at: Option<Instant>,
     answered_at: Option<Instant>,
     bulk_used_at: Option<Instant>,
+    /// When a transfer last succeeded here.
+    delivered_at: Option<Instant>,
     is_probing: bool,
     probed_at: Option<Instant>,
 }
@@ -239,6 +241,14 @@ impl Endpoints {
 
     pub fn has_answered_since(&self, index: EndpointIndex, time: Instant) -> bool {
         self.entries[index].answered_at >= Some(time)
+    }
+
+    pub fn record_delivery(&mut self, index: EndpointIndex) {
+        self.entries[index].delivered_at = Some(Instant::now());
+    }
+
+    pub fn has_delivered_within(&self, index: EndpointIndex, duration: Duration) -> bool {
+        !is_older_than(self.entries[index].delivered_at, duration)
     }
 
     /// Makes the endpoint the last choice for requests that any node can serve.

@@ -162,6 +162,9 @@ impl Connection {
         let cause = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
         let outcome = result.as_ref().map(|response| response.status().as_u16()).map_err(|_| cause.as_str());
         self.emit_event(Event::RequestEnded { request: &request.description, address: &address, elapsed, outcome });
+        if request.stripe.is_some() && result.as_ref().is_ok_and(|response| response.status().is_success()) {
+            self.endpoints.lock().record_delivery(endpoint);
+        }
         match &result {
             Ok(_) => self.endpoints.lock().record_response(endpoint, request.lane, elapsed),
             Err(_) => self.endpoints.lock().mark_unreachable(endpoint),

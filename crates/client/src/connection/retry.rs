@@ -40,6 +40,8 @@ const TRANSFER_PROBE_DELAY: Duration = Duration::from_millis(650);
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Multiplies that delay for an upload that waits for a node which every timely majority includes.
 const REQUIRED_REPLICA_DELAY_FACTOR: u32 = 4;
+/// Replaces it while that node completes no other transfer, because it may be cut off from its peers.
+const STALLED_REPLICA_DELAY_FACTOR: u32 = 2;
 
 type AttemptResult = Result<http::Response<Bytes>, TransportError>;
 
@@ -161,7 +163,9 @@ impl RequestDriver<'_> {
     fn get_hedge_delay(&self, attempt: &Attempt) -> Duration {
         let round_trip = self.connection.endpoints.lock().get_round_trip();
         let link_duration = 2 * self.link.lock().estimate_duration(self.max_queued_bytes);
-        let factor = if self.is_at_required_replica(attempt) { REQUIRED_REPLICA_DELAY_FACTOR } else { 1 };
+        let is_delivering = self.connection.endpoints.lock().has_delivered_within(attempt.endpoint, HEDGE_DELAY);
+        let replica_factor = if is_delivering { REQUIRED_REPLICA_DELAY_FACTOR } else { STALLED_REPLICA_DELAY_FACTOR };
+        let factor = if self.is_at_required_replica(attempt) { replica_factor } else { 1 };
         let factor = factor << self.hedge_count.min(6);
         // Even with a short timeout, a request reaches every replica before it fails.
         let node_delay = (factor * HEDGE_DELAY).min(self.connection.options.timeout / (MAX_TRIED_ENDPOINTS as u32 + 1));

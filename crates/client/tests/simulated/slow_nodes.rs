@@ -87,6 +87,21 @@ fn chunk_is_sent_once_while_it_waits_for_the_slower_of_the_two_usable_replicas()
 }
 
 #[test]
+fn upload_leaves_a_node_that_cannot_reach_its_peers_although_another_replica_is_slow() {
+    run_with_cluster(async |cluster| {
+        expose_slow_node(&cluster, "node-3").await;
+        cluster.network.limit_link("node-3", f64::INFINITY);
+        cluster.wait_until_ready().await;
+        let leader = cluster.admin.get_status().await.unwrap().ledger_leader.unwrap();
+        let blocked_node = if leader == "node-2" { "node-4" } else { "node-2" };
+        (0..NODE_COUNT).for_each(|index| cluster.network.block_connections(blocked_node, &format!("node-{index}")));
+        let (site, started_at) = (cluster.create_site("north").open().await, Instant::now());
+        site.submit(create_input(1, 0..EXPERT_COUNT, 1)).await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+    });
+}
+
+#[test]
 fn overloaded_cluster_names_no_node_as_slow() {
     run_with_cluster(async |cluster| {
         let (north, south) = (cluster.create_site("north"), cluster.create_site("south"));

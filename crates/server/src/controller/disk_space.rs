@@ -1,6 +1,6 @@
 //! Frees disk space when its lack blocks submissions or a publication. Only a publication would otherwise free any.
 //!
-//! Each step releases half of the old versions and one other thing. The next follows only if
+//! Each step releases half of the old versions and either old rounds or stalled uploads. The next follows only if
 //! writes or begins still fail after its deletion.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use moefed_ledger::{Ledger, Operation};
 use moefed_platform::process::generate_random_u64;
-use moefed_protocol::NodeId;
+use moefed_protocol::{NodeId, Version};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
@@ -25,9 +25,13 @@ const MAX_IDLE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// One in this many pending submissions survives an eviction. The store compacts only segments of which less than a
 /// third is live, and concurrent uploads share their segments.
 const SURVIVOR_DIVISOR: usize = 4;
+/// The store deletes whole segments, and fills two of 64 MiB at a time. Releasing fewer chunk bytes may free nothing.
+const MIN_RELEASED_BYTES: u64 = 192 << 20;
 
 struct DiskSample {
     stored_bytes: u64,
+    /// The chunk bytes of the largest retained round.
+    round_bytes: u64,
     disk_full_count: u64,
     has_refused_begin: bool,
 }
@@ -39,14 +43,16 @@ fn choose_versions(ledger: &Ledger) -> Option<Operation> {
 }
 
 /// Returns what yields next. `may_evict` says that the pending submissions make no progress.
-fn choose_release(ledger: &Ledger, may_evict: bool) -> Option<Operation> {
-    if let Some(round) = ledger.find_releasable_round() {
-        tracing::warn!(%round, "the disks are full: releasing a published round's chunks ahead of retention");
-        return Some(Operation::ReleaseRound { round });
+fn choose_releases(ledger: &Ledger, round_bytes: u64, may_evict: bool) -> Vec<Operation> {
+    if let Some(Version(oldest)) = ledger.find_releasable_round() {
+        let further_count = (MIN_RELEASED_BYTES / round_bytes.max(1)).min((ledger.get_latest_version().0 - oldest) / 2);
+        let rounds = oldest..=oldest + further_count;
+        tracing::warn!(?rounds, "the disks are full: releasing the chunks of published rounds ahead of retention");
+        return rounds.map(|round| Operation::ReleaseRound { round: Version(round) }).collect();
     }
     let mut ids = ledger.list_evictable_submissions();
     if ids.is_empty() || !may_evict {
-        return None;
+        return Vec::new();
     }
     // The survivors are random, because they may be the abandoned ones.
     ids.sort_by_cached_key(|_| generate_random_u64());
@@ -55,7 +61,7 @@ fn choose_release(ledger: &Ledger, may_evict: bool) -> Option<Operation> {
         submission_count = ids.len(),
         "the disks are full: evicting stalled uploads, which must begin again"
     );
-    Some(Operation::EvictSubmissions(ids))
+    vec![Operation::EvictSubmissions(ids)]
 }
 
 impl Controller {
@@ -98,11 +104,12 @@ impl Controller {
             };
             let may_evict = changed_at.elapsed() >= upload_timeout;
             let thinning = ledger.read(choose_versions);
-            let release = ledger.read(|ledger| choose_release(ledger, may_evict && thinning.is_none()));
-            if thinning.is_none() && release.is_none() {
+            let round_bytes = samples.values().map(|sample| sample.round_bytes).max().unwrap_or(0);
+            let releases = ledger.read(|ledger| choose_releases(ledger, round_bytes, may_evict && thinning.is_none()));
+            if thinning.is_none() && releases.is_empty() {
                 continue;
             }
-            for operation in thinning.into_iter().chain(release) {
+            for operation in thinning.into_iter().chain(releases) {
                 if let Err(error) = ledger.propose(operation).await {
                     tracing::debug!(%error, "cannot free disk space yet");
                 }
@@ -114,6 +121,7 @@ impl Controller {
     fn sample_disks(&self) -> BTreeMap<NodeId, DiskSample> {
         self.map_reports(|report| DiskSample {
             stored_bytes: report.shard.stored_bytes,
+            round_bytes: report.shard.round_chunk_bytes.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0),
             disk_full_count: report.disk_full_count,
             has_refused_begin: report.space_refusal_age.is_some_and(|age| age < CHECK_INTERVAL),
         })

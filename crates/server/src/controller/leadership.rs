@@ -2,7 +2,8 @@
 //!
 //! Raft keeps any leader that can send to a majority of the voters. A round also needs a majority of each stripe's
 //! replicas to receive the ledger, and to forward their sites' requests to the leader. A successor has shown that its
-//! links suffice and are no fewer, so the leadership does not alternate. See journal/stuck-states.md.
+//! links suffice and are no fewer, so the leadership does not alternate. Only a slow leader may skip that check, at
+//! long intervals. See journal/stuck-states.md.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use moefed_protocol::NodeId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use crate::failure_detector::TICK_INTERVAL;
@@ -19,6 +20,8 @@ use crate::links::{LINK_TIMEOUT, LIST_LINKS, list_linked_nodes};
 /// A leader that finds itself linked with every node within this time causes no check on the other voters.
 const SEARCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(350);
+/// Checking the links over a slow one takes most of a second, during which every commit is slow too.
+const UNCHECKED_TRANSFER_INTERVAL: Duration = Duration::from_secs(120);
 
 type NodeSet = BTreeSet<NodeId>;
 
@@ -26,6 +29,7 @@ impl Controller {
     pub(super) async fn run_leadership(self: Arc<Self>) {
         // A node that stays down causes one check in each term, unless rounds need it.
         let mut checked_state = (0, NodeSet::new());
+        let mut next_unchecked_transfer_at = Instant::now();
         loop {
             sleep(TICK_INTERVAL).await;
             self.wait_until_leader().await;
@@ -36,8 +40,17 @@ impl Controller {
             let slow_nodes: NodeSet = view.slow_nodes.iterate_reported().collect();
             let is_slow = slow_nodes.contains(&self.context.config.node_id);
             let is_blocked = !self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
-            if is_new_failure || is_slow || is_blocked || !self.list_stalled_nodes().is_empty() {
-                if let Some(successor) = self.find_successor(&slow_nodes).await {
+            let is_stalled = !self.list_stalled_nodes().is_empty();
+            if is_new_failure || is_slow || is_blocked || is_stalled {
+                let is_only_slow = view.down_nodes.is_empty() && !is_stalled;
+                let successor = if is_only_slow && Instant::now() >= next_unchecked_transfer_at {
+                    let voters = self.context.ledger.consensus.list_successors();
+                    let successor = voters.into_iter().map(NodeId).find(|node| !slow_nodes.contains(node));
+                    successor.inspect(|_| next_unchecked_transfer_at = Instant::now() + UNCHECKED_TRANSFER_INTERVAL)
+                } else {
+                    self.find_successor(&slow_nodes).await
+                };
+                if let Some(successor) = successor {
                     tracing::warn!(%successor, is_slow, "transferring the leadership to a faster or better linked voter");
                     self.context.ledger.consensus.transfer_leadership(successor.0).await;
                 }

@@ -55,6 +55,21 @@ fn retained_round_yields_to_an_admitted_upload_only_if_no_majority_has_space() {
 }
 
 #[test]
+fn rounds_that_share_a_segment_yield_together() {
+    let mut options = create_options();
+    (options.settings.retained_rounds, options.tuning.store.segment_bytes) = (50, 3 * MODEL_BYTES);
+    run_with_cluster(options, async |cluster| {
+        for _ in 0..12 {
+            cluster.close_and_verify_round(&[cluster.submit_accepted(0).await]).await;
+        }
+        limit_chunk_bytes(&cluster, STRIPE_BYTES).await;
+        let receipt = timeout(Duration::from_secs(3), cluster.submit_accepted(0)).await.unwrap();
+        assert!(cluster.admin.audit(Version(7)).await.unwrap().matches);
+        cluster.close_and_verify_round(&[receipt]).await;
+    });
+}
+
+#[test]
 fn retained_round_yields_to_a_publication() {
     run_with_cluster(create_options(), async |cluster| {
         cluster.run_round().await;
@@ -69,7 +84,8 @@ fn retained_round_yields_to_a_publication() {
 fn concurrent_uploads_that_fill_the_disks_halfway_yield_to_each_other() {
     run_with_cluster(create_options(), async |cluster| {
         let sites = join_all((0..6).map(|index| cluster.open_site(index))).await;
-        limit_chunk_bytes(&cluster, 2 * MODEL_BYTES).await;
+        // The nodes have not measured this yet, so they admit every begin.
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + 3 * MODEL_BYTES);
         (0..6).for_each(|index| cluster.network.limit_link(&format!("site-{index}"), 1e6));
         let mut submissions: Vec<_> =
             sites.iter().zip(0..).map(|(site, seed)| Box::pin(site.submit(create_input(Version(0), seed)))).collect();
