@@ -136,10 +136,14 @@ impl ReplicatedLedger {
 
     /// Returns once `is_satisfied` holds for the local state, or after a read barrier. The barrier covers every entry up
     /// to the newest, so on a node that lags it can take much longer than the one entry that the caller needs.
-    async fn wait_for_condition_or_barrier(&self, is_satisfied: impl Fn() -> bool) -> Result<(), ApiError> {
+    async fn wait_for_condition_or_barrier(
+        &self,
+        barrier_delay: Duration,
+        is_satisfied: impl Fn() -> bool,
+    ) -> Result<(), ApiError> {
         let mut applied = self.consensus.subscribe_applied();
         let barrier = async {
-            sleep(BARRIER_DELAY).await;
+            sleep(barrier_delay).await;
             self.wait_for_barrier().await.map(drop)
         };
         let mut barrier = std::pin::pin!(barrier);
@@ -155,10 +159,19 @@ impl ReplicatedLedger {
 
     /// Runs `reader` on the local state. A failure is final only after a read barrier.
     pub async fn read_or_catch_up<T>(&self, reader: impl Fn(&Ledger) -> Result<T, ApiError>) -> Result<T, ApiError> {
+        self.read_or_wait(BARRIER_DELAY, reader).await
+    }
+
+    /// Like [`Self::read_or_catch_up`], for an entry that may be committed up to `barrier_delay` from now.
+    pub async fn read_or_wait<T>(
+        &self,
+        barrier_delay: Duration,
+        reader: impl Fn(&Ledger) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
         if let Ok(output) = self.read(&reader) {
             return Ok(output);
         }
-        self.wait_for_condition_or_barrier(|| self.read(&reader).is_ok()).await?;
+        self.wait_for_condition_or_barrier(barrier_delay, || self.read(&reader).is_ok()).await?;
         self.read(reader)
     }
 
@@ -170,7 +183,7 @@ impl ReplicatedLedger {
     /// Returns once this node has applied what a client has seen. An index that does not exist, such as one from before
     /// a restore, costs a read barrier.
     pub async fn wait_for_client_index(&self, index: u64) -> Result<(), ApiError> {
-        self.wait_for_condition_or_barrier(|| self.has_applied(index)).await
+        self.wait_for_condition_or_barrier(BARRIER_DELAY, || self.has_applied(index)).await
     }
 
     /// Waits until `min_version` is published or `max_wait` has passed, and then for a read barrier. Fails early if

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use moefed_platform::{File, OpenMode};
@@ -58,6 +58,8 @@ pub(super) struct SpoolEntry {
 pub(super) struct SpooledSubmission {
     pub entry: SpoolEntry,
     pub receipt: Mutex<Option<Receipt>>,
+    /// This process drew the nonce and has sent no begin, so the cluster lacks every chunk.
+    pub is_new: AtomicBool,
     file: Arc<dyn File>,
     /// The length of the file's prefix that can be read, or [`COMPLETE`].
     written_bytes: watch::Sender<u64>,
@@ -123,6 +125,7 @@ impl ChunkWriter {
     pub fn create_submission(&self, entry: SpoolEntry) -> Result<Arc<SpooledSubmission>> {
         let receipt = Mutex::new(self.directory.read_receipt(entry.key)?);
         Ok(Arc::new(SpooledSubmission {
+            is_new: (self.name == get_file_name(entry.record.nonce, "partial")).into(),
             entry,
             receipt,
             file: self.file.clone(),
@@ -158,7 +161,13 @@ impl Spool {
                 continue;
             };
             let receipt = Mutex::new(directory.read_receipt(entry.key)?);
-            let submission = SpooledSubmission { entry, receipt, file, written_bytes: watch::Sender::new(COMPLETE) };
+            let submission = SpooledSubmission {
+                entry,
+                receipt,
+                is_new: false.into(),
+                file,
+                written_bytes: watch::Sender::new(COMPLETE),
+            };
             submissions.insert(submission.entry.record.nonce, Arc::new(submission));
         }
         let list_names = |nonce: &u64| ["chunks", "entry"].map(|extension| get_file_name(*nonce, extension));

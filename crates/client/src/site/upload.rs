@@ -4,8 +4,11 @@
 //! only those. The spool becomes durable during the upload, and before the commit.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{Either, select};
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::{ApiError, ErrorCode, Receipt, StripeIndex, Verdict};
@@ -101,6 +104,10 @@ impl Site {
             run_blocking(move || spool.persist_submission(&submission)).await
         };
         let first_upload = async {
+            let is_new = submission.is_new.swap(false, Ordering::Relaxed) && early_upload.is_none();
+            if is_new && self.check_delta_limit(submission).now_or_never().is_some_and(|result| result.is_ok()) {
+                return self.upload_during_begin(submission).await;
+            }
             let check_limit = async { Ok(self.check_delta_limit(submission).await) };
             let (state, limit_result) = tokio::try_join!(biased; self.begin_submission(submission), check_limit)?;
             // The limit may have been lowered after a commit whose reply was lost. That submission counts.
@@ -131,6 +138,18 @@ impl Site {
             }
             decision = self.upload_missing(submission, state).await?;
         }
+    }
+
+    /// Saves the round trip of the begin. If a chunk overtakes it by too much, the commit lists what is missing.
+    async fn upload_during_begin(&self, submission: &Arc<SpooledSubmission>) -> Result<Option<Receipt>> {
+        let missing_stripes = submission.entry.manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
+        let upload = Box::pin(self.upload_missing(submission, SubmissionState::Pending { missing_stripes }));
+        let state = match select(Box::pin(self.begin_submission(submission)), upload).await {
+            Either::Left((Ok(SubmissionState::Pending { .. }), upload)) => return upload.await,
+            Either::Left((state, _)) => state?,
+            Either::Right((result, begin)) => return begin.await.and(result),
+        };
+        self.upload_missing(submission, state).await
     }
 
     pub(super) async fn begin_submission(&self, submission: &SpooledSubmission) -> Result<SubmissionState> {

@@ -4,6 +4,7 @@
 //! has one may return it without a quorum. Another site's submission is indistinguishable from an unknown one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -29,6 +30,8 @@ use crate::shard::DurabilityReport;
 
 /// Attempts at a commit while the placement keeps changing under it.
 const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
+/// How long a chunk waits for its submission's begin, which the site may have sent at the same time.
+const BEGIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -234,7 +237,7 @@ pub(super) async fn upload_chunk(
         Ok(chunk) => chunk,
         Err(_) => {
             let _reservation = reserve_ledger_wait(&context, &caller.name, &parts)?;
-            context.ledger.read_or_catch_up(find_chunk).await?
+            context.ledger.read_or_wait(BEGIN_TIMEOUT, find_chunk).await?
         }
     };
     let chunk =
