@@ -96,9 +96,10 @@ impl Controller {
 
     /// Returns the other voters that have caught up, each with its links.
     async fn measure_candidate_links(&self) -> Vec<(NodeId, NodeSet)> {
-        let (voter_ids, view) = (self.context.ledger.consensus.list_successors(), self.context.view.get_current());
+        // A new leader's view is its predecessor's, which may list every healthy node as down.
+        let (voter_ids, up_nodes) = (self.context.ledger.consensus.list_successors(), self.map_reports(|_| ()));
         let mut candidates = self.context.list_nodes();
-        candidates.retain(|node| voter_ids.contains(&node.id.0) && !view.down_nodes.contains(&node.id));
+        candidates.retain(|node| voter_ids.contains(&node.id.0) && up_nodes.contains_key(&node.id));
         let checks = candidates.into_iter().map(|node| async move {
             Some((node.id, self.context.rpc.call_node(&node, &LIST_LINKS, &(), 2 * LINK_TIMEOUT).await.ok()?))
         });
