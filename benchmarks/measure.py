@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 from collections import defaultdict
+from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 
@@ -156,17 +157,19 @@ def main() -> None:
     systems = [*MOEFED_OPTIONS, *PEER_COMMANDS]
     parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rounds", type=int, help="replaces the round count of scenarios without faults")
     parser.add_argument("--seed", type=int, default=2027, help="of the workloads")
     arguments = parser.parse_args()
     for _ in range(arguments.repeats):
         for name in arguments.scenarios:
-            binaries = dict.fromkeys(SCENARIOS[name].systems, arguments.binary)
+            scenario = SCENARIOS[name]
+            if arguments.rounds and not scenario.has_faults:
+                scenario = replace(scenario, round_count=arguments.rounds)
+            binaries = dict.fromkeys(scenario.systems, arguments.binary)
             if "baseline" in binaries:
                 binaries["baseline"] = arguments.baseline_binary
             for system in filter(binaries.get, arguments.systems):
-                result = measure_run(
-                    SCENARIOS[name], system, binaries[system], arguments.seed, arguments.work_directory
-                )
+                result = measure_run(scenario, system, binaries[system], arguments.seed, arguments.work_directory)
                 line = json.dumps({"scenario": name, "system": system, **result}, separators=(",", ":"))
                 print(line, flush=True)
                 with arguments.results.open("a") as file:

@@ -39,12 +39,13 @@ class Scenario:
     round_count: int = 3
     node_count: int = 5
     expert_bytes: int = 1_000_000
+    round_duration: str = "22.5s"
 
     def create_workload(self, binary: Path, seed: int) -> Document:
         command = [str(binary), "simulate", "--print-workload", "--workload", self.builtin_name]
         command += ["--sites", str(self.site_count), "--rounds", str(self.round_count)]
         command += ["--expert-bytes", str(self.expert_bytes), "--seed", str(seed)]
-        command += ["--no-training", "--round-duration", "10m"] if self.closes_early else []
+        command += ["--round-duration", *(["10m", "--no-training"] if self.closes_early else [self.round_duration])]
         command += [] if self.is_throttled else ["--unthrottled"]
         workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
         if self.has_faults:
@@ -57,9 +58,11 @@ SCENARIOS = {
     "unthrottled-100": Scenario(
         "meridale", 100, (*MOEFED_OPTIONS, *PEER_COMMANDS), closes_early=True, is_throttled=False
     ),
-    "meridale": Scenario("meridale", 100, ("moefed", "baseline")),
-    "deadline-burst": Scenario("deadline-burst", 100, tuple(MOEFED_OPTIONS)),
-    "failover": Scenario("deadline-burst", 100, ("moefed-quantized",), has_faults=True, round_count=5),
+    "meridale": Scenario("meridale", 100, ("moefed", "baseline"), round_count=2),
+    "deadline-burst": Scenario("deadline-burst", 100, tuple(MOEFED_OPTIONS), round_count=2),
+    "failover": Scenario(
+        "deadline-burst", 100, ("moefed-quantized",), has_faults=True, round_count=5, round_duration="10s"
+    ),
     "memory-4000": Scenario("meridale", 4000, closes_early=True, round_count=2, expert_bytes=32_000),
     "hot-experts": Scenario("hot-experts", 400, closes_early=True, node_count=12),
 }
