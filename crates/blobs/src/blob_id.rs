@@ -1,4 +1,4 @@
-//! The identity of a blob. In a peer's request it is part of the path, so that the payload is never copied into a message.
+//! The identity of a blob. In a peer's request it is part of the path, so that a large payload is never copied into a message.
 
 use std::fmt;
 
@@ -7,9 +7,10 @@ use moefed_platform::process::run_sized_compute;
 use moefed_protocol::{ApiError, ChunkInfo, Hash, StripeIndex, SubmissionId, quote_excerpt};
 use moefed_rpc::Payload;
 use moefed_store::BlobKey;
+use serde::{Deserialize, Serialize};
 
 /// A chunk of `submission` or, without one, a stripe's weights.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlobId {
     pub stripe: StripeIndex,
     pub hash: Hash,

@@ -4,6 +4,7 @@
 //! it from this node or a peer. `repair`, `release` and `scrub` remove any difference between the store and the
 //! [`Catalog`], which is all that this crate knows of the cluster.
 
+mod batching;
 mod blob_id;
 mod cache;
 mod catalog;
@@ -20,6 +21,7 @@ mod replication_delays;
 mod scrub;
 mod weights;
 
+pub use batching::STORE_BATCH;
 pub use blob_id::BlobId;
 pub use cache::{Cache, CacheReservation, attach_reservation};
 pub use catalog::{Catalog, ExpectedBlobs};

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::process::spawn;
-use moefed_protocol::{ApiError, ErrorCode, NodeId};
+use moefed_protocol::limits::MAX_BATCHED_CHUNK_BYTES;
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use crate::batching::CopyBatcher;
 use crate::blob_id::BlobId;
 use crate::peers::{Peers, STORE_BLOB};
 use crate::replication_delays::ReplicationDelays;
@@ -29,23 +31,37 @@ type CopyResult = (NodeId, Result<(), ApiError>);
 #[derive(Clone)]
 pub struct Replicator {
     peers: Arc<Peers>,
+    batcher: Arc<CopyBatcher>,
     pub delays: Arc<ReplicationDelays>,
 }
 
 impl Replicator {
     pub fn new(peers: Arc<Peers>) -> Self {
-        Self { peers, delays: Arc::default() }
+        Self { peers, batcher: Arc::default(), delays: Arc::default() }
     }
 
     /// `local_copy` runs if this node is a replica, after `data` has been verified against `blob.hash`.
-    pub async fn replicate_blob(&self, blob: BlobId, data: Bytes, local_copy: LocalCopy) -> Result<(), ApiError> {
+    pub async fn replicate_blob(
+        &self,
+        blob: BlobId,
+        data: Bytes,
+        feature_level: FeatureLevel,
+        local_copy: LocalCopy,
+    ) -> Result<(), ApiError> {
         let (placement, started_at) = (self.peers.catalog.get_placement(blob.stripe), Instant::now());
         blob.verify_hash(&data).await?;
         let (result_sender, mut results) = mpsc::channel(placement.iterate_holders().count());
         let mut local_copy = Some(local_copy);
         for node in placement.iterate_holders() {
             let local_copy = local_copy.take_if(|_| node == self.peers.node_id);
-            spawn(self.clone().send_to_replica(node, blob, data.clone(), local_copy, result_sender.clone()));
+            spawn(self.clone().send_to_replica(
+                node,
+                blob,
+                data.clone(),
+                feature_level,
+                local_copy,
+                result_sender.clone(),
+            ));
         }
         drop(result_sender);
         let (mut stored, mut failed, mut rejected) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
@@ -99,6 +115,7 @@ impl Replicator {
         node: NodeId,
         blob: BlobId,
         data: Bytes,
+        feature_level: FeatureLevel,
         local_copy: Option<LocalCopy>,
         results: mpsc::Sender<CopyResult>,
     ) {
@@ -109,6 +126,9 @@ impl Replicator {
         };
         let result = match local_copy {
             Some(local_copy) => local_copy.await,
+            None if feature_level >= FeatureLevel::V2 && data.len() <= MAX_BATCHED_CHUNK_BYTES => {
+                self.batcher.store_copy(&self.peers, node, blob, data).await
+            }
             None => self.peers.call_node(node, &STORE_BLOB, &blob.build_payload(data)).await.map(drop),
         };
         let _ = results.send((node, result)).await;

@@ -13,6 +13,10 @@ pub const MAX_STRIPE_BYTES: u32 = 4 << 20;
 /// Limit on a JSON request body, other than the one that creates a cluster. A manifest may also have up to
 /// [`crate::ModelLayout::estimate_manifest_bytes`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// Chunks up to this size may share a request, from feature level 2 on.
+pub const MAX_BATCHED_CHUNK_BYTES: usize = 40 << 10;
+/// The chunks in one request of a site.
+pub const MAX_BATCHED_CHUNK_COUNT: usize = 8;
 pub const MAX_GENESIS_BYTES: usize = 64 << 20;
 pub const MAX_NAME_LENGTH: usize = 64;
 /// The metrics of one site for one version.

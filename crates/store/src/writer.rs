@@ -25,7 +25,7 @@ use crate::{SharedState, StoreError};
 const BATCH_BYTES: usize = 4 << 20;
 /// Chunks that follow a commit wait until this long after its start, unless [`MIN_BATCH_BYTES`] are queued. On a fast
 /// disk each would otherwise get its own fsync, which costs more CPU than decoding it (journal/round-speed.md).
-const CHUNK_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const CHUNK_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_BATCH_BYTES: usize = 1 << 20;
 /// Bytes of one class that may be queued or being written. Further puts wait, and further downloads are discarded.
 const QUEUE_BYTES: usize = 64 << 20;

@@ -116,6 +116,10 @@ impl Endpoints {
         self.stripe_replicas = info.stripe_replicas.clone();
     }
 
+    pub fn get_first_replica(&self, stripe: StripeIndex) -> Option<NodeId> {
+        self.stripe_replicas.get(stripe.to_usize())?.first().copied()
+    }
+
     pub fn get_address(&self, index: EndpointIndex) -> Arc<str> {
         self.entries[index].address.clone()
     }

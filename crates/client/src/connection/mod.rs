@@ -25,7 +25,7 @@ use moefed_protocol::api::{
     ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo, SLOW_NODES_HEADER,
 };
 use moefed_protocol::config::{ConnectionConfig, Token};
-use moefed_protocol::{FeatureLevel, Hash, Version};
+use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -119,6 +119,10 @@ impl Connection {
 
     pub fn set_cluster_info(&self, info: &ClusterInfo) {
         self.endpoints.lock().set_cluster_info(info);
+    }
+
+    pub fn get_first_replica(&self, stripe: StripeIndex) -> Option<NodeId> {
+        self.endpoints.lock().get_first_replica(stripe)
     }
 
     /// Builds a GET request for `path` with `query`, which the node holds for a while unless `minimum` is published.

@@ -88,14 +88,19 @@ impl SpooledSubmission {
         written_bytes.wait_for(|bytes| *bytes >= min_bytes).await.expect("self holds the sender");
     }
 
-    /// Returns chunk `index` of the manifest.
-    pub fn read_chunk(&self, index: usize) -> Result<Bytes> {
-        let chunk = self.entry.manifest.chunks[index];
-        let mut encoded = vec![0; chunk.length as usize];
-        match self.file.read_exact_at(&mut encoded, self.entry.offsets[index]) {
-            Ok(()) if Hash::compute(&encoded) == chunk.hash => Ok(encoded.into()),
-            _ => Err(ClientError::SpoolDamaged(self.get_id())),
+    /// Returns the concatenation of the manifest's chunks at `indexes`.
+    pub fn read_chunks(&self, indexes: &[usize]) -> Result<Bytes> {
+        let chunks = &self.entry.manifest.chunks;
+        let mut encoded = vec![0; indexes.iter().map(|index| chunks[*index].length as usize).sum()];
+        let mut unread = &mut encoded[..];
+        for &index in indexes {
+            let output = unread.split_off_mut(..chunks[index].length as usize).expect("encoded has the total length");
+            let result = self.file.read_exact_at(output, self.entry.offsets[index]);
+            if result.is_err() || Hash::compute(output) != chunks[index].hash {
+                return Err(ClientError::SpoolDamaged(self.get_id()));
+            }
         }
+        Ok(encoded.into())
     }
 }
 

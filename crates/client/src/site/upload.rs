@@ -3,15 +3,16 @@
 //! Each step is idempotent, and the cluster says which chunks are missing, so starting over after any failure resends
 //! only those. The spool becomes durable during the upload, and before the commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{Either, select};
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::SubmissionState;
-use moefed_protocol::{ApiError, ErrorCode, Receipt, StripeIndex, Verdict};
+use moefed_protocol::limits::{MAX_BATCHED_CHUNK_BYTES, MAX_BATCHED_CHUNK_COUNT};
+use moefed_protocol::{ApiError, ChunkInfo, ErrorCode, FeatureLevel, Manifest, Receipt, StripeIndex, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::early_upload::EarlyUpload;
@@ -19,7 +20,7 @@ use super::prepare::{Prepared, SpoolMode};
 use super::spool::{SpooledSubmission, get_upload_rank};
 use super::state_directory::Durability;
 use super::{PreparedSubmission, Site, SubmissionInput};
-use crate::connection::{Direction, Request};
+use crate::connection::{Direction, Request, build_path};
 use crate::{ClientError, Event, Result};
 
 /// The delay before an upload is repeated that left as many chunks missing as the one before.
@@ -105,7 +106,7 @@ impl Site {
         };
         let first_upload = async {
             let is_new = submission.is_new.swap(false, Ordering::Relaxed) && early_upload.is_none();
-            if is_new && self.check_delta_limit(submission).now_or_never().is_some_and(|result| result.is_ok()) {
+            if is_new && self.is_within_known_limit(submission).await? {
                 return self.upload_during_begin(submission).await;
             }
             let check_limit = async { Ok(self.check_delta_limit(submission).await) };
@@ -166,17 +167,20 @@ impl Site {
         }
     }
 
+    async fn is_within_known_limit(&self, submission: &SpooledSubmission) -> Result<bool> {
+        let (layout, largest_delta) = (self.get_layout().await?, &submission.entry.largest_delta);
+        let known_limit = self.state.last_round.lock().as_ref().map(|round| round.settings.max_abs_delta);
+        Ok(known_limit.is_some_and(|limit| largest_delta.check_limit(&layout, limit).is_ok()))
+    }
+
     /// Refuses deltas beyond the cluster's limit before they cost an upload. The nodes check them again.
     async fn check_delta_limit(&self, submission: &SpooledSubmission) -> Result<()> {
-        let layout = self.get_layout().await?;
-        let check_limit = |max_abs_delta| submission.entry.largest_delta.check_limit(&layout, max_abs_delta);
-        let known_limit = self.state.last_round.lock().as_ref().map(|round| round.settings.max_abs_delta);
-        if submission.receipt.lock().is_some() || known_limit.is_some_and(|limit| check_limit(limit).is_ok()) {
+        if self.is_within_known_limit(submission).await? || submission.receipt.lock().is_some() {
             return Ok(());
         }
         let round = self.connection.poll_round(None).await?;
         self.observe_round(&round);
-        check_limit(round.settings.max_abs_delta)
+        submission.entry.largest_delta.check_limit(&*self.get_layout().await?, round.settings.max_abs_delta)
     }
 
     /// Like [`Self::upload_missing`], without the chunks that `early_upload` has sent.
@@ -232,18 +236,46 @@ impl Site {
         items.sort_by_key(|(index, _)| get_upload_rank(&manifest.chunks[*index]));
         let missing_bytes = items.iter().map(|(_, length)| length).sum();
         self.connection.emit_event(Event::UploadStarted { total_bytes: manifest.get_encoded_bytes(), missing_bytes });
-        let transfer = |index: usize| async move {
-            let (stripe, reader) = (manifest.chunks[index].stripe, submission.clone());
-            submission.wait_for_chunk(index).await;
-            let encoded = run_compute(move || reader.read_chunk(index)).await?;
-            let encoded_bytes = encoded.len() as u64;
-            let request = Request::put(format!("/v1/submissions/{id}/chunks/{stripe}"), encoded).with_stripe(stripe);
+        let transfer = |indexes: Vec<usize>| async move {
+            for index in &indexes {
+                submission.wait_for_chunk(*index).await;
+            }
+            let (chunks, reader) =
+                (Vec::from_iter(indexes.iter().map(|index| manifest.chunks[*index])), submission.clone());
+            let encoded = run_compute(move || reader.read_chunks(&indexes)).await?;
+            let further_stripes = Vec::from_iter(chunks[1..].iter().map(|chunk| chunk.stripe.to_string())).join(",");
+            let query = (chunks.len() > 1).then(|| format!("further_stripes={further_stripes}"));
+            let path = build_path(&format!("/v1/submissions/{id}/chunks/{}", chunks[0].stripe), [query]);
             // The node waits for the begin by itself, and the later entries of other sites would only delay it.
-            self.connection.send_request(&request.with_zero_log_index()).await?;
-            self.connection.emit_event(Event::ChunkUploaded { stripe, encoded_bytes });
-            Ok(encoded_bytes)
+            let request = Request::put(path, encoded).with_stripe(chunks[0].stripe).with_zero_log_index();
+            self.connection.send_request(&request).await?;
+            for ChunkInfo { stripe, length, .. } in chunks {
+                self.connection.emit_event(Event::ChunkUploaded { stripe, encoded_bytes: length.into() });
+            }
+            Ok(request.body.len() as u64)
         };
-        self.connection.run_transfers(Direction::Upload, items, transfer).await.map(drop)
+        self.connection.run_transfers(Direction::Upload, self.batch_chunks(manifest, items), transfer).await.map(drop)
+    }
+
+    /// Takes indexes into `manifest.chunks` with their lengths, and joins small chunks that have the same first replica.
+    fn batch_chunks(&self, manifest: &Manifest, items: Vec<(usize, u64)>) -> Vec<(Vec<usize>, u64)> {
+        let feature_level = self.state.last_round.lock().as_ref().map(|round| round.get_feature_level());
+        let (mut batches, mut open_batches) = (Vec::<(Vec<usize>, u64)>::new(), BTreeMap::new());
+        for (index, length) in items {
+            let may_share = feature_level >= Some(FeatureLevel::V2) && length <= MAX_BATCHED_CHUNK_BYTES as u64;
+            let key = may_share.then(|| self.connection.get_first_replica(manifest.chunks[index].stripe));
+            let position = open_batches.remove(&key).unwrap_or_else(|| {
+                batches.push(Default::default());
+                batches.len() - 1
+            });
+            let (indexes, batch_bytes) = &mut batches[position];
+            indexes.push(index);
+            *batch_bytes += length;
+            if may_share && indexes.len() < MAX_BATCHED_CHUNK_COUNT {
+                open_batches.insert(key, position);
+            }
+        }
+        batches
     }
 
     /// Stores the receipt, and removes the spool if the cluster cannot need it any more.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use moefed_protocol::{ApiError, ErrorCode, Version};
+use moefed_client::SubmissionInput;
+use moefed_protocol::{ApiError, Encoding, ErrorCode, Version};
 use moefed_test_cluster::{Fault, TestCluster, TestSite};
 use tokio::time::{Instant, sleep};
 
@@ -31,16 +32,32 @@ pub async fn measure_overhead(
 }
 
 #[test]
-fn upload_costs_three_round_trips_and_no_resent_chunk_on_any_link() {
+fn upload_costs_two_round_trips_and_no_resent_chunk_on_any_link() {
     for (uplink_mbps, round_trip_ms) in [(0.2, 30), (0.5, 300), (20.0, 30), (20.0, 300)] {
         run_with_cluster(async |cluster| {
             let north = cluster.create_site("north");
             let overhead = measure_overhead(&cluster, &north, uplink_mbps, round_trip_ms, async {}).await;
             assert!(
-                overhead < 0.1 + 3.0 * round_trip_ms as f64 / 1e3,
+                overhead < 0.1 + 2.0 * round_trip_ms as f64 / 1e3,
                 "{overhead} s at {uplink_mbps} Mbps, {round_trip_ms} ms"
             );
             assert_eq!(north.link.take_request_count("PUT"), CHUNK_COUNT);
+        });
+    }
+}
+
+#[test]
+fn small_chunks_share_requests_and_survive_the_loss_of_any_node() {
+    for crashed_index in (0..NODE_COUNT as u32).map(Some).chain([None]) {
+        run_with_cluster(async |cluster| {
+            let north = cluster.create_site("north");
+            let site = north.open().await;
+            site.sync(None).await.unwrap();
+            crashed_index.inspect(|index| cluster.get_node(*index).process.crash());
+            let input = SubmissionInput { encoding: Encoding::Quantized, ..create_input(0, 0..EXPERT_COUNT, 1) };
+            let receipt = site.submit(input).await.unwrap();
+            assert!(crashed_index.is_some() || north.link.take_request_count("PUT") == 2 * NODE_COUNT);
+            cluster.close_and_verify_round(&[receipt]).await;
         });
     }
 }

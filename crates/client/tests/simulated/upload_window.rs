@@ -17,11 +17,12 @@ const FIRST_FINAL_UPLOAD_INDEX: usize = 2 * REFUSED_UPLOAD_INDEX;
 /// uploads at the start of the refused one, and their maximum from [`FIRST_FINAL_UPLOAD_INDEX`] on.
 fn measure_upload_concurrency(code: ErrorCode) -> (usize, usize) {
     run_simulation(1, async |simulation| {
-        let layout = create_layout(EXPERT_COUNT, 32 << 10);
+        // These chunks are too large to share a request.
+        let layout = create_layout(EXPERT_COUNT, 64 << 10);
         let cluster = TestCluster::start_empty(simulation, build_options(layout, 3)).await;
         import_model(&cluster).await;
         let north = cluster.create_site("north");
-        north.link.set_shape(8.0, 30);
+        north.link.set_shape(16.0, 30);
         let (body, mut upload_indexes) = (serde_json::to_string(&ApiError::new(code, "refused")).unwrap(), 0..);
         north.link.set_faults(move |request| {
             (request.contains("/chunks/") && upload_indexes.next() == Some(REFUSED_UPLOAD_INDEX))

@@ -9,11 +9,13 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use futures::future::try_join_all;
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
+use moefed_protocol::limits::{MAX_BATCHED_CHUNK_BYTES, MAX_BATCHED_CHUNK_COUNT};
 use moefed_protocol::{
-    ApiError, ErrorCode, FeatureLevel, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version,
+    ApiError, ChunkInfo, ErrorCode, FeatureLevel, Manifest, Receipt, RefusalReason, StripeIndex, SubmissionId, Version,
     quote_excerpt,
 };
 use serde::Deserialize;
@@ -38,6 +40,39 @@ const BEGIN_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct BaseQuery {
     /// The submission's base version, under which its receipt is kept.
     base_version: Version,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BatchQuery {
+    /// Comma-separated stripes whose chunks follow the first in the body: at most 7, of at most 40 KiB each.
+    further_stripes: Option<String>,
+}
+
+impl BatchQuery {
+    fn list_chunks(
+        &self,
+        id: SubmissionId,
+        manifest: &Manifest,
+        first: StripeIndex,
+    ) -> Result<Vec<ChunkInfo>, ApiError> {
+        let describe_stripe = || ApiError::invalid_input(format!("submission {id} has no chunk for stripe {first}"));
+        let mut chunks = vec![*manifest.find_chunk(first).ok_or_else(describe_stripe)?];
+        for text in self.further_stripes.iter().flat_map(|list| list.split_terminator(',')) {
+            let chunk = text.trim().parse().ok().and_then(|stripe| manifest.find_chunk(stripe));
+            match chunk.filter(|chunk| chunk.length as usize <= MAX_BATCHED_CHUNK_BYTES) {
+                Some(chunk) if chunks.len() < MAX_BATCHED_CHUNK_COUNT => chunks.push(*chunk),
+                _ => {
+                    return Err(ApiError::invalid_input(format!(
+                        "further_stripes contains {}, expected fewer than {MAX_BATCHED_CHUNK_COUNT} stripes of \
+                         submission {id} whose chunks have at most {MAX_BATCHED_CHUNK_BYTES} bytes",
+                        quote_excerpt(text)
+                    )));
+                }
+            }
+        }
+        Ok(chunks)
+    }
 }
 
 /// One submission of the calling site.
@@ -215,37 +250,42 @@ pub(super) async fn begin_submission(
     Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(Arc::new(manifest)).await?))
 }
 
-/// Upload one chunk
+/// Upload one chunk, or several small ones
 ///
-/// The response follows once the chunk is valid and durable on a majority of its stripe's replicas.
+/// The response follows once each chunk is valid and durable on a majority of its stripe's replicas.
 #[utoipa::path(
-    put, path = "/v1/submissions/{id}/chunks/{stripe}", tag = "site",
+    put, path = "/v1/submissions/{id}/chunks/{stripe}", tag = "site", params(BatchQuery),
     request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
 )]
 pub(super) async fn upload_chunk(
     caller: Caller<Site>,
     State(context): State<NodeContext>,
     Path((id, stripe)): Path<(SubmissionId, StripeIndex)>,
+    Query(query): Query<BatchQuery>,
     request: Request,
 ) -> HttpResult<StatusCode> {
     let (parts, body) = request.into_parts();
-    let find_chunk = |ledger: &Ledger| {
+    let find_manifest = |ledger: &Ledger| {
         let record = ledger.get_submission(&id).filter(|record| record.manifest.site == *caller.name);
-        Ok(record.ok_or_else(|| create_unknown_error(&caller.name, id))?.manifest.find_chunk(stripe).copied())
+        Ok(record.ok_or_else(|| create_unknown_error(&caller.name, id))?.manifest.clone())
     };
-    let chunk = match context.ledger.read(find_chunk) {
-        Ok(chunk) => chunk,
+    let manifest = match context.ledger.read(find_manifest) {
+        Ok(manifest) => manifest,
         Err(_) => {
             let _reservation = reserve_ledger_wait(&context, &caller.name, &parts)?;
-            context.ledger.read_or_wait(BEGIN_TIMEOUT, find_chunk).await?
+            context.ledger.read_or_wait(BEGIN_TIMEOUT, find_manifest).await?
         }
     };
-    let chunk =
-        chunk.ok_or_else(|| ApiError::invalid_input(format!("submission {id} has no chunk for stripe {stripe}")))?;
-    let (data, reservation) = read_body(&context, &caller.name, body, chunk.length as usize).await?;
+    let chunks = query.list_chunks(id, &manifest, stripe)?;
+    let body_bytes = chunks.iter().map(|chunk| chunk.length as usize).sum();
+    let (data, reservation) = read_body(&context, &caller.name, body, body_bytes).await?;
     context.recent_uploads.record_request(&caller.name);
     // The copy to the third replica may outlive this request.
-    context.shard.uploads.upload_chunk(id, stripe, attach_reservation(data, reservation)).await?;
+    let mut data = attach_reservation(data, reservation);
+    let uploads = Vec::from_iter(chunks.iter().map(|chunk| {
+        context.shard.uploads.upload_chunk(id, chunk.stripe, data.split_to(data.len().min(chunk.length as usize)))
+    }));
+    try_join_all(uploads).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -114,7 +114,7 @@ impl Transport for Endpoint {
             self.network.read_operations.lock().push(operation.into());
             self.network.stalled_reader.subscribe().wait_for(|node| *node != Some(self.node_index)).await.unwrap();
         }
-        if operation.starts_with("store/") && self.network.rejecting_nodes.lock().contains(&destination) {
+        if operation.starts_with("store") && self.network.rejecting_nodes.lock().contains(&destination) {
             return Ok(build_response(Err(ApiError::invalid_input("cannot decode the chunk"))));
         }
         Ok(shard.replica.peers.rpc.serve_request(request).await)

@@ -9,7 +9,7 @@ use moefed_protocol::limits::MAX_REQUEST_BYTES;
 use moefed_protocol::{ErrorCode, ExpertIndex, Hash, Manifest, Settings, StripeIndex};
 use moefed_test_cluster::{CLUSTER_ID, ClusterOptions, TestCluster, build_request, run_with_cluster};
 
-use crate::requests::{RawSubmission, assert_error};
+use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 fn create_streamed_body(frames: Vec<Result<Bytes, std::io::Error>>) -> Body {
     Body::from_stream(futures::stream::iter(frames))
@@ -203,5 +203,25 @@ fn manifest_for_every_expert_is_read_although_it_exceeds_the_limit_of_other_requ
         assert!(serde_json::to_vec(&submission.manifest).unwrap().len() > MAX_REQUEST_BYTES);
         // The ledger refuses the begin, so the node has read and validated the manifest.
         assert_error(submission.begin(&node).await, ErrorCode::Unavailable, "not imported");
+    });
+}
+
+#[test]
+fn batch_stores_its_chunks_only_if_its_stripes_and_lengths_are_valid() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let (node, submission) = (cluster.get_node(1), RawSubmission::new(&cluster, 0, 0, &[0, 1]));
+        submission.begin(&node).await.unwrap();
+        let upload_batch = async |stripes: &str, chunk_count: usize| {
+            let endpoint = format!("{}?further_stripes={stripes}", submission.format_upload_endpoint(0));
+            node.call("site-0", &endpoint, submission.chunks[..chunk_count].concat()).await
+        };
+        for stripes in ["x", "1,7", "1,1,1,1,1,1,1,1"] {
+            assert_error(upload_batch(stripes, 3).await, ErrorCode::InvalidInput, "further_stripes contains");
+        }
+        assert_error(upload_batch("2,1", 3).await, ErrorCode::InvalidInput, "has hash");
+        assert_error(upload_batch("1,2", 2).await, ErrorCode::InvalidInput, "has 0 bytes");
+        assert_error(upload_batch("1", 3).await, ErrorCode::TooLarge, "exceeds");
+        upload_batch("1,2", 3).await.unwrap();
+        cluster.close_and_verify_round(&[unwrap_receipt(submission.commit(&node).await.unwrap())]).await;
     });
 }
