@@ -75,16 +75,19 @@ impl Admin {
     }
 
     /// Succeeds if any node answers, with or without a quorum. A node that sees no leader may be the one that is cut
-    /// off, so the others are then asked too, and the answer with a leader or else the most reachable nodes is returned.
+    /// off, and one without experts may have an empty disk. The others are then asked too, for the most complete answer.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         let (connection, request) = (self.get_operator()?, Request::get("/v1/status".into()));
-        let count_reachable = |status: &ClusterStatus| status.nodes.iter().filter(|node| node.is_reachable).count();
+        let rank_status = |status: &ClusterStatus| {
+            let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
+            (status.ledger_leader.is_some(), !status.experts.is_empty(), reachable_count)
+        };
         let mut best_status: ClusterStatus = parse_json(&request, &connection.send_request(&request).await?)?;
         let mut other_statuses = std::pin::pin!(connection.request_from_all::<ClusterStatus>(&request));
-        while best_status.ledger_leader.is_none()
+        while (best_status.ledger_leader.is_none() || best_status.experts.is_empty())
             && let Some(status) = other_statuses.next().await
         {
-            if status.ledger_leader.is_some() || count_reachable(&status) > count_reachable(&best_status) {
+            if rank_status(&status) > rank_status(&best_status) {
                 best_status = status;
             }
         }
