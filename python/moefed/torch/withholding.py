@@ -28,7 +28,7 @@ class Withholding:
         self.record_sets[SHARED_KEY] = usage.get_record_sets(*self.token_counts)
         self.scales: dict[Key, float] = {}
         """The factors below 1 that `bound_deltas` has applied."""
-        self._shared_tokens = {SHARED_KEY: max(self.token_counts.values(), default=0)}
+        self._shared_tokens: dict[Key, int] = {SHARED_KEY: max(self.token_counts.values(), default=0)}
         self._shared_keys = {part.name: SHARED_KEY for part in site.layout.gate.parts if part.role == "shared"}
         self._statistics = {part.name for part in site.layout.gate.parts if part.is_statistic}
         for branch in {subject for subject, _ in usage.usages if isinstance(subject, Branch)}:
