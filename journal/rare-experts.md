@@ -51,3 +51,35 @@ did better there than on the tuning seeds, which shows how much depends on the i
 Four rare-class runs with reserved experts first stopped with an error: a large site routed every token to the reserved
 experts and had nothing to submit. The example now lets such a site skip the round, and those four were run again. Runs on
 one very slow machine were moved to others. Where a run was completed twice, both gave identical accuracies.
+
+## A reservation as an operator's command
+
+Every site had to code its half of the rule, and nothing enforced it.
+
+- **Storage.** Reservations are a setting, which already has a compare-and-set, a log, a backup and a feature gate. A new
+  kind of action would have broken the action list of old clients. Sites get only two sets of indexes, because the names would
+  show which hospitals treat a rare condition.
+- **Timing.** A round keeps the reservations that it opened with. Enforcing at once would refuse every site in mid-training.
+  A submission is refused only if every round since its base forbids it, so a late site that obeyed its round still counts.
+- **Routing.** transformers' routers choose their experts before they return, so a hook on the output is too late. A
+  `TorchFunctionMode`, active only inside the router's call, replaces the result of the matrix product instead. The same code
+  works for `nn.Linear`, under `fullgraph=True`, with checkpointing and with FSDP2. The router's loss is added in the backward
+  pass, where the scale of the user's loss is unknown; hence `set_router_loss_weight`.
+
+A site's round with the PyTorch loop took 0.7 to 1.7 s on four busy cores with an unoptimized build. 32 runs of 400 sites and 50
+rounds would take over a day, so I ran 12 sites for 8 rounds, and **the target of 16 of 16 at 400 sites is not measured with that
+loop**. Rare classes reached 85% in only 13 of 16 runs. The two misses of seed 202 (78.6% and 82.9%) reached 96.6% and 94.0% with
+16 rounds. The same rule in NumPy, in one process, at 400 sites and 50 rounds, gave 95.0 to 96.8% on rare classes in 8 of 8 runs
+(seeds 200 to 203).
+
+## The advice in the status
+
+It is computed from the last five round records, outside the ledger, so its thresholds can change without a feature level. A site
+is small at a fifth of the token-weighted mean total, and depends on an expert that gets 1.5 times its usual fraction of the tokens;
+both factors are judgement. I first set the share's threshold to 10%. Four failing runs of rare classes at 40 sites then ended at
+7, 8, 12 and 14%, and the successful runs above at 18% or more, so it is 15%. At 12 sites the 10% threshold named a clinic in only 1
+of 7 failing runs; I did not repeat those with 15%. Counts cannot show whether a small site's data is rare, and a clinic that
+trains as many tokens as a hospital does not look small.
+
+For unused experts, `gate_weighting = "total"` would move their rows, but it starves rare experts, and the floors zero the rows of
+unsent experts anyway. A temporary reservation needs no new mechanism, and docs/rare-experts.md has its results. I tried only five rounds.

@@ -19,7 +19,7 @@ const WINDOW_ROUND_COUNT: usize = 5;
 const SMALL_SITE_FACTOR: f64 = 5.0;
 /// A site depends on an expert that gets this many times more of its tokens than of all sites' tokens.
 const DEPENDENCE_FACTOR: f64 = 1.5;
-const MIN_SMALL_SITE_SHARE: f64 = 0.1;
+const MIN_SMALL_SITE_SHARE: f64 = 0.15;
 const MAX_SUGGESTED_SITE_COUNT: usize = 12;
 /// The status must not wait for a slow disk.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
