@@ -145,7 +145,8 @@ impl Planner {
         count_conflicts(replica_move.incoming) - count_conflicts(replica_move.outgoing)
     }
 
-    /// Compares the node's relative load with the mean of its zone, weighted by capacity.
+    /// Compares the node's relative load with the mean of its zone, weighted by capacity. A node that holds every stripe
+    /// can take no more, so it does not lower that mean.
     fn compare_with_zone(&self, node: NodeId, loads: &Loads) -> Ordering {
         let zone = &self.nodes[&node].spec.zone;
         let is_zone_peer = |other: &(&NodeId, &Capacity)| {
@@ -153,7 +154,8 @@ impl Planner {
         };
         let get_excess = |(other, capacity): (&NodeId, &Capacity)| {
             let difference = loads.get_difference(ReplicaMove { outgoing: node, incoming: *other });
-            i128::from(difference) * i128::from(capacity.get_percent())
+            let is_full = loads.stripe_counts.get(other) == Some(&(self.placement.stripes.len() as i64));
+            i128::from(if is_full { difference.min(0) } else { difference }) * i128::from(capacity.get_percent())
         };
         self.capacities.iter().filter(is_zone_peer).map(get_excess).sum::<i128>().cmp(&0)
     }

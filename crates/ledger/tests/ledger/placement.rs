@@ -226,6 +226,22 @@ fn nodes_hold_stripes_in_proportion_to_their_capacities_in_every_range_of_expert
 }
 
 #[test]
+fn node_that_holds_every_stripe_does_not_stop_the_balancing_of_the_others() {
+    let mut harness = create_harness(5, 0);
+    // Node 0's share exceeds one replica of each stripe, so the others divide the remaining two.
+    for percents in [[400, 100, 100, 100, 100], [400, 50, 100, 100, 100], [200, 50, 100, 100, 50]] {
+        harness.capacity_percents = percents.into();
+        harness.settle_placement(&[]);
+        let stripes = &harness.ledger.get_placement().stripes;
+        let (loads, other_percent) = (count_loads(stripes), percents[1..].iter().sum::<u32>() as usize);
+        for node in 1..5 {
+            let expected_load = 2 * stripes.len() * percents[node as usize] as usize / other_percent;
+            assert!(loads[&node].abs_diff(expected_load) <= expected_load / 20, "{loads:?} for {percents:?}");
+        }
+    }
+}
+
+#[test]
 fn loads_are_equal_again_once_the_capacities_are() {
     let mut harness = create_harness(12, 3);
     harness.capacity_percents = UNEVEN_PERCENTS.into();
