@@ -468,6 +468,13 @@ def check_cluster_creation(analysis):
             yield f"expected exit status 4 from {event}"
 
 
+def check_archive_repair(analysis):
+    """No node serves a record whose copies are all damaged, and every node serves it again after `backup repair`."""
+    for event in analysis.select_events("repair"):
+        if set(event["lost_statuses"]) != {410} or any(record != analysis.records[1] for record in event["records"]):
+            yield f"expected status 410, and then the record {analysis.records[1]}, in {event}"
+
+
 def check_restore(analysis):
     """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input.
 
@@ -509,6 +516,7 @@ CHECKS = [
     check_slow_nodes,
     check_capacities,
     check_cluster_creation,
+    check_archive_repair,
     check_restore,
     check_recorded_encodings,
     check_version_history,

@@ -122,6 +122,28 @@ def run_final_phase(cluster, sites, observer):
     observer.collect_final_state()
 
 
+def repair_lost_record(cluster):
+    """Damage every copy of the rounds' records on the running nodes, and repair round 1's from the backup."""
+
+    def read_record():
+        return [cluster.require_response(it, "auditor", "GET", "/v1/rounds/1") for it in cluster.get_running_nodes()]
+
+    def is_loss_reported():
+        return any("round-1" in problem for problem in (cluster.get_status() or {}).get("problems", []))
+
+    for path in cluster.directory.glob("nodes/*/data/ledger/archive/*"):
+        # A running node deletes released files concurrently.
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            content = file.read()
+            file.seek(0)
+            file.write(content.replace(b"contributions", b"CONTRIBUTIONS"))
+    lost_statuses = [response["status"] for response in read_record()]
+    wait_until(is_loss_reported, "the status to name the lost record round-1")
+    cluster.require_command("backup", "repair", "backup")
+    records = [response["output"] for response in read_record()]
+    cluster.history.record_event("repair", lost_statuses=lost_statuses, records=records)
+
+
 def run_restore_phase(cluster, sites, observer):
     """Back up, publish one more round, revoke a site, lose every disk and restore. Then one node's old disk returns.
 
@@ -129,6 +151,7 @@ def run_restore_phase(cluster, sites, observer):
     """
     site, revoked_site = sites[0], sites[-1].name
     cluster.require_command("backup", "create", "backup")
+    repair_lost_record(cluster)
     backup_version = site.synced_version
     main_history = cluster.history
     cluster.history = History(cluster.directory / "restore-history.jsonl")

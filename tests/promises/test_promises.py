@@ -268,6 +268,14 @@ def report_diverged_node(events):
     select_events(events, "alarms")[0]["values"]["moefed_diverged_nodes"] = 1
 
 
+def serve_damaged_record(events):
+    select_events(events, "repair")[0]["lost_statuses"][0] = 200
+
+
+def repair_with_other_record(events):
+    select_events(events, "repair")[0]["records"][-1] = get_records(events, 2)[0]
+
+
 def serve_from_disk_before_restore(events):
     [restore] = select_events(events, "restore")
     restore["served_versions"][0] = restore["discarded_version"]
@@ -340,6 +348,7 @@ MUTATIONS = {
     checks.check_progress: [withhold_verdict, stall_cluster, lose_replica],
     checks.check_capacities: [report_other_capacity, ignore_capacity_in_placement],
     checks.check_cluster_creation: [create_cluster_without_voter],
+    checks.check_archive_repair: [serve_damaged_record, repair_with_other_record],
     checks.check_restore: [
         reuse_version_after_restore,
         restore_other_weights,

@@ -4,11 +4,13 @@ import contextlib
 import itertools
 import multiprocessing
 import signal
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from .cluster import wait_until
+from .history import History
 from .model import MARKER_COUNT
 from .sites import Site
 
@@ -30,11 +32,15 @@ class OutlierSite(Site):
     DELTA_SCALE_WEIGHTS = (15, 1)
 
 
-def run_training_site(*arguments):
+def run_training_site(directory, *arguments):
     # Only the fork server and its children import PyTorch.
     from .training_site import run_site
 
-    run_site(*arguments)
+    try:
+        run_site(directory, *arguments)
+    except Exception:
+        History(directory / "history.jsonl").record_event("stall", message=traceback.format_exc())
+        raise
 
 
 class TrainingWorkload:
