@@ -54,7 +54,8 @@ did that, with appends to learners limited to 4,000 a second. At load 38 the lea
 errors, but p99 proposal latency was 910 and 429 ms, and a third of its time was copying and encryption. A third run, under
 the profiler, timed out on 19% of requests. One learner instead of 95 gave 5 to 9 ms.
 
-Learners now fetch large batches from a parent learner, and the limit is 2,000 appends a second.
+In release 0.1.0, learners fetched large batches from a parent learner, and the limit became 2,000 appends a second. That relay was
+[deleted later](tuning.md).
 
 | 95 learners, 10 entries a second (load 170 to 260, one run each) | Leader sends | Leader's cores |
 |---|---|---|
@@ -65,3 +66,18 @@ Learners now fetch large batches from a parent learner, and the limit is 2,000 a
 The target of 500 entries a second is **not confirmed**. After the relay was built, the machine's load never fell below 100. The
 100 processes were starved, the leader got 0.5 to 0.7 cores, and 20 to 50% of requests timed out with or without the relay.
 There was no election in any run. By arithmetic the leader sends to 14 nodes, about 150 MB/s. Measure again on an idle machine.
+
+## The benchmark at release 0.1.0
+
+`cargo bench -p moefed-consensus` runs node processes on loopback with TLS and fsync, and proposes entries of 2 to 40 KB
+through a node that does not lead. These figures are from a shared 32-core virtual machine, at load averages of 45 and 270.
+
+| Five voters, 100 entries a second | Load 45 | Load 270 |
+|---|---|---|
+| Proposal, median | 7 ms | 12 ms |
+| Read barrier, median | 5 ms | 7 ms |
+| From a proposal's response to its application on that node, median | 0.4 ms | 0.9 ms |
+| Longest proposal in each of ten kills and pauses of the leader | 0.87 to 0.92 s | 0.93 to 1.04 s |
+| Ready again after restarting one, two or all five | 0.17 to 0.45 s | 0.26 to 0.79 s |
+| Ready again after restarting three | not measured | 1.5 s |
+| Proposal beside 2 GB/s of synced writes, median and longest | 44 and 125 ms, no election | not measured |

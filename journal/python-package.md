@@ -112,3 +112,20 @@ was tried once for real: 69 MB of deltas, 60 s rounds that another site kept fro
 was told had 20. All four rounds were accepted, 14.1, 12.0, 7.9 and 3.7 s before the deadline. The early ones ended too soon because
 the planner assumes the previous round's compression, and these deltas shrank from 38 to 19 MB. Deltas that grow by more than 15%
 from one round to the next can miss the deadline, and are then deferred.
+
+## The figures of release 0.1.0
+
+One submission of 40 experts of 40 MB (synthetic deltas, lossless) to three local nodes, with TLS and state on tmpfs. Client
+and nodes shared eight cores of an AMD EPYC virtual machine whose other cores were busy. The table has the median and range of
+alternating runs: three at 1,000 Mbps, and 13 unthrottled.
+
+    python benchmarks/python_submit.py --directory /dev/shm [--uplink-mbps 1000]
+
+| Client | 1,000 Mbps | Unthrottled | Client CPU at 1,000 Mbps | Extra memory, worst run |
+|---|---|---|---|---|
+| `moefed site submit` | 9.05 s (8.99 to 9.06) | 3.12 s (2.72 to 5.70) | 10.8 s | 126 MB, the whole process |
+| `moefed.Site.submit` | 8.96 s (8.96 to 8.99) | 3.05 s (2.48 to 5.93) | 10.7 s | 63 MB |
+| `TrainingRound.submit`, which also computes the deltas | 8.87 s (8.85 to 8.99) | 2.89 s (2.57 to 4.23) | 10.0 s | 76 MB |
+
+The unthrottled times vary more with the machine's load than between clients. Python's extra memory is the growth of peak RSS
+during the call, which leaves out buffers that it reuses from the sync.
