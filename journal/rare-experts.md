@@ -68,7 +68,7 @@ Every site had to code its half of the rule, and nothing enforced it.
 
 A site's round with the PyTorch loop took 0.7 to 1.7 s on four busy cores with an unoptimized build. 32 runs of 400 sites and 50
 rounds would take over a day, so I ran 12 sites for 8 rounds, and **the target of 16 of 16 at 400 sites is not measured with that
-loop**. Rare classes reached 85% in only 13 of 16 runs. The two misses of seed 202 (78.6% and 82.9%) reached 96.6% and 94.0% with
+loop**. Rare classes reached 85% in only 13 of 16 runs. The three misses (78.6, 82.9 and 54.3%) reached 96.6, 94.0 and 96.6% with
 16 rounds. The same rule in NumPy, in one process, at 400 sites and 50 rounds, gave 95.0 to 96.8% on rare classes in 8 of 8 runs
 (seeds 200 to 203).
 
