@@ -31,7 +31,8 @@ def add_hot_experts_and_node_loss(workload):
             experts = dict.fromkeys([*hot_experts, *submission["tokens"]])
             submission["tokens"] = dict(zip(experts, sorted(submission["tokens"].values(), reverse=True), strict=False))
     target = f"shard_leader:{hot_experts[0]}"
-    plan["faults"] = [{"after_acks": 250, "action": "wipe", "target": target, "duration_seconds": 86400}]
+    after_acks = len(workload["sites"]) * 250 // 400
+    plan["faults"] = [{"after_acks": after_acks, "action": "wipe", "target": target, "duration_seconds": 86400}]
 
 
 def set_expert_count(expert_count, workload):

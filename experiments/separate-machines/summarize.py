@@ -33,8 +33,8 @@ def compute_delays(transfers, site_rate, total_rate):
     return delays
 
 
-def compute_link_floor(workload, round_number, site_events, send_rate, receive_rate):
-    """Returns a round's p99 overhead with perfectly balanced nodes, no round trip and no computation."""
+def compute_link_floor(workload, round_number, site_events, send_rate, ingest_rate):
+    """Returns a round's p99 overhead with no round trip and no computation."""
     downloads, uploads = [], []
     for submission in workload["rounds"][round_number - 1]["submissions"]:
         events = site_events[round_number, submission["site"]]
@@ -47,9 +47,16 @@ def compute_link_floor(workload, round_number, site_events, send_rate, receive_r
         downloads.append((0, download_bytes))
         uploads.append((start_time, upload_bytes))
     download_delays = compute_delays(downloads, DOWNLINK_BYTES_PER_SECOND, send_rate)
-    upload_delays = compute_delays(uploads, UPLINK_BYTES_PER_SECOND, receive_rate / 3)
+    upload_delays = compute_delays(uploads, UPLINK_BYTES_PER_SECOND, ingest_rate)
     delays = sorted(map(sum, zip(download_delays, upload_delays, strict=True)))
     return delays[math.ceil(0.99 * len(delays)) - 1]
+
+
+def compute_ingest_rate(receive_rates):
+    """Every submission uses every replica set, and a set's majority is as fast as its second-slowest member."""
+    count = len(receive_rates)
+    sets = [[receive_rates[(3 * stripe + offset) % count] for offset in range(3)] for stripe in range(count)]
+    return count / 3 * min(map(median, sets))
 
 
 def format_range(values):
@@ -76,7 +83,7 @@ def print_run(directory):
         print("  percent of 20 Mbps:", format_range([100 * rate / UPLINK_BYTES_PER_SECOND for rate in rates]))
         return
     for entry in report["rounds"][: len(workload["rounds"])]:
-        total_rates = 1e6 * sum(send_rates), 1e6 * sum(receive_rates)
+        total_rates = 1e6 * sum(send_rates), 1e6 * compute_ingest_rate(receive_rates)
         floor = compute_link_floor(workload, entry["round"], site_events, *total_rates)
         phases = [f"{name[:6]} {phase['p99']:.2f}" for name, phase in entry["overhead_breakdown_seconds"].items()]
         print(f"  {entry['round']}: p99 {entry['p99_overhead_seconds']:.2f}, floor {floor:.2f};", *phases)
