@@ -116,6 +116,9 @@ fn overloaded_cluster_names_no_node_as_slow() {
         tokio::try_join!(biased; north_site.submit(create_input(0, 0..EXPERT_COUNT, 1)), submit_later).unwrap();
         let problems = cluster.admin.get_status().await.unwrap().problems;
         assert!(!problems.iter().any(|problem| problem.contains("stores chunks later")), "{problems:?}");
+        // Hedged uploads must not multiply an overload.
+        let upload_count = south.link.take_request_count("/chunks/");
+        assert!((CHUNK_COUNT..=CHUNK_COUNT + 1).contains(&upload_count), "{upload_count} of {CHUNK_COUNT} chunks");
     });
 }
 
