@@ -67,6 +67,8 @@ struct RequestDriver<'a> {
     attempts: Vec<Attempt<'a>>,
     tried: Vec<EndpointIndex>,
     failure_count: u32,
+    /// The number of responses with the code `unavailable`.
+    unavailable_count: usize,
     hedge_count: u32,
     early_hedge: Option<EarlyHedge>,
     retry_at: Instant,
@@ -89,6 +91,7 @@ impl Connection {
             attempts: Vec::new(),
             tried: Vec::new(),
             failure_count: 0,
+            unavailable_count: 0,
             hedge_count: 0,
             early_hedge: None,
             retry_at: now,
@@ -116,6 +119,7 @@ impl Connection {
                     if error.code == ErrorCode::Overloaded && request.get_direction() == Some(Direction::Upload) {
                         driver.link.lock().record_refusal();
                     }
+                    driver.unavailable_count += usize::from(error.code == ErrorCode::Unavailable);
                     driver.record_failure(error.message, error.retry_after_ms.map(Duration::from_millis));
                 }
                 Some(Ok(final_result)) => {
@@ -148,10 +152,12 @@ impl RequestDriver<'_> {
             return None;
         }
         let mut endpoints = self.connection.endpoints.lock();
-        if let Some(previous) = self.tried.last().filter(|_| self.request.stripe.is_none()) {
+        // The stripe's replicas and the nodes that forward for this site may all be outside the quorum, or removed.
+        let stripe = self.request.stripe.filter(|_| self.unavailable_count <= MAX_TRIED_ENDPOINTS);
+        if let Some(previous) = self.tried.last().filter(|_| stripe.is_none()) {
             endpoints.mark_stalled(*previous);
         }
-        Some(endpoints.select_endpoint(self.request.stripe, &self.tried))
+        Some(endpoints.select_endpoint(stripe, &self.tried))
     }
 
     /// Returns whether `attempt` is an upload to a node that a repetition would have to wait for too.

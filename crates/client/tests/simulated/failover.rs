@@ -200,3 +200,20 @@ fn status_shows_the_majority_when_the_first_node_asked_is_cut_off() {
         });
     }
 }
+
+#[test]
+fn transfer_reaches_the_only_node_that_is_not_unavailable() {
+    for available_node in 0..NODE_COUNT {
+        run_with_cluster(async |cluster| {
+            let north = cluster.create_site("north");
+            let client = north.open().await;
+            let error = serde_json::to_string(&ApiError::unavailable("the node knows no leader")).unwrap();
+            north.link.set_faults(move |request| {
+                let is_unavailable =
+                    request.contains("/weights/") && !request.contains(&format!("node-{available_node}"));
+                is_unavailable.then(|| Fault::Respond(503, error.clone()))
+            });
+            client.sync(Some(&Default::default())).await.expect("one node can serve the gate");
+        });
+    }
+}
