@@ -5,12 +5,12 @@
 //! links suffice and are no fewer, so the leadership does not alternate. Only a slow leader may skip that check, at
 //! long intervals. See journal/stuck-states.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use moefed_protocol::NodeId;
+use moefed_protocol::{NodeId, NodeSpec};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
@@ -71,6 +71,19 @@ impl Controller {
             && self.has_stripe_majorities(|node| links.contains(&node))
     }
 
+    /// Returns whether each stripe has a replica in `leader_links` that can copy a chunk to a majority in
+    /// `leader_links`. Two nodes that both have no entry in `links_by_node` count as linked.
+    fn are_replicas_linked(&self, leader_links: &NodeSet, links_by_node: &BTreeMap<NodeId, NodeSet>) -> bool {
+        let has_link = |from, to| links_by_node.get(&from).is_none_or(|links| links.contains(&to));
+        let can_copy = |from, to| leader_links.contains(&to) && has_link(from, to) && has_link(to, from);
+        self.context.ledger.read(|ledger| {
+            ledger.get_placement().stripes.iter().all(|stripe| {
+                let mut replicas = stripe.replicas.iter().filter(|replica| leader_links.contains(replica));
+                replicas.any(|replica| stripe.has_majority(|node| can_copy(*replica, node)))
+            })
+        })
+    }
+
     async fn find_successor(&self, slow_nodes: &NodeSet) -> Option<NodeId> {
         let is_slow = slow_nodes.contains(&self.context.config.node_id);
         let measure_own_links = async {
@@ -79,28 +92,45 @@ impl Controller {
         };
         let measure_other_links = async {
             sleep(SEARCH_DELAY).await;
+            if self.list_candidates().is_empty() {
+                // A new leader has no reports before its first heartbeats.
+                sleep(TICK_INTERVAL).await;
+            }
             Ok(self.measure_candidate_links().await)
         };
         let (own_links, candidates) = tokio::try_join!(biased; measure_own_links, measure_other_links).ok()?;
         // A link counts as broken only if the heartbeats agree, because one check can time out under load.
         let broken_links = &(&self.context.view.get_current().down_nodes | &self.list_stalled_nodes()) - &own_links;
         let must_transfer = !broken_links.is_empty() && !self.are_links_sufficient(&own_links);
+        let links_by_node =
+            candidates.iter().cloned().chain([(self.context.config.node_id, own_links.clone())]).collect();
+        let are_replicas_linked = |links: &NodeSet| self.are_replicas_linked(links, &links_by_node);
         let is_better = |(node, links): &(NodeId, NodeSet)| {
             let has_more_links = links.len() > own_links.len() && !links.is_disjoint(&broken_links);
             let is_faster = is_slow && !slow_nodes.contains(node) && links.len() >= own_links.len();
-            self.are_links_sufficient(links) && (must_transfer || has_more_links || is_faster)
+            let is_preferred = match (are_replicas_linked(&own_links), are_replicas_linked(links)) {
+                (true, false) => false,
+                (false, true) => !links.is_disjoint(&broken_links) || is_faster,
+                _ => has_more_links || is_faster,
+            };
+            self.are_links_sufficient(links) && (must_transfer || is_preferred)
         };
-        let get_rank = |(node, links): &(NodeId, NodeSet)| (links.len(), !slow_nodes.contains(node));
+        let get_rank =
+            |(node, links): &(NodeId, NodeSet)| (are_replicas_linked(links), links.len(), !slow_nodes.contains(node));
         candidates.into_iter().filter(is_better).max_by_key(get_rank).map(|(node, _)| node)
     }
 
-    /// Returns the other voters that have caught up, each with its links.
-    async fn measure_candidate_links(&self) -> Vec<(NodeId, NodeSet)> {
+    /// Returns the other voters that have caught up and answer heartbeats.
+    fn list_candidates(&self) -> Vec<NodeSpec> {
         // A new leader's view is its predecessor's, which may list every healthy node as down.
         let (voter_ids, up_nodes) = (self.context.ledger.consensus.list_successors(), self.map_reports(|_| ()));
         let mut candidates = self.context.list_nodes();
         candidates.retain(|node| voter_ids.contains(&node.id.0) && up_nodes.contains_key(&node.id));
-        let checks = candidates.into_iter().map(|node| async move {
+        candidates
+    }
+
+    async fn measure_candidate_links(&self) -> Vec<(NodeId, NodeSet)> {
+        let checks = self.list_candidates().into_iter().map(|node| async move {
             Some((node.id, self.context.rpc.call_node(&node, &LIST_LINKS, &(), 2 * LINK_TIMEOUT).await.ok()?))
         });
         join_all(checks).await.into_iter().flatten().collect()

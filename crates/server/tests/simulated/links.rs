@@ -89,3 +89,16 @@ fn leader_stays_if_no_voter_has_better_links() {
         }
     });
 }
+
+#[test]
+fn leader_is_replaced_if_the_replicas_that_it_reaches_are_not_linked() {
+    run_with_cluster(ClusterOptions { node_count: 4, zone_count: 3, ..Default::default() }, async |cluster| {
+        // Node 3 is a learner in the zone of the leader, so its stripes need `cut_voter` or `successor`.
+        let leader = cluster.find_leader().await;
+        let [cut_voter, successor] = [1, 2].map(|offset| (leader + offset) % 3);
+        cluster.network.partition_hosts(&format_host(leader), &format_host(cut_voter));
+        cluster.network.partition_hosts(&format_host(successor), &format_host(3));
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(verify_progress(&cluster).await, successor);
+    });
+}
