@@ -47,6 +47,31 @@ whose only symptom is slowness now skips the check, at most once in two minutes,
 A leader that can send but not receive costs 3 s, because it falls silent only after 2.4 s. Silence after 1.6 s failed the test
 of elections on disks slower than the election timeout, so it stayed.
 
+## Rare failures of the progress check
+
+Of 20,000 new seeds, 6 failed a check of progress, and none another check.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 7010230 | The leader was linked with two replicas of a stripe, so its links sufficed. But those two were not linked with each other, the third got no ledger entries, and no site reached the leader. Another voter had as many links, not more | A leader under which each stripe's majority is linked is preferred. The first acknowledgement now takes under 2 s |
+| 7008934, quantized | A leader that could not receive cost 2.9 s. Its successor also lacked links, and ran its first check before its first heartbeats, so without candidates. The second check transferred the leadership, and the first acknowledgement took 5.1 s | A check without candidates waits for one more tick: 4.0 s, measured without the next row's change |
+| 7008059 and 7008804, quantized | The test chose its faulty nodes from a status during a move. The move completed just after the fault, and put two replicas of a stripe on them. That is outside the guarantee | The test heals the links when that happens, and keeps its limits. It did so for 38 stripes in 5,657 checks, including some that could have passed with broken links, such as 7008934 |
+| 7010402 | A transfer cycled forever among four removed nodes that still ran and answered `unavailable` | The client moves on to other nodes |
+| 7017268 | One replica held an early chunk and was cut off from the other two. Their fetch in the commit's durability check waits 3 s, which was also the site's timeout, so that site never learned that the chunk was missing | None; the seed still fails. A shorter wait would probably repeat uploads after a node's loss |
+
+Wrong guess: the two moves were stuck for lack of their new majority. The planner aborts such a move; these had completed.
+Checking the incoming node's links before a completion was not built, because a fault just after it gives the same state.
+
+With the first three changes, the 4,000 seeds around the first four failures and 2,000 new ones failed only on 7010402, which passes
+with the fourth. Of their 5,657 checks, 4,128 had the first acknowledgement within 1 s, 5,655 within 4 s, and all within 5 s.
+At the earlier rate, 2,000 new seeds would pass about half of the time, so they do not show that the rate has fallen.
+
+What remains besides 7017268, by reading the code:
+
+- Only voters report their links, so a broken link between two learners is not seen.
+- If no voter would have linked replicas for every stripe, the leader stays, and sites depend on a node that reaches a majority.
+- A leader that cannot receive, followed by a transfer, leaves 1 s of the 5 s.
+
 ## A restart beside a dead voter
 
 On three voters this needs an operator, although the leader never stopped. The most cautious rule that would avoid it lets a
