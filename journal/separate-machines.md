@@ -1,6 +1,7 @@
 # Runs on separate machines
 
 docs/sizing.md has the current figures. This entry has what broke, what I changed, and what still misses its target.
+[The third series](#the-third-series-quantized) is the newest; the sections before it are about release 0.1.0.
 
 ## The hardware's limit
 
@@ -86,14 +87,14 @@ counted once, 184 of them deferred, with no operator and no violation. The slowe
 
 I ran the workloads in fixed time slots, and stopped two overloaded runs before their last round was published. The checker
 rightly reported acknowledged submissions that no published round counted. Both were run again to their end, and those are
-the runs in docs/sizing.md.
+the runs in the table of release 0.1.0 below.
 
 ## The second series
 
 It follows slow-nodes.md, site-encoding.md and node-efficiency.md. The slowdown at 48 nodes was none of the three suspects
 above: sites kept sending slow nodes their share. These machines' links carried 96 to 407 MB/s, with a median of 193. Runs on 12
 and 48 nodes and the ingest were at commit 32304c2, full size and the 2-core headroom at 121fc31, and the 4-core headroom and
-the alternating runs at d0d9f78. The runs that docs/sizing.md marks as older are from the first series.
+the alternating runs at d0d9f78. The runs that the table of release 0.1.0 marks as older are from the first series.
 
 | p99 overhead, pooled over rounds; different machines | First series | Second | Target |
 |---|---|---|---|
@@ -163,7 +164,151 @@ Wrong guess: I blamed the tunnel's first packets between each pair of machines. 
 in round 1, and each of three sampled machines had retransmitted only 12 SYNs. On 2-core nodes every round missed, by 3 to 8 s,
 and a first run of one round took 19.9 s.
 
-## Not measured
+## Not measured in release 0.1.0
 
 A real 1,500-byte MTU: the test network's was 60,000 bytes, which makes 1% packet loss far milder than on the internet. Restart
 and replacement were timed with at most 4.5 GB on the node, where a node of 12 holds 275 GB.
+
+## The figures of release 0.1.0
+
+### Runs
+
+The machines were AMD EPYC virtual machines with 4 cores and 16 GB, unless stated. Their network carried 96 to 407 MB/s a
+machine, with a median of 193, which is **less than 12 nodes need**. Sites ran on further machines, with a 30 ms round trip.
+Each line is one run of [`moefed simulate` on several machines](../docs/simulation.md) with `retained_rounds = 1`, and every version
+was verified. Runs marked * predate the routing around slow nodes; [the journal](separate-machines.md) names
+each run's commit.
+
+| Run | Nodes | p99 overhead by round | On time |
+|---|---|---|---|
+| **Full size**: 403 GB a round, five hot experts, uploads ending 5 to 10 s before the deadline; a shard leader destroyed after 261 acknowledgements of round 2 | 100 of 2 cores | 8.9, 7.5 s | 759 of 760 |
+| `meridale`, 400 sites, 1 MB experts, 22.5 s rounds | 12 | 7.0, 4.9, 2.3 s | 99.9% |
+| | 12 | 5.5, 6.6, 3.1 s | 100% |
+| | 12 | 3.6, 3.9, 3.3 s | 100% |
+| | 48 | 1.8, 2.0, 0.9 s | 100% |
+| | 5* | 38, 46, 37 s | 13% |
+| The same with 60 s rounds | 5* | 3.4, 4.4 s | 100% |
+| `hot-experts` | 12 | 1.1, 0.9, 0.8 s | 100% |
+| `deadline-burst` | 12 | 7.6, 7.9, 5.9 s | 4% |
+| | 48 | 1.9, 3.2, 1.1 s | 87% |
+| `meridale`; a shard leader killed in round 2, and the ledger's leader at round 3's close | 12 | 2.9, 4.2, 5.8 s | 100% |
+| | 48* | 2.5, 3.5, 2.2 s | 100% |
+| `failures` | 48* | 2.2, 1.9, 2.2 s | 100% |
+| 4,000 sites, 1,024 experts of 32 KB | 100 | 5.3, 1.4, 1.5 s | 97% |
+| | 100 of 2 cores | 10.6, 5.0, 9.9 s | 88% |
+| 100 sites with a 300 ms round trip and 1% loss; three zones 20 ms apart, one lost in round 2 | 12* | 6.7, 5.0, 5.9 s | 100% |
+
+| At full size | |
+|---|---|
+| Close to publish | 1.2 to 1.3 s. With one node's share of 12 (2.56 GB of weights, 8 cores, 7.2 GB of memory)*: 1.9 and 2.7 s |
+| Memory | 1.3 GB on the largest node; 80 MB a site, on the one machine that was sampled before its uploads ended |
+| Upload, and the busiest node over the mean | 21.04 bits a parameter; 1.08 |
+| Ledger | 13 to 22 MB of log a round, which every node receives |
+| Restart with a cold page cache, until ready | 0.3 s with 4.5 GB of data on 6 nodes; 0.6 s with 1.4 GB on 100 |
+| Replacing a destroyed node, after `replace_node_after` | 38 s at most for 4.5 GB on 6 nodes; 13 s at most for 1.4 GB on 100 |
+
+The full-size run predates early chunks, and up to 4.1 s of its overhead was an idle uplink during the encoding. These figures
+are from **one shared machine**, with the sites and three nodes on four cores ([method](site-encoding.md#early-chunks)):
+
+| A site with 40 experts of 40 MB | Without early chunks | With them |
+|---|---|---|
+| Idle uplink at 20 Mbps; one to four sites, files cached or on disk | 0.5 to 7.3 s | at most 0.17 s |
+| Overhead of a round at 40 Mbps; two sites, files on disk | 7.8 to 11.6 s | 4.2 to 4.4 s |
+| Peak memory of `site submit` | 63 MB | 86 MB |
+
+### Ingest by node count
+
+Ingest is a round's encoded bytes over its slowest site's time, when all sites upload at once without a rate limit. On equal links
+release 0.1.0 scaled at 88% of linear or better up to 24 nodes, and at about 80% on 48, where six runs ranged from 70 to 83%. [The journal](ingest-scaling.md) has every run.
+
+| Encoded MB/s, and share of linear | 3 nodes | 6 | 12 | 24 | 48 |
+|---|---|---|---|---|---|
+| One machine, equal links of 3 MB/s | 2.7 | 5.3, 98% | 10.1, 92% | 19.4, 89% | 36, 83% |
+| The same with 12 MB/s and 4 MB experts | 10.9 | | | | 144, 83% |
+| Links of 1.5 to 6.5 MB/s | 2.8 | 4.7, 84% | 9.8, 88% | | 28, 63% |
+| The same with each node's `capacity` set | | | | | 35, 79% |
+| Virtual machines of one core and 65 to 174 MB/s, five sites a node | 53 | 96, 91% | 178, 84% | 305, 72% | 289, 34% |
+| The same with each node's `capacity` set | | | | | 485, 57% |
+
+The first four rows are medians of three runs of `experiments/slow-nodes/ingest.py`, with data on tmpfs. The last two are medians of
+three rounds. All rows are from release 0.1.0 or earlier. The first four relied on [tuning for such slow links](tuning.md)
+that nodes no longer have; before it, 48 equal links reached 50% of linear.
+
+[Capacities](../docs/operator-guide.md#unequal-nodes) cost availability. With the uneven links above, two failed nodes block a stripe in 64%
+of cases instead of 18% on 12 nodes, and in 38% instead of 4% on 48.
+
+## The third series: quantized
+
+`experiments/separate-machines/results.txt` has all 57 runs with their phases, link rates and floors. None had a violation. I stopped four more early, to change
+the build or for lack of time, and one did not start. 400 sites shared 20 to 100 machines of 4 cores. Between the full-size run's transfers, its site machines served the other runs.
+
+| Build | Commit |
+|---|---|
+| A | de32230 with the workload and parallel connections; nodes still had their own scheduler |
+| B | b0fc0a3, or the same before a rebase: tokio's worker pool |
+| C, D | 680bf2a before and after its rebase: chunks in batches, overlapping the begin. docs/sizing.md counts both |
+
+### The floor
+
+Before each run, every node receives from three others for 2 s, and then sends to the sites' machines for 2 s. A fluid model shares those rates among the run's
+own transfers, with ingest limited by the slowest replica set's second-slowest member. It is an estimate, not a bound. The same machines gave lossless `meridale` a floor of 1.7 s
+and, minutes later, of 0.2 s. It also assumes idle cores, 60 KB packets and no fault.
+
+### The burst
+
+For about a second each node should receive 200 to 250 MB/s. On 8 cores nodes reached 140 to 200 MB/s with half their cores idle, on links that
+measured 148 to 260. So they are near the links' limit, and the upload's p99 excess is 0.4 to 1.0 s. Sync adds 0.6 to 1.0 s, and the publication 0.15 s. The 0.75 s needs faster links **and** a cheaper sync.
+
+| `deadline-burst`, rounds 2 and 3; one run unless stated | Cores | p99 overhead, s | On time |
+|---|---|---|---|
+| A | 8 | 2.29, 4.52 | 64% |
+| B, the same machines | 8 | 2.67, 2.37 | 95% |
+| B with `MIMALLOC_PURGE_DELAY=-1`, the same machines | 8 | 2.38, 1.73 | 96% |
+| B | 4 | 2.01, 2.53 | 89% |
+| B with one stripe an expert, the same machines | 4 | 1.55, 1.64 | 91% |
+| B, worst round of each of three runs | 8 | 1.52, 1.53, 1.83 | 100% |
+| C, alternating with those | 8 | 1.79, 1.67, 1.81 | 97.5 to 100% |
+
+In a profile of A, decoding and adding were a tenth of the busy time, and the rest was spread over HTTP/2, wake-ups and the tunnel. I concluded that batches were the
+remedy. For the burst on 8 cores that was wrong: they left p99 unchanged. They took 4,000 sites from 1.75 s (A) to 1.15 s, together with B's changes. One stripe an expert was not kept, because
+it gives up the balance of hot-experts.md, and one run does not show that disabling the purge pays.
+
+The worst runs on 4 cores, 3.14 s and 6.30 s with faults, were C on one set of machines. D on another gave 1.85 and 1.44 s, and 4.02 and 3.70 s. In the worst runs sites sent about 7% of their bytes
+twice, so hedging adds to an overload. Detecting a paused node or electing a leader takes about a second, which is all the margin that these uploads have. Only a killed shard leader came near its target under D: 1.3 to 2.1 s.
+
+`meridale` took 0.51 to 0.60 s in five of six rounds with 5 sites a machine, and 0.75 to 0.86 s with 20, although those nodes had twice the cores. So the shared site machines probably cost
+0.25 s of sync. The sixth round's 1.34 s was mostly upload, and I do not know its cause.
+
+### Token routing
+
+A round brings each of 12 nodes up to 2.6 GB in 90,000 chunks. At the 190 MB/s of the links that takes 14 s of 22.5. On 4 cores a node took 75 MB/s under A and 125 MB/s under C, with 80% of its CPU busy, so the
+round does not fit. The late submissions are then subtracted and added again, and a publication takes up to 10 s. **Here the limit is CPU time, and part of it is the software's.** In a profile
+of C, the node process had two thirds of the busy time and the tunnel a quarter. The decode and add kernels had 12%, and B-tree searches and scans about as much: every 250 ms, catch-up and
+repair can visit all the round's chunks. Making those incremental, and batching downloads, are untried.
+
+### Full size
+
+The rehearsal gave 4 nodes the load of 4 in 16, with 128 sites, 64 experts and 130 s rounds: p99 7.1 and 9.7 s, all on time. Its fault came only at the publication, so it did not show what followed.
+
+| p99, s | Sync | Upload | Commit | Close to publish | Overhead | Floor |
+|---|---|---|---|---|---|---|
+| Round 1 | 12.8 | 3.6 | 1.4 | 2.6; 8.7 for the 20 planned stragglers | 19.5 | 7.8 |
+| Round 2 | 6.5 | 8.1 | 4.5 | 8.7 | 21.4 | 7.7 |
+
+- **The links.** The peak needs 188 MB/s a node for 20 s. They measured 131 to 266, with a median of 178, and the sampled node took 155 with half its cores idle. In round 2 the
+  250th acknowledgement came only in the last second, so the uploads were 5 to 8 s late before the fault. The fault then deferred the remaining 130.
+- **The publication** reads and writes 1.9 GB of weights on each node, in 2.6 s. In round 2 it also subtracted 150 submissions, about 3 GB of chunks a node, and the lost node's stripes needed both survivors.
+  Those submissions are then added to the next round. Moving them to its sums in the same pass is untried.
+- **Sync.** In round 1 the slow sites had fast neighbours on their machines, and two nodes missed heartbeats, so I suspect the nodes, which encode the whole model then. In round 2 the four sites of a machine
+  were slow together, which points at those machines.
+- **Repair.** With `replace_node_after = "30s"`, all stripes had three copies 68 s after the loss. The process was killed and its directory deleted; the machine stayed up, so connections were refused and not silent.
+
+### Lossless, alternating with release 0.1.0
+
+| p99 by round and on time; 12 x 4 cores, one run each | 230fec8 | C |
+|---|---|---|
+| `meridale` | 3.16, 4.56, 4.52 s; 100% | 2.62, 3.37, 2.86 s; 100% |
+| `hot-experts` | 1.62, 1.02, 0.92 s; 100% | 1.08, 0.88, 0.82 s; 100% |
+| `deadline-burst`, floor 2.5 to 3.5 s | 5.14, 9.46, 5.64 s; 33.6% | 8.04, 8.88, 7.39 s; **0.5%** |
+
+The last row may be a regression. D gave 66.8% on another seed, but its partner run is the one that did not start.
