@@ -55,7 +55,7 @@ Of 20,000 new seeds, 6 failed a check of progress, and none another check.
 |---|---|---|
 | 7010230 | The leader was linked with two replicas of a stripe, so its links sufficed. But those two were not linked with each other, the third got no ledger entries, and no site reached the leader. Another voter had as many links, not more | A leader under which each stripe's majority is linked is preferred. The first acknowledgement now takes under 2 s |
 | 7008934, quantized | A leader that could not receive cost 2.9 s. Its successor also lacked links, and ran its first check before its first heartbeats, so without candidates. The second check transferred the leadership, and the first acknowledgement took 5.1 s | A check without candidates waits for one more tick: 4.0 s, measured without the next row's change |
-| 7008059 and 7008804, quantized | The test chose its faulty nodes from a status during a move. The move completed just after the fault, and put two replicas of a stripe on them. That is outside the guarantee | The test heals the links when that happens, and keeps its limits. It did so for 38 stripes in 5,657 checks, including some that could have passed with broken links, such as 7008934 |
+| 7008059 and 7008804, quantized | The test chose its faulty nodes from a status during a move. The move completed just after the fault, and put two replicas of a stripe on them. That is outside the guarantee | Commit 0dc1d31 healed the links in that case. It did so for 38 stripes in 5,657 checks, some of which pass with broken links, so it was less strict and was reverted. Both seeds still fail |
 | 7010402 | A transfer cycled forever among four removed nodes that still ran and answered `unavailable` | The client moves on to other nodes |
 | 7017268 | One replica held an early chunk and was cut off from the other two. Their fetch in the commit's durability check waits 3 s, which was also the site's timeout, so that site never learned that the chunk was missing | None; the seed still fails. A shorter wait would probably repeat uploads after a node's loss |
 

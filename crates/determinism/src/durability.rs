@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use moefed_ledger::Ledger;
-use moefed_protocol::{Hash, NodeId, StripeIndex, StripePlacement, Version};
+use moefed_protocol::{Hash, NodeId, StripeIndex, Version};
 use moefed_server::LedgerView;
 
 use crate::world::World;
@@ -20,8 +20,6 @@ pub struct DurabilityState {
     applied_index: u64,
     /// The latest version that any node has applied.
     pub latest_version: Version,
-    /// The latest placement that any node has applied.
-    pub stripes: Vec<StripePlacement>,
     /// The blobs checked so far, each with the placement epoch of its stripe.
     checked_blobs: BTreeSet<(StripeIndex, u64, Hash)>,
 }
@@ -41,7 +39,6 @@ pub async fn watch_ledger(world: &World, view: Arc<dyn LedgerView>) {
 fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
     state.latest_version = ledger.get_latest_version();
-    state.stripes.clone_from(&ledger.get_placement().stripes);
     let committed = ledger.iterate_submissions().filter(|(_, record)| record.round.is_some());
     let chunks = committed.flat_map(|(_, record)| &record.manifest.chunks);
     let chunks = chunks.map(|chunk| ("chunk", chunk.stripe, chunk.hash, chunk.length as usize));

@@ -1,7 +1,6 @@
 //! Faults of single links, and the check that rounds go on during a lasting one.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,34 +81,9 @@ pub async fn check_progress(world: &Arc<World>, admin: &Admin) -> Result<(), Cli
         break_links(world, node, world.choose_item(&[LinkFault::CONNECTIONS, LinkFault::PACKETS]));
     });
     let request = format!("a round with broken links of {nodes:?}");
-    let result = tokio::select! {
-        biased;
-        result = run_round(world) => result,
-        never = heal_if_move_loses_majority(world, &nodes) => match never {},
-    };
-    result.map_err(|cause| ClientError::Unavailable { request, timeout: PROGRESS_TIMEOUT, cause })?;
+    run_round(world).await.map_err(|cause| ClientError::Unavailable { request, timeout: PROGRESS_TIMEOUT, cause })?;
     world.network.heal_partitions();
     Ok(())
-}
-
-/// A move that began before the fault can complete before any node can detect the fault. If `faulty_nodes` then hold a
-/// majority of that stripe's replicas, the precondition of progress is false, so this heals the links.
-async fn heal_if_move_loses_majority(world: &World, faulty_nodes: &BTreeSet<String>) -> Infallible {
-    let stripes = world.durability.lock().stripes.clone();
-    let moving_stripes = stripes.iter().enumerate().filter(|(_, stripe)| stripe.replica_move.is_some());
-    join_all(moving_stripes.map(|(index, stripe)| async move {
-        while world.durability.lock().stripes[index].epoch == stripe.epoch {
-            sleep(POLL_INTERVAL).await;
-        }
-        let replicas = world.durability.lock().stripes[index].replicas.clone();
-        let faulty_replicas = replicas.iter().filter(|node| faulty_nodes.contains(&*world.nodes[node.0 as usize].host));
-        if 2 * faulty_replicas.count() >= replicas.len() {
-            world.count_event("majority lost by a move");
-            world.network.heal_partitions();
-        }
-    }))
-    .await;
-    std::future::pending().await
 }
 
 async fn run_round(world: &Arc<World>) -> Result<(), String> {
