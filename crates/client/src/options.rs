@@ -18,6 +18,8 @@ pub struct ClientOptions {
     pub weights_format: WeightsFormat,
     /// The number of nodes that carry this client's stripes. They forward the stripes that none of them holds.
     pub max_direct_nodes: usize,
+    /// The limit that the transport puts on the uplink.
+    pub max_uplink_mbps: Option<f64>,
     /// Deltas up to this f32 size are spooled before their upload begins. Larger ones are encoded twice, so that the
     /// upload does not wait for the disk; see journal/site-encoding.md.
     pub max_single_pass_bytes: u64,
@@ -30,6 +32,7 @@ impl Default for ClientOptions {
             observer: None,
             weights_format: WeightsFormat::F32,
             max_direct_nodes: 128,
+            max_uplink_mbps: None,
             max_single_pass_bytes: 64 << 20,
         }
     }

@@ -104,6 +104,7 @@ impl Site {
     /// Opens the site of the configuration file at `config_path`, on the real disk and network.
     pub async fn connect(config_path: &Path, options: ClientOptions, link_shape: LinkShape) -> Result<Self> {
         let config = load_site_config(config_path)?;
+        let options = ClientOptions { max_uplink_mbps: link_shape.uplink_mbps, ..options };
         let transport = create_transport(&config.connection, Some(Link::new(link_shape)))?;
         Self::open(config, options, Arc::new(OsFileSystem), transport).await
     }

@@ -25,6 +25,8 @@ use crate::{ClientError, Event, Result};
 
 /// The delay before an upload is repeated that left as many chunks missing as the one before.
 const REPEAT_DELAY: Duration = Duration::from_millis(200);
+/// On a slower uplink a batch saves no time, and an interruption would lose all of its chunks.
+const MIN_BATCHING_MBPS: f64 = 1.0;
 
 impl Site {
     /// Prepares, uploads and commits `input`. The same input resumes its submission or returns the same receipt.
@@ -260,9 +262,15 @@ impl Site {
     /// Takes indexes into `manifest.chunks` with their lengths, and joins small chunks that have the same first replica.
     fn batch_chunks(&self, manifest: &Manifest, items: Vec<(usize, u64)>) -> Vec<(Vec<usize>, u64)> {
         let feature_level = self.state.last_round.lock().as_ref().map(|round| round.get_feature_level());
+        let measured_mbps = self.connection.get_mean_rate(Direction::Upload).map(|rate| rate * 8e-6);
+        let is_slow = [measured_mbps, self.connection.options.max_uplink_mbps]
+            .into_iter()
+            .flatten()
+            .any(|mbps| mbps < MIN_BATCHING_MBPS);
+        let may_batch = feature_level >= Some(FeatureLevel::V2) && !is_slow;
         let (mut batches, mut open_batches) = (Vec::<(Vec<usize>, u64)>::new(), BTreeMap::new());
         for (index, length) in items {
-            let may_share = feature_level >= Some(FeatureLevel::V2) && length <= MAX_BATCHED_CHUNK_BYTES as u64;
+            let may_share = may_batch && length <= MAX_BATCHED_CHUNK_BYTES as u64;
             let key = may_share.then(|| self.connection.get_first_replica(manifest.chunks[index].stripe));
             let position = open_batches.remove(&key).unwrap_or_else(|| {
                 batches.push(Default::default());
