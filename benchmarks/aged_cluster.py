@@ -40,7 +40,7 @@ TENSORS = {"gate.weight": np.full((1, 2), 1e-3, np.float32), "experts.0.weight":
 
 def wrap_record(message: bytes, format_version: bytes = struct.pack("<I", 1)) -> bytes:
     body = format_version + message
-    return blake3(body).digest() + body
+    return bytes(blake3(body).digest() + body)
 
 
 def decode_record(record: bytes) -> Any:

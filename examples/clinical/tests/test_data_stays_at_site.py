@@ -8,6 +8,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -119,8 +120,9 @@ def test_marker_is_in_nothing_that_the_site_sends(cluster, proxy, tmp_path, enco
     run_rounds(cluster, directory, ROUND_COUNT, ["--steps=25", f"--encoding={encoding}"])
 
     stripes = [stripe for version in range(ROUND_COUNT) for stripe in export_decoded_stripes(cluster, version + 1)]
-    uploads = {request.target: request.body for request in proxy.parse_requests() if request.method == "PUT"}
-    assert len(uploads) == len(stripes) > ROUND_COUNT, "every merged stripe must have passed through the proxy"
+    targets = [request.target.split("/chunks/") for request in proxy.parse_requests() if request.method == "PUT"]
+    chunks = {(submission, stripe) for submission, suffix in targets for stripe in re.findall(r"\d+", suffix)}
+    assert len(chunks) == len(stripes) > ROUND_COUNT, "every merged stripe must have passed through the proxy"
     assert not contains_marker(proxy.recordings)
     assert not contains_marker(stripes)
     # The model's input is resized and hashed, so it no longer holds the marker. No copy of it leaves either.
