@@ -127,7 +127,12 @@ impl Site {
         if let Some(key) = self.find_input_key(&encoder, &stripes).await? {
             let directory = self.directory.clone();
             let read_files = move || Ok::<_, ClientError>((directory.read_input(key)?, directory.read_receipt(key)?));
-            previous = match (self.spool.find_submission(key), run_blocking(read_files).await?) {
+            let files = (self.spool.find_submission(key), run_blocking(read_files).await?);
+            // An earlier process may have removed the spool without storing the version that it saw.
+            if matches!(&files, (None, (_, Some(receipt))) if !self.is_settled(receipt)) {
+                self.observe_round(&self.connection.poll_round(None).await?);
+            }
+            previous = match files {
                 (Some(spooled), _) if mode != SpoolMode::ReplaceDamaged => {
                     self.announce_submission(&spooled);
                     return Ok(PreparedSubmission(Prepared::Spooled(spooled)));

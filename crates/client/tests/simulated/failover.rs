@@ -217,3 +217,22 @@ fn transfer_reaches_the_only_node_that_is_not_unavailable() {
         });
     }
 }
+
+#[test]
+fn input_is_not_sent_again_after_another_submission_has_removed_its_spool() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let receipt = north.open().await.submit(create_input(0, [0], 1)).await.unwrap();
+        cluster.admin.close_round().await.unwrap();
+        // This process sees version 1, but returns it to no caller.
+        let input = SubmissionInput { encoding: Encoding::Quantized, ..create_input(1, [0], 2) };
+        let site = north.open().await;
+        site.submit(input).await.unwrap();
+        site.resume_submissions().await.unwrap();
+        drop(site);
+        sleep(Duration::from_secs(1)).await;
+        north.link.take_requests();
+        assert_eq!(north.open().await.submit(create_input(0, [0], 1)).await.unwrap(), receipt);
+        assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
+    });
+}
