@@ -98,9 +98,14 @@ async fn find_previous_backup(directory: &Path, cluster_id: &str) -> Option<Back
 async fn repair_records(context: &Context, client: &Admin, backup: &BackupDirectory) -> Result<ExitStatus> {
     let lost_keys = client.list_lost_records().await?;
     client.repair_records(backup, &lost_keys).await?;
-    // The next request may reach another node, which fetches the records from the repaired one within a second.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    let remaining_keys = client.list_lost_records().await?;
+    // The other nodes fetch the records from the repaired one, usually within a second.
+    let mut remaining_keys = lost_keys.clone();
+    for _ in 0..10 {
+        if !remaining_keys.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            remaining_keys = client.list_lost_records().await?;
+        }
+    }
     let repaired_count = lost_keys.difference(&remaining_keys).count();
     context.print_result(&json!({"repaired_count": repaired_count, "lost_records": remaining_keys}), || {
         format!("Repaired {repaired_count} records. Still lost: {}.", format_list(&remaining_keys))

@@ -30,8 +30,12 @@ impl Admin {
         Ok(())
     }
 
+    /// Asks every reachable node, because each notices a loss, and a repair, at its own time.
     pub async fn list_lost_records(&self) -> Result<BTreeSet<String>> {
-        self.get_operator()?.request_json(Request::get("/v1/lost-records".into())).await
+        let (connection, create_request) = (self.get_operator()?, || Request::get("/v1/lost-records".into()));
+        let mut keys: BTreeSet<String> = connection.request_json(create_request()).await?;
+        keys.extend(futures::StreamExt::concat(connection.request_from_all::<Vec<String>>(&create_request())).await);
+        Ok(keys)
     }
 
     /// Sends the cluster the records with `keys` from `backup`. It ignores one that differs from the record it lost.
