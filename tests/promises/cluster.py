@@ -55,7 +55,7 @@ class Cluster:
         self.ports = {}
         self.processes = {}
         self.network = RelayNetwork()
-        self.settings = ""
+        self.settings, self.retained_rounds = "", None
         self.capacities = {}
         self.tokens = {}
 
@@ -69,6 +69,7 @@ class Cluster:
     def create_cluster(self, seed, retained_rounds, replace_node_after, refuses_outliers=False):
         """Create the cluster with paused rounds. One voter starts late, and one loses its disk right afterwards."""
         self.history.record_event("layout", layout=dataclasses.asdict(self.layout))
+        self.retained_rounds = retained_rounds
         self.settings = (
             f'round_duration = "2s"\nreplace_node_after = "{replace_node_after}"\n'
             f"max_staleness = {MAX_STALENESS}\nretained_rounds = {retained_rounds}\n"

@@ -5,7 +5,7 @@ import random
 
 from safetensors.numpy import load_file
 
-from .cluster import ProgressError
+from .cluster import MAX_STALENESS, ProgressError
 from .model import compute_digests
 from .sites import PRIVATE_MARKER
 
@@ -117,6 +117,11 @@ class Observer:
             self.history.record_event("receipts", site=site, receipts=receipts)
         results = [self.export_version(version) for version in status["retained_versions"]]
         results.append(self.audit_version(status["version"]))
+        # The hold of an earlier download can expire meanwhile. `check_version_history` covers what must remain.
+        status = self.cluster.wait_until_ready()
+        oldest_version = status["version"] - self.cluster.retained_rounds - MAX_STALENESS
+        released_versions = set(range(oldest_version)) - set(status["retained_versions"])
+        results = [it for it in results if not (it["exit_status"] == 3 and it["version"] in released_versions)]
         if failures := [result for result in results if result["exit_status"] != 0]:
             raise ProgressError(f"a retained version is unreadable: {failures}")
         self.history.record_event("final_status", status=status)
