@@ -3,7 +3,7 @@
     run.py BINARY DIRECTORY SCENARIO VARIANT...
 
 A variant is `none`, or names of options joined by `+`. A line has means from round 2, in ms: the round less its link
-floor and delta generation; the medians of sync, encode, begin, upload and commit; close to publish; the nodes' CPU time.
+floor and delta generation; the medians of sync, encode, begin, upload and commit; close to publish; node CPU time.
 """
 
 import json
