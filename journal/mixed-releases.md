@@ -56,3 +56,10 @@ nodes refuse. A compare-and-swap needs one optional field, which old nodes ignor
 once and its refusals were derived from that. Correcting only the docs was the cheap option. Instead, histories stay in the state
 for `retained_rounds` more versions, as long as the weights that a late delta needs, and refusals are recorded meanwhile. My first version kept them with the latest version, as 0.1.0 does. The property test
 found that such a refusal turned into `duplicate` once the base had been reused and archived, so they now stay with their base.
+
+## An intermittent failure of the upgrade test
+
+The test once timed out waiting for the status to name an old node. By reading the code: an empty node of 0.1.0 accepts the
+operator's token, cannot decode a newer node's status, and answers with its own, which has a leader and no problem. The client
+starts at a node chosen by the token's hash, so about one run in five would ask that node. The client now also asks the other
+nodes when a status lists no experts. The cause was not confirmed by a replay.

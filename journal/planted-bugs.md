@@ -108,3 +108,8 @@ dropped in the simulation's favour. No fault was added to the simulation for the
 The first `commit-acknowledged-by-minority` changed only the test for missing chunks. The check then stopped collecting
 after one answer and reported that no majority had answered, so it failed 60 tests and 391 seeds as an outage. It showed
 nothing about safety. The present patch changes both conditions.
+
+## After the split into blobs and aggregation
+
+On 9e0fcb9 a test caught each of the 18 bugs. To save time, each bug ran only against one suite that had caught it before, and
+that suite first passed without a bug. The simulation's seeds were not counted again.

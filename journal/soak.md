@@ -81,3 +81,17 @@ The split heap, which is the product's, had not clearly stopped rising, so it ra
   in 3,200 rounds, which is the whole rise of that run.
 - The Raft log is a sawtooth, because it is deleted in 4 MiB segments. Its figure includes the snapshot, which holds the
   archive's index.
+
+## With stock tokio and mimalloc
+
+The two commands above, for 300 rounds each, on tmpfs, once each. All 300 versions equal their recomputation in every run. The
+run with faults used a release build that batches chunks, and the others an earlier development build.
+
+| Largest node's resident MB in rounds | 1-50 | 51-100 | 101-150 | 151-200 | 201-250 | 251-300 |
+|---|---|---|---|---|---|---|
+| Random faults | 111 | 115 | 126 | 132 | 141 | 126 |
+| No faults | 108 | 126 | 136 | 144 | 160 | 168 |
+| No faults, `MIMALLOC_PURGE_DELAY=0` | 98 | 106 | 116 | 121 | 128 | 132 |
+
+Memory is not flat. Returning free pages at once nearly halves the slope but does not remove it, and its cost in time was not
+measured. One glibc heap was flat before, so the next step is to time it, and jemalloc, on the main number.
