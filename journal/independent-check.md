@@ -276,3 +276,61 @@ do not measure the nodes.
 
 The relays now share one listing. In two alternating pairs on 18 nodes, one isolation caused 4 and 6 down marks before, and 1 after. The first two
 promises of the table now have a test (`log_index.rs`), and the consensus crate runs random faults on 16 nodes that relay. The other gaps remain.
+
+## Release 0.2.0
+
+A model that wrote none of the release extended the check from `docs/`. Unlike the earlier authors, it also read the ledger, the archive,
+aggregation and parts of the clients, and it fixed what it found.
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| The merge of a quantized upload depends on its decoded values | Deltas within 0.1% of a level, with a mean magnitude of two steps in any block | A decoder, which would trust the cluster's chunks; a tolerance, which would hide a light contribution |
+| A PyTorch site's delta is a sum of rounds that only the site knows | Each record changes its own element, so the published weights name the merged records | Reading the carry store |
+| "Within 5 s" depends on the machine's load | Require publications during the fault, and print the time to the first ledger write | A timed assertion |
+
+As a control, a client that keeps its carried progress after an acknowledgement failed three of the new checks on a real cluster.
+
+Each run had 120 s of faults and a debug binary, on 32 cores at load averages of up to 160. Cells give the small, the large and the training cluster.
+The first ledger write came 1.3 to 1.9 s after the leader's links were blocked.
+
+| Build | Seed | Versions | Submit commands | PyTorch rounds | Faults | Result |
+|---|---|---|---|---|---|---|
+| 3120645 | 2701 | 62 + 13 + 52 | 1,377 + 36 + 440 | 86 | 24 + 1 + 27 | No violation |
+| 3120645 | 2702 | 61 + 10 + 62 | 1,430 + 28 + 525 | 129 | 24 + 1 + 33 | **Finding 8** |
+| 3120645 | 2703 | 65 + 11 + 54 | 1,738 + 32 + 479 | 127 | 24 + 1 + 31 | No violation |
+| 8b6ded5 | 2702 | 59 + 12 + 57 | 1,368 + 40 + 423 | 111 | 24 + 2 + 31 | No violation |
+| 8b6ded5 | 2704 | 65 + 12 + 54 | 1,516 + 35 + 434 | 113 | 24 + 2 + 34 | No violation |
+| cb02643 | 2711 | 62 + 12 + 57 | 1,638 + 41 + 520 | 143 | 26 + 2 + 35 | **Findings 9 and 10** |
+| cb02643 | 2712 | 62 + 12 + 62 | 1,524 + 41 + 514 | 141 | 24 + 3 + 33 | **Finding 11** |
+| cb02643 | 2713 | 62 + 12 + 58 | 1,484 + 39 + 532 | 142 | 24 + 2 + 30 | **Finding 9** |
+| cb02643 | 2714 | 58 + 13 + 60 | 1,694 + 39 + 560 | 143 | 24 + 1 + 35 | No violation |
+| 830b096 with the fixes of 9 to 11 | 2711 | 59 + 16 + 55 | 1,639 + 60 + 556 | 126 | 26 + 4 + 33 | No violation |
+| The same | 2712 | 61 + 15 + 54 | 1,692 + 62 + 455 | 124 | 24 + 4 + 34 | No violation |
+| The same | 2713 | 63 + 15 + 56 | 1,725 + 60 + 511 | 127 | 24 + 4 + 29 | No violation |
+
+No run lost, doubled or mismerged a submission or a carried record, or sent a tensor below the floor. Runs do not replay exactly, so the tests of
+findings 7, 8 and 10, which fail without their fixes, show more than the repeated seeds.
+
+7. **A revert could switch off the refusal of outliers** (found by reading). A round with only a refusal replaced the reference, so the refused
+   site's next outlier was accepted. Commit 0854da5 fixed it.
+8. **Stripes stopped following the capacities once one node held every stripe**, as in 0.1.0: 14 stripes for a share of 10.3. That node lowered the
+   mean load below every possible target's. Commit 53f6158 fixed it.
+9. **`backup repair` repaired nothing** if the one node that it asked had not yet noticed the loss that the status showed. Since 672316a it asks
+   every node. Only this check's repair phase tests that, and it does not force the race.
+10. **A repeated submit began a published input under a second id**, which was refused as a duplicate; the site printed the right receipt. Another
+    submit had removed the spool without storing the version that it saw. Commit d158d0d fixed it.
+11. **The check was wrong**: it required the export of every version that the status had just listed. Version 35 of 62 was released in between. It is
+    not in the thinning series, so a download's hold must have kept it. The check now exempts a refused export only if the version is outside the
+    retained rounds and a second status lacks it, and `check_version_history` runs on that second status. Nobody else has reviewed this correction.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The replica tests' move (c3ebc0a); invalid peer requests and sizes of futures (711ff2e); 7a4bad3, 0190225, 923dfa1 | As strict, or stricter |
+| `lagging_node_stores_a_chunk...` cuts a second link; the simulation sends `Content-Length`, as the real client does | As strict |
+| The set-up of `concurrent_uploads_that_fill...`, of the upload window's test and of the replicas' mock, for batches | As strict: no assertion changed |
+| The tests of the relay, the scheduler, the limiter and the congested state | Deleted with their mechanisms |
+| 718223a allows quantized downloads a half of the lossless bytes, not a third | The first bound was wrong: whole experts take 12 bits against 27 |
+| An overloaded cluster gets each chunk once (dd2465d) | **Weaker**: the assertion was deleted. It is back, but allows the one repeated chunk of 49 that [tuning.md](tuning.md) records |
+| A formerly slow leader keeps the leadership (01cdbeb) | **Weaker**: no node was slow. `slow_leader.rs` now tests it, and fails if a node remembers that it was slow |
