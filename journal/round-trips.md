@@ -62,6 +62,11 @@ The round is now 0.40 to 0.42 s above its floor. Twice the speed of the 4-bit pe
 Unthrottled, the nodes' 22 CPU s a round and as much on the sites are 1.35 s of 32 cores, and the publication adds 0.2 s. A fifteenth
 of Flower's round is 1.57 s, so it needs less CPU time, not fewer round trips. About a fifth of the sites' part is the generation of deltas.
 
+The p99 overhead of a quantized `deadline-burst` is 0.58 to 0.81 s against a target of 0.5 s. An earlier run had the phases: 0.22 s for the
+publication, and a sync of 0.2 s, at p99 0.4 s, while all sites decode and generate deltas on the same cores. Publishing before the fsync is the
+largest remaining gain. A paused shard leader costs 1.21 to 1.62 s against 1.5 s. In that earlier run the slowest commit took 1.0 s, which
+is the probe delay and its grace period. Shorter ones were not tried, because a false alarm resends chunks.
+
 ## The third unthrottled round
 
 Lossless rounds took 3.67, 3.41, 10.82 and 7.90 s. I suspected the discards of the first deleted round. But `/proc/diskstats` showed none
