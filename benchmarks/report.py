@@ -56,7 +56,7 @@ class Results:
 
     def list_samples(self, scenario: str, figure: str, system: str = "moefed") -> list[float]:
         runs = self.list_runs(scenario, system)
-        values = [run[figure][1:] if figure == "round_seconds" else run[figure] for run in runs]
+        values = [run[figure][1:] if figure in ("round_seconds", "floor_seconds") else run[figure] for run in runs]
         return [sample for value in values for sample in (value if isinstance(value, list) else [value])]
 
 
