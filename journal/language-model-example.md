@@ -35,3 +35,10 @@ Lower rates, and other rates for the federation, were not measured.
 
 With all 30 layers and four experts, the test did not finish in 150 s on 32 cores. It now keeps SmolLM2's first two layers,
 and takes 98 s. Two thirds of its 96 steps train the baselines.
+
+## With quantization by default
+
+One run of the final client on 32 cores with bfloat16 instructions, which also ran the test suite. The sites took 36 to 39 steps.
+All 35 uploads were on time, and the floors withheld five rounds. After each site's first round, training took at least 44% of a
+round. Held-out loss over all domains was 2.680, against 2.718 to 2.769 for the local-only models and 2.776 before training.
+Centralized training was stopped before it finished.
