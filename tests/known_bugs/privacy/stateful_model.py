@@ -23,7 +23,9 @@ class ScalingModel(ClinicModel):
         return (self(tokens) - tokens[:, :4]).square().mean()
 
 
-def check_patient_effect(create_scaler, get_state, prepare_model=lambda model, patients: None):
+def check_patient_effect(
+    create_scaler, get_state, prepare_model=lambda model, patients: None, take_step=take_first_step
+):
     """Exit with status 1 if adding one patient to 200 moves the published sum by more than the bound."""
     cohort = create_patients(200, token_count=16)
     sums = []
@@ -35,7 +37,7 @@ def check_patient_effect(create_scaler, get_state, prepare_model=lambda model, p
                 measure_gradient_sum(
                     model,
                     len(patients),
-                    lambda _, path: take_first_step(path, model, patients, model.compute_loss),  # noqa: B023
+                    lambda _, path: take_step(path, model, patients, model.compute_loss),  # noqa: B023
                 )
             )
         except (moefed.ModelMismatchError, moefed.InvalidInputError) as error:

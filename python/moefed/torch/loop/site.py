@@ -3,7 +3,7 @@
 import itertools
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import replace
 from functools import partial
 from os import PathLike
@@ -19,6 +19,7 @@ from moefed.layout import Layout
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
+from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.round import Bounds, PrivateRound
 from moefed.torch.loop.reservations import ReservedRouting
@@ -80,7 +81,7 @@ class Site:
         self._rank = RankContext(ranks.index, len(ranks.global_ranks))
 
         @ranks.register_operation
-        def bind_model(layout: Layout, min_records: int, min_positions: int) -> None:
+        def bind_model(layout: Layout, min_records: int, min_positions: int, is_differential: bool) -> None:
             self._binding = ModelBinding(model, layout, ranks)
             self._local_state = LocalState(self._binding.tensors, ranks)
             cleanup.callback(remove_step_observer, self._local_state)
@@ -88,6 +89,8 @@ class Site:
             cleanup.callback(self._counter.remove_hooks)
             self._reserved_routing = ReservedRouting(self._binding, self._counter.hooks)
             self._patient_passes = PatientPasses(model, self._binding, self._counter, ranks)
+            if is_differential:
+                self._patient_passes.outside_passes = cleanup.enter_context(closing(OutsidePasses(model)))
             self._site_counter: Any = (
                 DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
             )
@@ -103,7 +106,8 @@ class Site:
             cleanup.callback(client.close)
             planner = UploadPlanner(client, policy or UploadPolicy())
             floors = client._floors.min_records, client._floors.min_positions
-            bind_model(client.layout, *((0, 0) if client.privacy_mode == "differential" else floors))
+            is_differential = client.privacy_mode == "differential"
+            bind_model(client.layout, *((0, 0) if is_differential else floors), is_differential)
             working_copy = WorkingCopy(self._binding, self._site_counter, self._local_state, keep_local)
             self._session = ClusterSession(client, working_copy, planner, working_set, weights_format)
             cleanup.callback(self._session.detector.stop_observing)

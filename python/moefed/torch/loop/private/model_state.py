@@ -13,7 +13,7 @@ import weakref
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from io import IOBase
 from itertools import filterfalse
 from types import CellType, CodeType, FrameType, FunctionType, MemberDescriptorType, MethodType, ModuleType
@@ -55,6 +55,64 @@ SERVICE_PREFIXES = (
 CACHED_FUNCTION_TYPE = type(cache(len))
 
 
+class ModelGraph:
+    """The references that lead to a model's state."""
+
+    def __init__(self, model: Module) -> None:
+        packages = {base.__module__.partition(".")[0] for it in model.modules() for base in type(it).__mro__}
+        self._model_packages = packages - FRAMEWORK_PACKAGES - sys.stdlib_module_names
+        self._library_directories = (*site.getsitepackages(), site.getusersitepackages())
+
+    def find_modules(self, callback: object) -> list[Module]:
+        return [it for it in traverse_objects([callback], self._search_modules) if has_type(it, Module)]
+
+    def is_site_code(self, module_name: object) -> bool:
+        if (package := str(module_name).partition(".")[0]) in self._model_packages:
+            return True
+        if package in FRAMEWORK_PACKAGES or package in sys.stdlib_module_names:
+            return False
+        path = getattr(sys.modules.get(package), "__file__", None) or ""
+        return "site-packages" not in path and not path.startswith(self._library_directories)
+
+    def _search_modules(self, value: Any) -> Iterable[Any]:
+        return () if has_type(value, Module | Tensor) or is_service(value) else self.list_references(value)
+
+    def list_references(self, value: Any) -> Iterable[Any]:
+        if has_type(value, FunctionType):
+            cells = value.__closure__ or ()
+            if not self.is_site_code(value.__globals__.get("__name__")):
+                contents = map(get_cell_contents, cells)
+                return [it for it in contents if has_type(it, FunctionType | MethodType | partial | Module)]
+            global_values = map(value.__globals__.get, list_names(value.__code__, "_GLOBAL"))
+            return [
+                *cells,
+                *global_values,
+                *_list_imported_modules(value),
+                value.__defaults__,
+                value.__kwdefaults__,
+                vars(value),
+            ]
+        if has_type(value, ModuleType):
+            return _list_members(value) if self.is_site_code(value.__name__) else ()
+        if has_type(value, type):
+            return [*_list_members(value), *value.__bases__] if self.is_site_code(value.__module__) else ()
+        if has_type(value, DistributedDataParallel):
+            return [value.module]
+        if has_type(value, Module):
+            hooks = (hook for registry in list_hook_registries(value) for hook in registry.values())
+            attributes = (it for name, it in vars(value).items() if name not in HOOK_REGISTRIES)
+            return [type(value), *attributes, *hooks]
+        if has_type(value, CACHED_FUNCTION_TYPE):
+            # Its dictionary must stay consistent with its native list of entries.
+            references = gc.get_referents(value)
+            return [it for item in references for it in (item.values() if type(item) is dict else [item])]
+        if has_type(value, weakref.ref):
+            return [value()]
+        if has_type(value, np.ndarray):
+            return value.flat if value.dtype == object else ()
+        return [_get_attributes(value), *gc.get_referents(value)]
+
+
 class ModelState:
     """The state of `model`, and of the other modules that `callback` can reach, such as a loss with statistics."""
 
@@ -63,21 +121,18 @@ class ModelState:
         self._restorers: list[Callable[[], bool]] = []
         """Each returns whether it found a change."""
         self._setters: list[Callable[[], object]] = []
-        packages = {base.__module__.partition(".")[0] for it in model.modules() for base in type(it).__mro__}
-        self._model_packages = packages - FRAMEWORK_PACKAGES - sys.stdlib_module_names
-        self._library_directories = (*site.getsitepackages(), site.getusersitepackages())
-        modules = [it for it in _traverse([callback], self._search_modules) if _has_type(it, Module)]
+        self._graph = ModelGraph(model)
         long_containers: list[Any] = []
 
         def save_short_object(value: Any) -> Iterable[Any]:
-            if not _is_long_container(value):
+            if not is_long_container(value):
                 return self._save_object(value)
             long_containers.append(value)
             return ()
 
-        objects = _traverse([model, *modules], save_short_object)
+        objects = traverse_objects([model, *self._graph.find_modules(callback)], save_short_object)
         eager_state, self._values, self._restorers = (self._values, self._restorers), [], []
-        _traverse(long_containers, self._save_object, filterfalse(_is_long_container, objects))
+        traverse_objects(long_containers, self._save_object, filterfalse(is_long_container, objects))
         self._deferred_values, self._deferred_restorers = self._values, self._restorers
         self._values, self._restorers = eager_state
 
@@ -102,91 +157,46 @@ class ModelState:
             saved.restore_values()
         return bool(changed_values or changed_restorers)
 
-    def _is_site_code(self, module_name: object) -> bool:
-        if (package := str(module_name).partition(".")[0]) in self._model_packages:
-            return True
-        if package in FRAMEWORK_PACKAGES or package in sys.stdlib_module_names:
-            return False
-        path = getattr(sys.modules.get(package), "__file__", None) or ""
-        return "site-packages" not in path and not path.startswith(self._library_directories)
-
-    def _search_modules(self, value: Any) -> Iterable[Any]:
-        return () if _has_type(value, Module | Tensor) or _is_service(value) else self._list_references(value)
-
-    def _list_references(self, value: Any) -> Iterable[Any]:
-        if _has_type(value, FunctionType):
-            cells = value.__closure__ or ()
-            if not self._is_site_code(value.__globals__.get("__name__")):
-                contents = map(get_cell_contents, cells)
-                return [it for it in contents if _has_type(it, FunctionType | MethodType | partial | Module)]
-            global_values = map(value.__globals__.get, _list_names(value.__code__, "_GLOBAL"))
-            return [
-                *cells,
-                *global_values,
-                *_list_imported_modules(value),
-                value.__defaults__,
-                value.__kwdefaults__,
-                vars(value),
-            ]
-        if _has_type(value, ModuleType):
-            return _list_members(value) if self._is_site_code(value.__name__) else ()
-        if _has_type(value, type):
-            return [*_list_members(value), *value.__bases__] if self._is_site_code(value.__module__) else ()
-        if _has_type(value, DistributedDataParallel):
-            return [value.module]
-        if _has_type(value, Module):
-            hooks = (hook for registry in _list_hook_registries(value) for hook in registry.values())
-            attributes = (it for name, it in vars(value).items() if name not in HOOK_REGISTRIES)
-            return [type(value), *attributes, *hooks]
-        if _has_type(value, CACHED_FUNCTION_TYPE):
-            # Its dictionary must stay consistent with its native list of entries.
-            references = gc.get_referents(value)
-            return [it for item in references for it in (item.values() if type(item) is dict else [item])]
-        if _has_type(value, weakref.ref):
-            return [value()]
-        if _has_type(value, np.ndarray):
-            return value.flat if value.dtype == object else ()
-        return [_get_attributes(value), *gc.get_referents(value)]
-
     def _save_object(self, value: Any) -> Iterable[Any]:
         """Save the state that `value` holds itself, and return the objects that it refers to."""
-        if _is_service(value):
+        if is_service(value):
             return ()
-        if _has_type(value, Tensor):
+        if has_type(value, Tensor):
             self._values += [] if value.is_meta or torch.nn.parameter.is_lazy(value) else [SavedTensor(value)]
             return [vars(value)] if vars(value) else ()
-        if _has_type(value, FunctionType):
-            if self._is_site_code((namespace := value.__globals__).get("__name__")):
-                entries = {name: namespace.get(name, MISSING) for name in _list_names(value.__code__, "_GLOBAL")}
+        if has_type(value, FunctionType):
+            if self._graph.is_site_code((namespace := value.__globals__).get("__name__")):
+                entries = {name: namespace.get(name, MISSING) for name in list_names(value.__code__, "_GLOBAL")}
                 self._restorers.append(partial(restore_globals, namespace, entries))
-        elif _has_type(value, type | ModuleType):
-            if self._is_site_code(value.__module__ if _has_type(value, type) else value.__name__):
+        elif has_type(value, type | ModuleType):
+            if self._graph.is_site_code(value.__module__ if has_type(value, type) else value.__name__):
                 self._restorers.append(partial(restore_members, value, dict(vars(value))))
-        elif _has_type(value, CellType):
+        elif has_type(value, CellType):
             self._save_slot(value, vars(CellType)["cell_contents"])
-        elif not _has_type(value, DistributedDataParallel):
+        elif not has_type(value, DistributedDataParallel):
             self._save_native_state(value)
-            self._save_slots(value)
-        script_attributes = _compat.list_script_attributes(value) if _has_type(value, torch.jit.ScriptModule) else []
+            for descriptor in list_slots(value):
+                self._save_slot(value, descriptor)
+        script_attributes = _compat.list_script_attributes(value) if has_type(value, torch.jit.ScriptModule) else []
         self._setters += (partial(set_attribute, attribute) for set_attribute, attribute in script_attributes)
-        return [*self._list_references(value), *(attribute for _, attribute in script_attributes)]
+        return [*self._graph.list_references(value), *(attribute for _, attribute in script_attributes)]
 
     def _save_native_state(self, value: Any) -> None:
-        if _has_type(value, Module):
+        if has_type(value, Module):
             self._restorers.append(partial(restore_contents, vars(value), list_contents(vars(value))))
-            registries = _list_hook_registries(value)
+            registries = list_hook_registries(value)
             self._restorers.append(partial(_restore_hooks, registries, [dict(it) for it in registries]))
-        elif _has_type(value, dict | list | set | deque):
+        elif has_type(value, dict | list | set | deque):
             self._restorers.append(partial(restore_contents, value, list_contents(value)))
-        elif _has_type(value, np.ndarray):
+        elif has_type(value, np.ndarray):
             self._values += [SavedArray(value)] if value.flags.writeable else []
-        elif _has_type(value, bytearray | array):
+        elif has_type(value, bytearray | array):
             self._setters.append(partial(value.__setitem__, slice(None), value[:]))
-        elif _has_type(value, torch.Generator | np.random.RandomState):
+        elif has_type(value, torch.Generator | np.random.RandomState):
             self._setters.append(partial(value.set_state, value.get_state()))
-        elif _has_type(value, np.random.BitGenerator):
+        elif has_type(value, np.random.BitGenerator):
             self._setters.append(partial(setattr, value, "state", value.state))
-        elif _has_type(value, random.Random) and not _has_type(value, random.SystemRandom):
+        elif has_type(value, random.Random) and not has_type(value, random.SystemRandom):
             self._setters.append(partial(value.setstate, value.getstate()))
         elif _is_native_iterator(value):
             raise ModelMismatchError(
@@ -194,17 +204,11 @@ class ModelState:
                 "so one patient could affect another's result; nothing was charged or sent. Keep it outside the model"
             )
 
-    def _save_slots(self, value: Any) -> None:
-        for base in (it for it in type(value).__mro__ if "__slots__" in vars(it)):
-            for descriptor in vars(base).values():
-                if _has_type(descriptor, MemberDescriptorType):
-                    self._save_slot(value, descriptor)
-
     def _save_slot(self, owner: object, descriptor: Any) -> None:
         self._restorers.append(partial(restore_slot, owner, descriptor, read_slot(owner, descriptor)))
 
 
-def _traverse(
+def traverse_objects(
     roots: list[Any], list_references: Callable[[Any], Iterable[Any]], visited: Iterable[Any] = ()
 ) -> list[Any]:
     objects, pending = {id(it): it for it in visited}, list(roots)
@@ -215,29 +219,34 @@ def _traverse(
     return list(objects.values())
 
 
-def _has_type(value: object, expected_type: Any) -> bool:
+def has_type(value: object, expected_type: Any) -> bool:
     """Unlike `isinstance`, this runs no code of a proxy or a lazily imported object."""
     return issubclass(type(value), expected_type)
 
 
-def _is_service(value: object) -> bool:
-    if _has_type(value, Module | Tensor | torch.Generator | dict | list | tuple | type):
+def is_service(value: object) -> bool:
+    if has_type(value, Module | Tensor | torch.Generator | dict | list | tuple | type):
         return False
     names = (f"{base.__module__}." for base in type(value).__mro__ if base.__name__ != "_local")
-    return _has_type(value, IOBase | FrameType) or any(name.startswith(SERVICE_PREFIXES) for name in names)
+    return has_type(value, IOBase | FrameType) or any(name.startswith(SERVICE_PREFIXES) for name in names)
 
 
-def _is_long_container(value: Any) -> bool:
-    if not _has_type(value, dict | list | set | deque | tuple) or len(value) <= MAX_EAGER_CONTAINER_LENGTH:
+def list_slots(value: object) -> list[Any]:
+    bases = (it for it in type(value).__mro__ if "__slots__" in vars(it))
+    return [it for base in bases for it in vars(base).values() if has_type(it, MemberDescriptorType)]
+
+
+def is_long_container(value: Any) -> bool:
+    if not has_type(value, dict | list | set | deque | tuple) or len(value) <= MAX_EAGER_CONTAINER_LENGTH:
         return False
-    return not any(_has_type(it, Module | Parameter) for it in list_contents(value))
+    return not any(has_type(it, Module | Parameter) for it in list_contents(value))
 
 
-def _list_hook_registries(module: Module) -> list[dict[int, Any]]:
+def list_hook_registries(module: Module) -> list[dict[int, Any]]:
     return [it for name, it in vars(module).items() if name in (*_compat.FORWARD_HOOKS, *_compat.BACKWARD_HOOKS)]
 
 
-def _is_framework_hook(hook: Any) -> bool:
+def is_framework_hook(hook: Any) -> bool:
     function = hook.func if isinstance(hook, partial) else hook
     return str(getattr(function, "__module__", None)).partition(".")[0] in FRAMEWORK_PACKAGES
 
@@ -247,7 +256,7 @@ def _restore_hooks(registries: list[dict[int, Any]], saved_registries: list[dict
     if has_changed := registries != saved_registries:
         for hooks, saved in zip(registries, saved_registries, strict=True):
             expected = {
-                key: it for key, it in (saved | hooks).items() if key in (hooks if _is_framework_hook(it) else saved)
+                key: it for key, it in (saved | hooks).items() if key in (hooks if is_framework_hook(it) else saved)
             }
             for registry in hooks, saved:
                 registry.clear()
@@ -257,7 +266,7 @@ def _restore_hooks(registries: list[dict[int, Any]], saved_registries: list[dict
 
 def _is_native_iterator(value: object) -> bool:
     advance = getattr(type(value), "__next__", None)
-    return advance is not None and not _has_type(advance, FunctionType) and not _has_type(value, weakref.ProxyTypes)
+    return advance is not None and not has_type(advance, FunctionType) and not has_type(value, weakref.ProxyTypes)
 
 
 def _get_attributes(value: object) -> dict[str, Any] | None:
@@ -268,16 +277,18 @@ def _get_attributes(value: object) -> dict[str, Any] | None:
 
 
 def _list_members(owner: Any) -> list[Any]:
-    return [it for name, it in vars(owner).items() if not name.startswith("__") or _has_type(it, FunctionType)]
+    return [it for name, it in vars(owner).items() if not name.startswith("__") or has_type(it, FunctionType)]
 
 
 def _list_imported_modules(function: FunctionType) -> Iterator[ModuleType | None]:
-    for name in _list_names(function.__code__, "IMPORT_NAME"):
+    for name in list_names(function.__code__, "IMPORT_NAME"):
         yield from map(sys.modules.get, (name, f"{function.__globals__.get('__package__')}.{name}".rstrip(".")))
 
 
-def _list_names(code: CodeType, operation_suffix: str) -> Iterator[str]:
-    yield from (it.argval for it in dis.get_instructions(code) if it.opname.endswith(operation_suffix))
+@lru_cache(maxsize=2**14)
+def list_names(code: CodeType, operation_suffix: str) -> tuple[str, ...]:
+    names = [it.argval for it in dis.get_instructions(code) if it.opname.endswith(operation_suffix)]
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _list_names(constant, operation_suffix)
+            names += list_names(constant, operation_suffix)
+    return tuple(names)

@@ -17,6 +17,8 @@ MAX_COPIED_BYTES = 2**20
 MAX_COPIED_PARAMETER_LENGTH = 4096
 """The same for a parameter without a gradient, such as a router's balancing bias."""
 MISSING = object()
+HOOKS_INSTALLED_FLAG = "_output_capturing_hooks_installed"
+"""transformers sets this attribute once it has installed hooks, which stay."""
 
 
 class SavedTensor:
@@ -36,18 +38,27 @@ class SavedTensor:
 
     def restore_values(self) -> None:
         if self.is_always_copied or _get_version(self._tensor) != self._version:
-            with torch.inference_mode(self._target.is_inference()):
-                self._target.copy_(self._values)
-            self._version = _get_version(self._tensor)
+            self.write_values()
         self._tensor.data = self._data
         if self._tensor.is_leaf:
             self._tensor.requires_grad, self._tensor.grad = self._requires_grad, None
 
+    def write_values(self) -> None:
+        with torch.inference_mode(self._target.is_inference()):
+            self._target.copy_(self._values)
+        self._tensor.data, self._version = self._data, _get_version(self._tensor)
+
     def has_changed(self) -> bool:
+        return self._differs_from(self._target, self._tensor)
+
+    def has_same_values(self, other: "SavedTensor") -> bool:
+        return not self._differs_from(other._values, other._data)
+
+    def _differs_from(self, values: Tensor, data: Tensor) -> bool:
         if type(self._target) is not Tensor or self._target.layout != torch.strided:
             return False
-        has_same_values = torch.equal(_view_bytes(self._target.cpu()), _view_bytes(self._values.cpu()))
-        return not has_same_values or self._tensor.data_ptr() != self._data.data_ptr()
+        has_same_values = torch.equal(_view_bytes(values.cpu()), _view_bytes(self._values.cpu()))
+        return not has_same_values or data.data_ptr() != self._data.data_ptr()
 
 
 def _get_version(tensor: Tensor) -> int:
@@ -129,12 +140,7 @@ def restore_contents(container: Any, contents: list[Any]) -> bool:
         container.clear()
         (container.update if isinstance(container, set) else container.extend)(contents)
         return True
-    # transformers sets a flag once it has installed hooks, which stay.
-    flags = [
-        (name, True)
-        for name, value in container.items()
-        if value is True and name == "_output_capturing_hooks_installed"
-    ]
+    flags = [(name, True) for name, value in container.items() if value is True and name == HOOKS_INSTALLED_FLAG]
     key_count = len(contents) // 2
     container.clear()
     for key, value in (*zip(contents[:key_count], contents[key_count:], strict=True), *flags):

@@ -11,7 +11,7 @@ import secrets
 import traceback
 import zlib
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeAlias
@@ -29,6 +29,7 @@ from moefed.torch import _compat
 from moefed.torch.loop.private.estimates import NoisySum, build_length_vector, build_norm_vector
 from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
 from moefed.torch.loop.private.isolation import Isolation, UnboundBuffers, initialize_adapters, isolate_patients
+from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.model.sharding import is_sharded
@@ -65,8 +66,9 @@ class GradientMeasurement:
     def observe_model(self, binding: ModelBinding, counter: TokenCounter, stack: ExitStack) -> MeasurePatient:
         space, inputs = GradientSpace(binding, self.experts), dict[str, list[tuple[int, Floats]]]()
         stack.enter_context(torch.enable_grad())
-        stack.enter_context(_compat.avoid_reentrant_checkpoints())
+        # This may replay an earlier pass, which cannot run within `avoid_reentrant_checkpoints`.
         take_counts = stack.enter_context(counter.count_passes())
+        stack.enter_context(_compat.avoid_reentrant_checkpoints())
 
         def record_input(name: str, width: int, module: Module, arguments: tuple[Any, ...]) -> None:
             if arguments and isinstance(tokens := arguments[0], Tensor) and tokens.shape[-1:] == (width,):
@@ -149,6 +151,8 @@ class PatientPasses:
         self._model, self._binding, self._counter, self._rank_index = model, binding, counter, ranks.index
         self._patients: Mapping[Any, Any] = {}
         self._callback: Callback | None = None
+        self.outside_passes: OutsidePasses | None = None
+        """Set in differential mode."""
         self._keys: dict[bytes, Any] = {}
         self._sums: dict[str, _native.BoundedSum] = {}
         self._first_error: Exception | None = None
@@ -160,7 +164,8 @@ class PatientPasses:
     def provide_patients(self, patients: Mapping[Any, Any], callback: Callback) -> Iterator[None]:
         self._patients, self._callback = patients, callback
         try:
-            yield
+            with self.outside_passes.hide_changes(callback) if self.outside_passes else nullcontext():
+                yield
         finally:
             self._patients, self._callback, self._keys, self._sums, self._first_error = {}, None, {}, {}, None
 

@@ -82,6 +82,8 @@ class PrivateRound:
         """Weights or statistics that the cohort has shaped would carry each patient into every other's result."""
         session, snapshot = self._session, self._snapshot
         binding, layout = session.working_copy.binding, session.client.layout
+        # The detector reads a sample, which misses a pass that wrote single rows, as an embedding's `max_norm` does.
+        compares_weights = self._passes.outside_passes is not None and self._passes.outside_passes.has_observed_pass
         with binding.cache_reads():
             is_trained = session.working_copy.local_state.has_stepped or session.detector.find_changed_parameter()
             changed_names = ["the model"] if is_trained else []
@@ -89,7 +91,11 @@ class PrivateRound:
                 parts = (
                     it for it in group.parts if it.name in binding.locations and it.dtype in ("F32", "F16", "BF16")
                 )
-                names = [it.name for it in parts if it.role == "local" or (it.is_statistic and it.role != "frozen")]
+                names = [
+                    it.name
+                    for it in parts
+                    if it.role == "local" or ((compares_weights or it.is_statistic) and it.role != "frozen")
+                ]
                 if not names or not (isinstance(key, str) or key in session.working_set):
                     continue
                 base = snapshot.read_expert(key) if isinstance(key, int) else getattr(snapshot, f"read_{key}")()

@@ -1,0 +1,230 @@
+"""Hides from the private passes what any other pass, such as a validation, has written to the model's state.
+
+An outside pass is an outermost call of a module's method during which a module runs. A write at any other time is the
+site's own, and stays visible. Parameters and buffers are left to the comparison with their published values.
+"""
+
+import functools
+import inspect
+import threading
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from types import FunctionType, MethodType
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.nn import Module
+from torch.nn.parallel import DistributedDataParallel
+
+from moefed._state_files import LOGGER
+from moefed.torch import _compat
+from moefed.torch.loop.private.model_state import (
+    ModelGraph,
+    has_type,
+    is_framework_hook,
+    is_long_container,
+    is_service,
+    list_hook_registries,
+    list_names,
+    traverse_objects,
+)
+from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES
+from moefed.torch.loop.private.state_record import Change, StateRecord
+from moefed.torch.observe.hooks import call_observer, create_handle
+
+PASS_METHODS = ("_call_impl", "forward")
+VISIBLE_NAMES = ("training", HOOKS_INSTALLED_FLAG)
+"""A method that validates may call `eval`, which would otherwise hide the site's own call."""
+
+
+class OutsidePasses:
+    def __init__(self, model: Module) -> None:
+        self._model, self._graph, self._roots = model, ModelGraph(model), [model]
+        self._changes: dict[tuple[int, Any], Change] = {}
+        """By owner and key. `old_value` precedes the first pass that wrote the entry."""
+        self._record: StateRecord | None = None
+        """Compared before and after each outermost call."""
+        self._large_objects: list[Any] = []
+        self._large_record: StateRecord | None = None
+        """From the first outside pass. Compared only before the private passes, because it may hold a data set."""
+        self._objects: list[Any] = []
+        self._owner_ids: set[int] = set()
+        self._registered_tensors: dict[int, Tensor] = {}
+        self.has_observed_pass = False
+        self._wrappers: dict[int, tuple[Module, dict[str, MethodType]]] = {}
+        self._lock, self._depth = threading.RLock(), 0
+        self._has_pass_run = self._has_compiled_pass_run = False
+        self._compiled_pass_handle = create_handle(self._begin_compiled_pass)
+        self._record_state()
+
+    def _unwrap_methods(self) -> None:
+        while self._wrappers:
+            _, (module, wrappers) = self._wrappers.popitem()
+            for name in (it for it in wrappers if vars(module).get(it) is wrappers[it]):
+                del vars(module)[name]
+
+    def close(self) -> None:
+        self._unwrap_methods()
+        self._compiled_pass_handle = create_handle(None)
+
+    @contextmanager
+    def hide_changes(self, callback: object) -> Iterator[None]:
+        """Revert the outside passes' writes within this context."""
+        self._collect_changes()
+        if self._large_record is not None:
+            self._add_changes(self._large_record.find_changes(), is_ambiguous=True)
+        self._unwrap_methods()
+        self._record = self._large_record = None
+        self._roots = [self._model, *self._graph.find_modules(callback)]
+        with ExitStack() as stack:
+            stack.callback(self._record_state)
+            for change_id, change in list(self._changes.items()):
+                accessor, key, old_value, _ = change
+                if _is_overwritten(change, current_value := accessor.read_entry(key)):
+                    del self._changes[change_id]
+                else:
+                    accessor.write_entry(key, old_value)
+                    stack.callback(accessor.write_entry, key, current_value)
+            yield
+
+    def _wrap_module(self, module: Module) -> None:
+        names = {"_call_impl"}
+        for base in (it for it in type(module).__mro__ if not it.__module__.startswith("torch.")):
+            names.update(it for it in vars(base) if it == "forward" or not (it.startswith("__") or hasattr(Module, it)))
+        wrappers = {
+            name: self._wrap_method(module, name)
+            for name in names - vars(module).keys()
+            if has_type(inspect.getattr_static(type(module), name), FunctionType)
+        }
+        vars(module).update(wrappers)
+        self._wrappers[id(module)] = module, wrappers
+
+    def _wrap_method(self, module: Module, name: str) -> MethodType:
+        """A copy or a pickle of the module gets a method that only calls its class's."""
+
+        @functools.wraps(getattr(type(module), name))
+        def observe_call(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
+            method = getattr(type(instance), name)
+            if instance is not module or not self._wrappers or _compat.is_exporting():
+                return method(instance, *arguments, **keywords)
+            if torch.compiler.is_compiling():
+                call_observer(self._compiled_pass_handle, [])
+                return method(instance, *arguments, **keywords)
+            self._begin_call(name in PASS_METHODS)
+            try:
+                return method(instance, *arguments, **keywords)
+            finally:
+                self._end_call()
+
+        observe_call.__name__ = name
+        return MethodType(observe_call, module)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _begin_call(self, is_pass: bool) -> None:
+        with self._lock:
+            if self._depth == 0:
+                self._collect_changes()
+                if self._record is None:
+                    self._record_state()
+            if is_pass:
+                self._has_pass_run = self.has_observed_pass = True
+                self._large_record = self._large_record or self._record_large_objects()
+            self._depth += 1
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _end_call(self) -> None:
+        with self._lock:
+            self._depth -= 1
+            if self._depth == 0 and self._has_pass_run:
+                self._collect_changes()
+
+    def _begin_compiled_pass(self) -> None:
+        """A compiled graph writes attributes after its last operator, so its end cannot be observed."""
+        with self._lock:
+            if not self._has_compiled_pass_run:
+                self._begin_call(is_pass=True)
+                self._depth -= 1
+                self._has_compiled_pass_run = self._depth == 0
+
+    def _collect_changes(self) -> None:
+        if changes := list(self._record.find_changes()) if self._record else []:
+            self._record = None
+            if self._has_pass_run:
+                self._add_changes(changes, is_ambiguous=self._has_compiled_pass_run)
+        self._has_pass_run = self._has_compiled_pass_run = False
+
+    def _add_changes(self, changes: Iterable[Change], *, is_ambiguous: bool) -> None:
+        """With `is_ambiguous`, the site's own code may have made some of `changes`."""
+        written_names = self._list_written_names() if self._has_compiled_pass_run else None
+        for change in changes:
+            accessor, key, old_value, new_value = change
+            is_hook = has_type(key, int) and any(callable(it) and is_framework_hook(it) for it in change[2:])
+            if is_hook or id(old_value) in self._registered_tensors:
+                continue
+            if has_type(key, str) and (key in VISIBLE_NAMES or (written_names and key not in written_names)):
+                continue
+            if (earlier := self._changes.get((id(accessor.owner), key))) and not _is_overwritten(earlier, old_value):
+                old_value = earlier.old_value
+            elif is_ambiguous:
+                LOGGER.warning(
+                    "the private passes ignore a change of %s, which another pass may have made; make your own changes "
+                    "before such passes, or run those on a copy of the model",
+                    key if has_type(key, str) else f"a {type(accessor.owner).__name__}",
+                )
+            self._changes[id(accessor.owner), key] = Change(accessor, key, old_value, new_value)
+
+    def _list_written_names(self) -> set[object]:
+        """Return the attributes and the keys that the model's code can write after its construction."""
+        functions = [it for it in self._objects if has_type(it, FunctionType) and it.__name__ != "__init__"]
+        functions += (getattr(type(module), name) for module, names in self._wrappers.values() for name in names)
+        codes = {getattr(inspect.unwrap(it), "__code__", it.__code__) for it in set(functions)}
+        return {name for code in codes for kind in ("STORE_ATTR", "LOAD_CONST") for name in list_names(code, kind)}
+
+    def _list_references(self, value: Any) -> Iterable[Any]:
+        if has_type(value, Tensor):
+            return [vars(value)]
+        if is_service(value):
+            return ()
+        return [*self._graph.list_references(value), *(list_hook_registries(value) if has_type(value, Module) else ())]
+
+    def _create_record(self, objects: Iterable[Any]) -> StateRecord:
+        objects = (it for it in objects if not (is_service(it) or has_type(it, DistributedDataParallel)))
+        return StateRecord(self._graph, (it for it in objects if id(it) not in self._registered_tensors))
+
+    def _record_state(self) -> None:
+        self._registered_tensors = {id(it): it for it in (*self._model.buffers(), *self._model.parameters())}
+        self._large_objects = []
+
+        def list_references(value: Any) -> Iterable[Any]:
+            if id(value) in self._registered_tensors or not (is_long_container(value) or _is_large_array(value)):
+                return self._list_references(value)
+            self._large_objects.append(value)
+            return ()
+
+        hidden_values = [it.old_value for it in self._changes.values()]
+        self._objects = traverse_objects([*self._roots, *hidden_values], list_references)
+        for module in (it for it in self._objects if has_type(it, Module) and id(it) not in self._wrappers):
+            self._wrap_module(module)
+        self._record = self._create_record(it for it in self._objects if not _is_large_array(it))
+        # A pass may replace the objects that the previous one created, such as a cache of activations.
+        unreachable_ids, self._owner_ids = self._owner_ids - self._record.owner_ids, self._record.owner_ids
+        self._changes = {key: it for key, it in self._changes.items() if key[0] not in unreachable_ids}
+
+    def _record_large_objects(self) -> StateRecord:
+        recorded_objects = [it for it in self._objects if not _is_large_array(it)]
+        roots = [it for value in self._large_objects for it in (value, *self._list_references(value))]
+        objects = traverse_objects(roots, self._list_references, recorded_objects)
+        return self._create_record(objects[len(recorded_objects) :])
+
+
+def _is_large_array(value: Any) -> bool:
+    is_dense = has_type(value, np.ndarray) or (has_type(value, Tensor) and value.layout == torch.strided)
+    return is_dense and not torch.nn.parameter.is_lazy(value) and value.nbytes > MAX_COPIED_BYTES
+
+
+def _is_overwritten(change: Change, value: object) -> bool:
+    """Return whether the site's own code has written `value` since. A collection would keep the pass's elements."""
+    return not (has_type(change.accessor.owner, list | set | deque) or change.accessor.is_same(change.new_value, value))

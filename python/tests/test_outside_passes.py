@@ -1,0 +1,167 @@
+"""In differential mode, the private passes see the site's own changes of the model, and none that another pass made."""
+
+import copy
+import pickle
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.nn.parallel import DistributedDataParallel
+
+import moefed.torch
+from moefed.torch.loop.private.outside_passes import OutsidePasses
+from plain_model import WIDTH
+from private_sites import ClinicModel, create_patients
+from test_distributed import run_ranks
+from test_private_isolation import REACHABLE_STATES, increment_attribute
+
+RECORDS = torch.full((2, WIDTH), 100.0)
+STATES = REACHABLE_STATES | {
+    "long list": (lambda: [SimpleNamespace(count=0) for _ in range(300)], lambda it: increment_attribute(it[7])),
+    "list": (list, lambda it: it.append(0) or len(it)),
+    "generator": (torch.Generator, lambda it: torch.rand(1, generator=it).item()),
+}
+
+
+class Scaler(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.peak, self.temperature = torch.tensor(4.0), 1
+
+    def forward(self, tokens):
+        self.peak = torch.maximum(self.peak, tokens.max())
+        return tokens / self.peak / self.temperature
+
+
+class ScalingModel(ClinicModel):
+    def __init__(self):
+        super().__init__()
+        self.scaler, self.record_count, self.loss_weight = Scaler(), 0, 1
+
+    def forward(self, tokens):
+        return super().forward(self.scaler(tokens))
+
+    def compute_loss(self, records):
+        self.record_count += len(records)
+        return self.loss_weight * super().compute_loss(records)
+
+    def set_loss_weight(self, weight):
+        self.loss_weight = weight
+
+
+@pytest.fixture
+def model():
+    return ScalingModel()
+
+
+@pytest.fixture
+def cluster(start_cluster, model):
+    return start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
+
+
+def read_private_state(training_round, read_state, name="metric"):
+    states = []
+    training_round.evaluate_patients({0: None}, lambda _: states.append(read_state()) or {name: 0}, {name: (0, 1)})
+    return states[0]
+
+
+@pytest.mark.parametrize("entry_point", ["__call__", "forward", "compute_loss", "scaler"])
+def test_step_sees_the_sites_own_changes_and_none_of_a_validation(cluster, model, entry_point):
+    states = set()
+
+    def compute_loss(records):
+        states.add((float(model.scaler.peak), model.record_count, model.scaler.temperature, model.loss_weight))
+        return model.compute_loss(records)
+
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        getattr(model, entry_point)(RECORDS)
+        training_round = next(site.iterate_rounds())
+        model.scaler.temperature = 2
+        getattr(model, entry_point)(2 * RECORDS)
+        model.set_loss_weight(3)
+        training_round.train_patients(create_patients(3), compute_loss)
+    assert states == {(4, 0, 2, 3)}
+    assert model.scaler.peak == 200 and "forward" not in vars(model)
+
+
+def test_pass_with_gradients_is_verified_and_hidden(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        for _ in range(3):
+            model.compute_loss(RECORDS).backward()
+        assert model.record_count == 6
+        assert read_private_state(training_round, lambda: model.scaler.peak) == 4
+
+
+def test_change_stays_hidden_until_the_site_overwrites_it(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        for name in "ab":
+            model(RECORDS)
+            assert read_private_state(training_round, lambda: model.scaler.peak, name) == 4
+        assert read_private_state(training_round, lambda: model.scaler.peak, "c") == 4
+        model.scaler.peak = torch.tensor(5.0)
+        model(RECORDS)
+        assert read_private_state(training_round, lambda: model.scaler.peak, "d") == 5
+
+
+@pytest.mark.parametrize("kind", STATES)
+def test_all_state_that_the_model_can_reach_is_hidden(cluster, model, kind):
+    create_state, advance_state = STATES[kind]
+    model.helper = create_state()
+    model.stem.register_forward_hook(lambda *_: [advance_state(model.helper), None][1])
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        expected = read_private_state(training_round, lambda: advance_state(model.helper), "before")
+        for _ in range(2):
+            model(RECORDS)
+        assert read_private_state(training_round, lambda: advance_state(model.helper), "after") == expected
+
+
+def test_parameter_of_which_a_validation_changed_one_element_is_refused(start_cluster):
+    model = ClinicModel(width=512)
+    cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
+    model.stem.register_forward_hook(lambda module, *_: module.weight.data[3].__setitem__(5, 9))
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        model(torch.ones(1, 512))
+        with pytest.raises(moefed.ModelMismatchError, match="differs from version 0"):
+            training_round.train_patients({0: "a patient was read"}, pytest.fail)
+
+
+def test_compiled_validation_is_hidden():
+    outside_passes = OutsidePasses(model := torch.nn.Sequential(Scaler()))
+    compiled_model = torch.compile(model, fullgraph=True, backend="aot_eager")
+    for temperature in (2, 3):
+        compiled_model(RECORDS)
+        model[0].temperature = temperature
+        with outside_passes.hide_changes(None):
+            assert compiled_model(torch.ones(1)) == pytest.approx(1 / 4 / temperature)
+    outside_passes.close()
+
+
+def test_copies_of_an_observed_model_are_independent(model):
+    outside_passes = OutsidePasses(model)
+    for duplicate in (copy.deepcopy(model), pickle.loads(pickle.dumps(model))):
+        duplicate.compute_loss(RECORDS)
+        assert (duplicate.scaler.peak, model.scaler.peak) == (100, 4)
+    outside_passes.close()
+
+
+def validate_on_ranks(job):
+    model = DistributedDataParallel(ScalingModel())
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round, peaks = next(site.iterate_rounds()), set()
+        with torch.no_grad():
+            model(RECORDS)
+
+        def compute_loss(records):
+            peaks.add(float(model.module.scaler.peak))
+            return model(records).mean()
+
+        training_round.train_patients({job.rank: RECORDS}, compute_loss)
+    assert peaks == {4}
+
+
+def test_validation_is_hidden_on_every_rank(cluster):
+    run_ranks(2, validate_on_ranks, cluster)
