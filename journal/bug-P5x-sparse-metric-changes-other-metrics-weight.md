@@ -1,11 +1,11 @@
-# P5x: sparse metric changes other metrics weight (open)
+# P5x: a sparse metric had the weight of all patients
 
-**Found by.** A model, as tester.
+**Found by.** A model, as tester of the default privacy mode.
 
-**Symptom.** A report has one `record_count`, the mean of its metrics' counts, so the cluster's means have wrong weights.
+**Symptom.** With a recall for 300 of one site's 3,000 patients, the cluster's mean was 0.61 instead of 0.83.
 
-**Cause, by reading.** evaluation.py:60 reports the mean of the metrics' counts for all metrics.
+**Cause.** An evaluation sent one report, which has one `record_count`.
 
-**Fix.** There was no time to try one.
+**Fix.** One charge pays for several reports. A metric that measurably many patients lack has its own. No format changes.
 
-**Test.** Case P5x of tests/known_bugs, expected to fail.
+**Test.** `test_sparse_metric_is_reported_once_with_its_own_count` in python/tests/test_private_evaluation.py.

@@ -1,11 +1,15 @@
-# P6x: clinic reports metric without values (open)
+# P6x: a clinic reported a metric that no patient has
 
-**Found by.** A model, as tester.
+**Found by.** A model, as tester of the default privacy mode.
 
-**Symptom.** A clinic reports a metric that is NaN for every patient, with a random value that is often one of its bounds.
+**Symptom.** A clinic of 60 reported noise for one of four metrics, which was NaN for every patient.
 
-**Cause, by reading.** evaluation.py:57 reports unless the NaN count exceeds four deviations, which is 54 * sqrt(metric count) patients.
+**Cause.** Missing values were counted with a fifth of the charge, so four deviations were 107 patients.
 
-**Fix.** There was no time to try one.
+**Fix.** A missing value is also marked in the sum of the values, with all of the norm that the patient's other values leave. By
+calculation, the clinic's 60 patients are then 8 deviations instead of 2.2, at the same charge and the same noise in the means.
 
-**Test.** Case P6x of tests/known_bugs, expected to fail.
+**Test.** `test_clinic_withholds_the_metric_that_none_of_its_patients_has` in python/tests/test_private_evaluation.py.
+
+**Limit.** A count with the whole default charge has a deviation of 6, so four deviations need 24 patients. With m metrics they need up to
+24 * sqrt(m).

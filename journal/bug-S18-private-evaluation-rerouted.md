@@ -10,3 +10,10 @@
 
 **Test.** `test_evaluation_in_training_mode_is_not_routed_to_reserved_experts` in
 python/tests/test_private_evaluation.py.
+
+**The site's own evaluation** without `eval()` or without `no_grad()` was rerouted too. Either pass can be training, as with reentrant
+checkpoints or frozen statistics, so the routing stays. `report_metrics` now raises an error if every pass of the round was rerouted:
+`test_own_evaluation_that_was_routed_to_reserved_experts_is_refused`.
+
+**Still open.** Uncentred inputs let reserved experts capture other traffic, and the router loss needs `set_router_loss_weight` under a
+gradient scaler. No fix was attempted.

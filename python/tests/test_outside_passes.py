@@ -39,6 +39,7 @@ class ScalingModel(ClinicModel):
         self.scaler, self.record_count, self.loss_weight = Scaler(), 0, 1
 
     def forward(self, tokens):
+        self.record_count += len(tokens)
         return super().forward(self.scaler(tokens))
 
     def compute_loss(self, records):
@@ -89,7 +90,7 @@ def test_pass_with_gradients_is_verified_and_hidden(cluster, model):
         training_round = next(site.iterate_rounds())
         for _ in range(3):
             model.compute_loss(RECORDS).backward()
-        assert model.record_count == 6
+        assert model.record_count == 12
         assert read_private_state(training_round, lambda: model.scaler.peak) == 4
 
 
@@ -140,12 +141,14 @@ def test_compiled_validation_is_hidden():
     outside_passes.close()
 
 
-def test_copies_of_an_observed_model_are_independent(model):
-    outside_passes = OutsidePasses(model)
-    for duplicate in (copy.deepcopy(model), pickle.loads(pickle.dumps(model))):
-        duplicate.compute_loss(RECORDS)
-        assert (duplicate.scaler.peak, model.scaler.peak) == (100, 4)
-    outside_passes.close()
+def test_copies_of_an_observed_model_are_independent(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        for duplicate in (copy.deepcopy(model), pickle.loads(pickle.dumps(model))):
+            duplicate.compute_loss(RECORDS).backward()
+            assert (duplicate.scaler.peak, model.scaler.peak) == (100, 4)
+        assert b"moefed" not in pickle.dumps(model)
+        training_round.train_patients(create_patients(3), model.compute_loss)
 
 
 def validate_on_ranks(job):

@@ -103,3 +103,32 @@ def test_evaluation_in_training_mode_is_not_routed_to_reserved_experts(start_clu
         )
     assert means["loss"] == pytest.approx(expected, abs=0.01) and expected > 0.5
     assert all(module.training for module in model.modules())
+
+
+def test_sparse_metric_is_reported_once_with_its_own_count(cluster, site):
+    patients = create_values("positive", {"loss": 0.9, "recall": 0.1}, 300)
+    patients |= create_values("negative", {"loss": 0.9, "recall": math.nan}, 2700)
+    means, repeated = (site.evaluate_patients(patients, dict, {"loss": (0, 1), "recall": (0, 1)}) for _ in range(2))
+    [version] = cluster.run_command("metrics")["versions"]
+    counts = {name: it["record_count"] for name, it in version["means"].items()}
+    assert counts == pytest.approx({"loss": 3000, "recall": 300}, abs=80)
+    assert means == repeated and cluster.run_command("status")["site_privacy"]["site-000"]["charge_count"] == 1
+
+
+def test_clinic_withholds_the_metric_that_none_of_its_patients_has(site):
+    metrics = {"loss": 0.3, "accuracy": 0.8, "specificity": 0.8, "recall": math.nan}
+    site.evaluate_patients(create_values("clinic", metrics, 60), dict, dict.fromkeys(metrics, (0, 1)))
+    assert site.client.list_metrics()[0].values.keys() == {"loss", "accuracy", "specificity"}
+
+
+@pytest.mark.parametrize("is_training_mode", [True, False])
+def test_own_evaluation_that_was_routed_to_reserved_experts_is_refused(start_cluster, model, is_training_mode):
+    cluster = start_cluster(model, "--backbone=shared", "--reserve=2,3=site-000")
+    [records] = create_patients(1).values()
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        with torch.set_grad_enabled(not is_training_mode), pytest.raises(moefed.InvalidInputError, match="reserved"):
+            training_round.report_metrics({"loss": model.train(is_training_mode).compute_loss(records)}, record_count=1)
+        with torch.inference_mode():
+            loss = model.eval().compute_loss(records)
+        assert training_round.report_metrics({"loss": loss}, record_count=1) == "accepted"

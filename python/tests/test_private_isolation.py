@@ -266,3 +266,16 @@ def test_step_publishes_no_change_that_a_pass_made_to_a_parameter(cluster, model
         assert take_step(site, create_patients(50), compute_loss).status == "accepted"
     before, after = (export_tensors(cluster, version)["stem.weight"] for version in (0, cluster.close_round()))
     assert (after - before).abs().max() < 0.1
+
+
+def test_buffer_does_not_keep_the_graph_of_an_earlier_patient(cluster, model):
+    model.register_buffer("total", torch.zeros(()), persistent=False)
+    graphs = []
+
+    def compute_loss(records):
+        graphs.append(model.total.grad_fn)
+        return model.total.add_(model.compute_loss(records)).clone()
+
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        take_step(site, create_patients(3), compute_loss)
+    assert graphs == [None] * 6

@@ -103,3 +103,25 @@ def test_downloads_do_not_follow_the_experts_that_the_caller_names(cluster, mode
     assert "changes to 4 experts" in subprocess.check_output([cluster.binary, "site", "sync", *options], text=True)
     with moefed.torch.Site(cluster.get_site_config(1), model, working_set=[1]) as site:
         assert next(site.iterate_rounds()).working_set == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("valid_count", [0, 1])
+def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, model, valid_count, caplog):
+    patients = dict.fromkeys(range(2)) | create_patients(valid_count)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert take_step(site, patients, model.compute_loss).status == "accepted"
+    assert ("every patient's pass failed" in caplog.text) == (valid_count == 0)
+
+
+@pytest.mark.parametrize("valid_count", [0, 1])
+def test_faulty_callback_is_a_charged_error_whether_or_not_one_pass_succeeds(cluster, model, valid_count):
+    patients = dict.fromkeys(range(100)) | create_patients(valid_count)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        with pytest.raises(TypeError):
+            training_round.train_patients(patients, model.compute_loss)
+        with pytest.raises(TypeError):
+            training_round.evaluate_patients(patients, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 1)})
+        training_round.train_patients(create_patients(5), model.compute_loss)
+        # Each error costs 1/84 of the budget, and the campaign's first step 3/84 of the remainder.
+        assert training_round.submit().max_epsilon == 1.6266

@@ -6,9 +6,11 @@
 //!   record names it, and only once the cluster has witnessed the record.
 //! - A charge extends only a record that the cluster has witnessed, and raises its count by at most one. A lost or
 //!   rolled-back record therefore never overtakes the cluster's count.
+//! - A copy of the witnessed count is beside the key, because a restore lowers the cluster's.
 //! - Patients are known by keyed hashes, and the key is outside the state directory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use moefed_protocol::{Hash, SubmissionId};
 use moefed_record::{decode_record, encode_record};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::accountant::{Cost, compute_budget, compute_epsilon};
@@ -32,6 +35,7 @@ use crate::{ClientError, Result};
 
 const BUDGETS_FILE: &str = "patient-budgets";
 const BUDGETS_FORMAT: u32 = 1;
+const CHARGE_COUNT_FORMAT: u32 = 1;
 /// More than can be spooled at once: a site has one undecided step, and its acknowledged ones are soon published.
 const NAMED_SUBMISSION_COUNT: usize = 16;
 
@@ -61,6 +65,7 @@ enum WitnessState {
 pub(crate) struct PatientBudgets {
     file_system: Arc<dyn FileSystem>,
     pub path: PathBuf,
+    charge_count_path: Option<PathBuf>,
     config: PrivacyConfig,
     record: BudgetRecord,
     witness_state: WitnessState,
@@ -69,7 +74,8 @@ pub(crate) struct PatientBudgets {
 /// What a charge pays for.
 pub(crate) enum Release {
     Submission(SubmissionId),
-    Report(MetricReport),
+    /// All have the same version.
+    Reports(Vec<MetricReport>),
     /// Only the decision not to take part.
     Absence,
 }
@@ -143,13 +149,25 @@ fn read_optional_file(file_system: &dyn FileSystem, path: &Path) -> Result<Optio
     ignore_missing(file_system.read_file(path)).map_err(ClientError::wrap_io(path))
 }
 
+fn read_optional_record<T: DeserializeOwned>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    format: u32,
+) -> Result<Option<T>> {
+    let record = read_optional_file(file_system, path)?.map(|encoded| decode_record(format, &encoded));
+    record.transpose().map_err(io::Error::other).map_err(ClientError::wrap_io(path))
+}
+
 impl PatientBudgets {
     pub fn open(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Self> {
         let path = config.state_directory.join(BUDGETS_FILE);
-        let record = read_optional_file(&*file_system, &path)?.map(|encoded| decode_record(BUDGETS_FORMAT, &encoded));
-        let record = record.transpose().map_err(io::Error::other).map_err(ClientError::wrap_io(&path))?;
+        let record = read_optional_record(&*file_system, &path, BUDGETS_FORMAT)?;
+        // Several accounts may share one key.
+        let account_hash = Hash::compute(format!("{}\n{}", config.cluster_id, config.site).as_bytes()).to_string();
+        let file_name = format!("{}.{}.charges", config.site, &account_hash[..16]);
+        let charge_count_path = config.privacy.key_file.as_ref().map(|key_path| key_path.with_file_name(file_name));
         let (config, record) = (config.privacy.clone(), record.unwrap_or_default());
-        Ok(Self { file_system, path, config, record, witness_state: WitnessState::Unknown })
+        Ok(Self { file_system, path, charge_count_path, config, record, witness_state: WitnessState::Unknown })
     }
 
     /// Applies the epsilon and the delta of `config` to later charges, where they are lower than the current ones.
@@ -244,9 +262,9 @@ impl PatientBudgets {
                 record.submissions.insert(0, id);
                 record.submissions.truncate(NAMED_SUBMISSION_COUNT);
             }
-            Release::Report(report) => {
-                record.reports.retain(|other| other.version == report.version);
-                record.reports.push(report);
+            Release::Reports(reports) => {
+                record.reports.retain(|other| reports.iter().all(|report| other.version == report.version));
+                record.reports.extend(reports);
             }
             Release::Absence => {}
         }
@@ -282,9 +300,42 @@ impl PatientBudgets {
         Ok(SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon })
     }
 
-    pub fn finish_witness(&mut self, witnessed: SitePrivacy) {
-        if witnessed.charge_id == self.record.charge_id {
+    pub fn finish_witness(&mut self, witnessed: SitePrivacy) -> Result<()> {
+        if witnessed.charge_id == self.record.charge_id && !self.is_witnessed() {
+            self.advance_charge_count()?;
             self.witness_state = WitnessState::Witnessed;
+        }
+        Ok(())
+    }
+
+    /// Refuses a record with fewer charges than the count beside the key. The key's directory may be read-only.
+    fn advance_charge_count(&self) -> Result<()> {
+        let Some(path) = &self.charge_count_path else { return Ok(()) };
+        let stored_count = read_optional_record::<u64>(&*self.file_system, path, CHARGE_COUNT_FORMAT)?.unwrap_or(0);
+        let charge_count = self.record.charge_count;
+        if charge_count < stored_count {
+            let cause = format!("it has {charge_count} charges, but {} counts {stored_count}", path.display());
+            return Err(self.create_rollback_error(cause));
+        }
+        if charge_count > stored_count
+            && let Err(error) =
+                self.file_system.write_file_atomically(path, &encode_record(CHARGE_COUNT_FORMAT, &charge_count))
+        {
+            tracing::warn!(
+                "cannot write {} ({error}), so a rollback of both the site and the cluster would not be detected",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn create_rollback_error(&self, cause: impl Display) -> ClientError {
+        ClientError::Storage {
+            path: self.path.clone(),
+            cause: io::Error::other(format!(
+                "the record of the patients' budgets was lost, rolled back or copied ({cause}). Nothing is sent until \
+                 its latest version is restored; see docs/privacy.md"
+            )),
         }
     }
 }

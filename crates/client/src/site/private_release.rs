@@ -4,7 +4,7 @@
 //! crash after it leaves one whose same bytes are sent again. So no charge is refunded, repeated or wasted.
 
 use moefed_platform::process::{get_unix_millis, run_blocking};
-use moefed_protocol::evaluation::{MetricReport, ReportStatus};
+use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
 use moefed_protocol::privacy::{DeclaredNoise, PrivacyConfig};
 use moefed_protocol::{ErrorCode, TokenCounts, Version};
 
@@ -88,20 +88,23 @@ impl Site {
         self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, ..entry }).await
     }
 
-    /// Commits `charge` for `report`, which must follow from its noisy sums. It does not use the network.
-    pub async fn charge_report(&self, charge: Charge, report: MetricReport) -> Result<()> {
-        report.validate()?;
-        let entry = ReportLogEntry {
-            unix_ms: get_unix_millis(),
-            format: LOG_FORMAT,
-            mode: Some(self.config.privacy.get_mode()),
-            max_epsilon: Some(charge.compute_max_epsilon()),
-            report: report.clone(),
-            min_records: 0,
-            is_sent: true,
-        };
-        self.append_to_privacy_log(entry).await?;
-        self.commit_charge(charge, Release::Report(report)).await
+    /// Commits `charge` for `reports` of one version, which must follow from its noisy sums. It sends no request.
+    pub async fn charge_report(&self, charge: Charge, reports: Vec<MetricReport>) -> Result<()> {
+        reports.iter().try_for_each(MetricReport::validate)?;
+        check_metric_count(reports.iter().map(|report| report.metrics.len()).sum())?;
+        for report in &reports {
+            let entry = ReportLogEntry {
+                unix_ms: get_unix_millis(),
+                format: LOG_FORMAT,
+                mode: Some(self.config.privacy.get_mode()),
+                max_epsilon: Some(charge.compute_max_epsilon()),
+                report: report.clone(),
+                min_records: 0,
+                is_sent: true,
+            };
+            self.append_to_privacy_log(entry).await?;
+        }
+        self.commit_charge(charge, Release::Reports(reports)).await
     }
 
     /// Returns the charged reports of the version that was evaluated last.

@@ -43,14 +43,13 @@ impl Submitter {
         let budgets = self.budgets.clone();
         let privacy = run_blocking(move || budgets.lock().begin_witness()).await?;
         match self.connection.request_json(Request::put_json("/v1/privacy".into(), &privacy)).await {
-            Err(error) if error.get_api_code() == Some(ErrorCode::Conflict) => Err(ClientError::Storage {
-                path: self.budgets.lock().path.clone(),
-                cause: std::io::Error::other(format!(
-                    "the record of the patients' budgets was lost, rolled back or copied ({error}). Nothing is sent \
-                     until its latest version is restored; see docs/privacy.md"
-                )),
-            }),
-            result => result.inspect(|_| self.budgets.lock().finish_witness(privacy)),
+            Err(error) if error.get_api_code() == Some(ErrorCode::Conflict) => {
+                Err(self.budgets.lock().create_rollback_error(error))
+            }
+            result => {
+                let (noise, budgets) = (result?, self.budgets.clone());
+                run_blocking(move || budgets.lock().finish_witness(privacy)).await.map(|()| noise)
+            }
         }
     }
 

@@ -109,6 +109,33 @@ fn lost_or_rolled_back_record_stops_the_site_until_it_is_restored() {
 }
 
 #[test]
+fn rolled_back_record_stops_the_site_at_a_cluster_that_has_lost_its_charges() {
+    let (budgets_path, mut records, mut snapshot) = ("/state/patient-budgets".as_ref(), Vec::new(), None);
+    run_with_cluster(async |cluster| {
+        let north = create_site(&cluster);
+        let site = north.open().await;
+        for campaign_number in 0..2 {
+            site.charge_absence(plan_step(&site, campaign_number, &["ada"]).await.unwrap().unwrap()).await.unwrap();
+            site.witness_charges().await.unwrap();
+            records.push(north.disk.read_file(budgets_path).unwrap());
+        }
+        snapshot = Some(north.disk.take_snapshot());
+    });
+    run_with_cluster(async |cluster| {
+        let north = create_site(&cluster);
+        north.disk.restore_snapshot(snapshot.as_ref().unwrap());
+        north.disk.write_file_atomically(budgets_path, &records[0]).unwrap();
+        for _ in 0..2 {
+            let error = north.open().await.witness_charges().await.unwrap_err().to_string();
+            assert!(error.contains("it has 1 charges, but /north."), "{error}");
+        }
+        north.disk.write_file_atomically(budgets_path, &records[1]).unwrap();
+        run_round(&north.open().await, 0).await.unwrap();
+        assert_eq!(cluster.admin.get_status().await.unwrap().site_privacy["north"].charge_count, 3);
+    });
+}
+
+#[test]
 fn enlarged_first_step_pays_for_its_noise_and_the_campaign_keeps_its_total() {
     run_with_cluster(async |cluster| {
         let north = create_site(&cluster);

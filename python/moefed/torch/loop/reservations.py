@@ -12,7 +12,7 @@ from torch import Tensor
 from torch.nn import Module
 from torch.overrides import TorchFunctionMode
 
-from moefed.errors import ModelMismatchError
+from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch import _compat
 from moefed.torch.model.binding import Location, ModelBinding
 from moefed.torch.observe.hooks import HookSet
@@ -43,12 +43,18 @@ class _ReservedRouter(TorchFunctionMode):
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
         self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
+        self.was_rerouted, self.has_routed_freely = self.has_run.clone(), self.has_run.clone()
+        """Since the start of the round."""
         self._is_entered = self._is_pending = False
 
     def begin_call(self, module: Module, *_: Any) -> None:
-        if self.target is not None and module is self.location.module and (module.training or torch.is_grad_enabled()):
+        if self.target is None or module is not self.location.module:
+            return
+        if module.training or torch.is_grad_enabled():
             self._is_entered = self._is_pending = True
             _compat.push_function_mode(self)
+        elif not _compat.is_exporting():
+            self.has_routed_freely.fill_(True)
 
     def end_call(self, *_: Any) -> None:
         if self._is_entered:
@@ -66,6 +72,7 @@ class _ReservedRouter(TorchFunctionMode):
             return output
         self._is_pending, target = False, self.target.to(output.device, non_blocking=True)
         self.has_run.fill_(True)
+        self.was_rerouted.fill_(True)
         # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
         constants = (it.detach() if isinstance(it, Tensor) else it for it in arguments[indexes[-1] :])
         output = torch.where(target > 0, output, function(*arguments[: indexes[-1]], *constants, **(keywords or {})))
@@ -94,6 +101,15 @@ class ReservedRouting:
             if part.name in self._routers:
                 target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
                 self._routers[part.name].target = target
+                self._routers[part.name].was_rerouted.zero_()
+                self._routers[part.name].has_routed_freely.zero_()
+
+    def check_evaluation(self) -> None:
+        if any(router.was_rerouted and not router.has_routed_freely for router in self._routers.values()):
+            raise InvalidInputError(
+                "every pass of this round was routed to the site's reserved experts, so its scores are not the "
+                "version's; evaluate with both model.eval() and torch.no_grad()"
+            )
 
     def check_routers(self) -> None:
         """Call it after training."""

@@ -138,6 +138,7 @@ class TrainingRound(BatchSource):
                 f"{outside_count} experts are outside the working set, so the model is not version "
                 f"{self.base_version}; call load_experts() before evaluating"
             )
+        self._reserved_routing.check_evaluation()
         return self._session.client.report_metrics(metrics, version=self.base_version, record_count=record_count)
 
     def load_experts(self, experts: Iterable[int] | None = None) -> None:

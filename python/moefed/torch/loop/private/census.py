@@ -11,7 +11,10 @@ from moefed.torch.loop.private.estimates import LENGTH_BUCKETS, NORM_BUCKETS, Si
 from moefed.torch.loop.private.passes import GradientMeasurement, PatientPasses, SumSpec
 
 CENSUS_SHARES = {"patients": 0.05, "lengths": 0.16, "routing": 0.2, "inputs": 0.21, "norms": 0.04}
-"""The shares of a campaign's first charge, which is three times the others. The step has the rest."""
+"""The shares of a campaign's first charge, which is three times the others. The step has the rest.
+
+"patients" and "routing" must not exceed a third together: the error that follows from them costs one evaluation.
+"""
 RECOUNT_SHARES = {"patients": 0.15, "lengths": 0.2, "routing": 0.35}
 """The shares of a later charge, after the cohort, the budget or a reservation has changed."""
 ROUTING_CENSUS_SHARES = {"patients": 0.02, "lengths": 0.06, "routing": 0.92}

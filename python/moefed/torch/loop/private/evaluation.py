@@ -38,28 +38,32 @@ def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
 
 def measure_means(
     passes: PatientPasses, charge: _native.Charge, ranks: dict[bytes, int], bounds: Bounds
-) -> tuple[dict[str, float], int]:
-    """Return the means, without those that would be only noise, and the number of patients."""
+) -> dict[int, dict[str, float]]:
+    """Return the means by their number of patients, without those that would be only noise."""
     min_cost, max_cost = charge.get_cost_range()
     have_equal_costs = min_cost >= COST_LEVELS[0] * max_cost
     common_cost, share = (max_cost, 1.0) if have_equal_costs else (_find_common_cost(charge), 1 - COST_HISTOGRAM_SHARE)
     specs = {
         "patients": SumSpec(2 * len(bounds), share * COUNT_SHARE),
-        "metrics": SumSpec(len(bounds), share * (1 - COUNT_SHARE)),
+        "metrics": SumSpec(2 * len(bounds), share * (1 - COUNT_SHARE)),
     }
     sums = passes.compute_noisy_sums(charge, ranks, MetricMeasurement(bounds), specs, common_cost)
     threshold = MIN_COUNT_DEVIATIONS * sums["patients"].deviation
-    patient_weight, means, counts = math.sqrt(common_cost / max_cost / len(bounds)), {}, []
+    patient_weight = math.sqrt(common_cost / max_cost / len(bounds))
     have_budgets = charge.is_first_campaign and min_cost >= MIN_COST_SHARE * max_cost
-    total_count = sums["patients"].values[: len(bounds)].sum() / math.sqrt(len(bounds))
-    have_budgets |= bool(total_count > threshold)
-    columns = zip(bounds, sums["metrics"].values, *sums["patients"].values.reshape(2, -1), strict=True)
-    for name, total, count, nan_count in columns:
+    counts, nan_counts = sums["patients"].values.reshape(2, -1)
+    totals, nan_marks = sums["metrics"].values.reshape(2, -1)
+    have_budgets |= bool(counts.sum() / math.sqrt(len(bounds)) > threshold)
+    nan_scores = math.sqrt(COUNT_SHARE) * nan_counts / sums["patients"].deviation
+    nan_scores += math.sqrt(1 - COUNT_SHARE) * nan_marks / sums["metrics"].deviation
+    means: dict[int, dict[str, float]] = {}
+    for name, total, count, is_sparse in zip(bounds, totals, counts, nan_scores > MIN_COUNT_DEVIATIONS, strict=True):
         # A low count of patients who all have a budget and a value is that of a small site.
-        if count > threshold or (have_budgets and nan_count < threshold):
-            means[name] = float(np.interp(total / max(count, patient_weight), (-1, 1), bounds[name]))
-            counts.append(float(count) / patient_weight)
-    return means, round(max([1, *counts]))
+        if count > threshold or (have_budgets and not is_sparse):
+            patient_count = max(1, round(float(count if is_sparse else counts.max()) / patient_weight))
+            mean = float(np.interp(total / max(count, patient_weight), (-1, 1), bounds[name]))
+            means.setdefault(patient_count, {})[name] = mean
+    return means
 
 
 def _find_common_cost(charge: _native.Charge) -> int:
@@ -84,23 +88,25 @@ class EvaluationInputs:
         self._hash = site._native_site.compute_keyed_hashes(digest).hex()
         fields = read_record(self._path, INPUTS_FORMAT_VERSION)
         self._entries = fields["entries"] if fields.get("version") == version else {}
-        """By the metrics' names, the hash and the names that were reported."""
+        """By the metrics' names, the hash and the means that were reported."""
 
     def find_charged_means(self) -> dict[str, float] | None:
         """Return the result of an earlier evaluation of the version under the same names, whatever its patients."""
-        _, names = self._entries.get(self._key, (None, self._names))
-        if self._key not in self._entries and any(names == other for _, other in self._entries.values()):
-            return None  # That report is of an evaluation of more metrics, some of which were withheld.
         reports = json.loads(self._site._native_site.list_charged_reports())
-        results: list[dict[str, float]] = [
-            {},
-            *(report["metrics"] for report in reports if report["version"] == self._version),
-        ]
-        return next((means for means in results if sorted(means) == names), None)
+        results: list[dict[str, float]] = [it["metrics"] for it in reports if it["version"] == self._version]
+        if self._key not in self._entries:
+            if any(other.keys() >= set(self._names) for _, other in self._entries.values()):
+                return None  # A report with these names would be a part of that evaluation.
+            return next((means for means in results if sorted(means) == self._names), None)
+        # The result is recorded before its charge, which a crash may have prevented.
+        _, recorded = self._entries[self._key]
+        items = (item for result in results for item in result.items())
+        means = {name: mean for name, mean in items if math.isclose(mean, recorded.get(name, math.nan))}
+        return means if len(means) == len(recorded) else None
 
     def have_changed(self) -> bool:
         return self._key in self._entries and self._entries[self._key][0] != self._hash
 
     def record_result(self, means: Mapping[str, float]) -> None:
-        self._entries[self._key] = self._hash, sorted(means)
+        self._entries[self._key] = self._hash, dict(means)
         write_record(self._path, INPUTS_FORMAT_VERSION, {"version": self._version, "entries": self._entries})

@@ -40,6 +40,8 @@ class SavedTensor:
         if self.is_always_copied or _get_version(self._tensor) != self._version:
             self.write_values()
         self._tensor.data = self._data
+        if self._tensor.grad_fn is not None and not self._requires_grad and not _compat.is_view(self._tensor):
+            self._tensor.detach_()  # A write in place has attached the patient's graph.
         if self._tensor.is_leaf:
             self._tensor.requires_grad, self._tensor.grad = self._requires_grad, None
 

@@ -31,7 +31,7 @@ from moefed.torch.loop.private.model_state import (
     list_names,
     traverse_objects,
 )
-from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES
+from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES, MISSING, restore_globals
 from moefed.torch.loop.private.state_record import Change, StateRecord
 from moefed.torch.observe.hooks import call_observer, create_handle
 
@@ -54,7 +54,8 @@ class OutsidePasses:
         self._owner_ids: set[int] = set()
         self._registered_tensors: dict[int, Tensor] = {}
         self.has_observed_pass = False
-        self._wrappers: dict[int, tuple[Module, dict[str, MethodType]]] = {}
+        self._wrappers: dict[int, tuple[Module, dict[str, tuple[MethodType, object]]]] = {}
+        """For each module and method, the wrapper and the instance attribute that it replaced."""
         self._lock, self._depth = threading.RLock(), 0
         self._has_pass_run = self._has_compiled_pass_run = False
         self._compiled_pass_handle = create_handle(self._begin_compiled_pass)
@@ -63,8 +64,8 @@ class OutsidePasses:
     def _unwrap_methods(self) -> None:
         while self._wrappers:
             _, (module, wrappers) = self._wrappers.popitem()
-            for name in (it for it in wrappers if vars(module).get(it) is wrappers[it]):
-                del vars(module)[name]
+            originals = {name: it for name, (wrapper, it) in wrappers.items() if vars(module).get(name) is wrapper}
+            restore_globals(vars(module), originals)
 
     def close(self) -> None:
         self._unwrap_methods()
@@ -94,20 +95,20 @@ class OutsidePasses:
         names = {"_call_impl"}
         for base in (it for it in type(module).__mro__ if not it.__module__.startswith("torch.")):
             names.update(it for it in vars(base) if it == "forward" or not (it.startswith("__") or hasattr(Module, it)))
-        wrappers = {
-            name: self._wrap_method(module, name)
-            for name in names - vars(module).keys()
-            if has_type(inspect.getattr_static(type(module), name), FunctionType)
-        }
-        vars(module).update(wrappers)
+        wrappers = {}
+        for name in (it for it in names if has_type(inspect.getattr_static(type(module), it), FunctionType)):
+            original = vars(module).get(name, MISSING)
+            if original is MISSING or (has_type(original, MethodType) and original.__self__ is module):
+                vars(module)[name] = self._wrap_method(module, name, getattr(original, "__func__", None))
+                wrappers[name] = vars(module)[name], original
         self._wrappers[id(module)] = module, wrappers
 
-    def _wrap_method(self, module: Module, name: str) -> MethodType:
-        """A copy or a pickle of the module gets a method that only calls its class's."""
+    def _wrap_method(self, module: Module, name: str, instance_function: Any) -> MethodType:
+        """A copy or a pickle of the module gets a method that observes nothing."""
 
-        @functools.wraps(getattr(type(module), name))
+        @functools.wraps(instance_function or getattr(type(module), name))
         def observe_call(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
-            method = getattr(type(instance), name)
+            method = instance_function or getattr(type(instance), name)
             if instance is not module or not self._wrappers or _compat.is_exporting():
                 return method(instance, *arguments, **keywords)
             if torch.compiler.is_compiling():

@@ -42,6 +42,16 @@ Callback: TypeAlias = Callable[[Any], Any]
 MeasurePatient: TypeAlias = Callable[[Callable[[], Any]], Vectors]
 
 ONE = [(0, np.ones(1, np.float32))]
+FAILURE_SUM_NAMES = frozenset({"routing", "metrics"})
+"""Every pass has one of these sums. A failed pass adds nothing else, so one more element counts those at no cost."""
+MIN_FAILURE_DEVIATIONS, MAX_SUCCESS_DEVIATIONS = 5.5, 4.0
+
+
+class FailedPassesError(Exception):
+    """The noisy counts show that nearly every pass failed. The caller charges them before it raises `error`."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
 
 
 class SumSpec(NamedTuple):
@@ -133,7 +143,10 @@ class MetricMeasurement:
             centered_values = np.nan_to_num(2 * (values - lows) / (highs - lows) - 1) / np.sqrt(len(values))
             nan_counts[:] += (is_nan := np.isnan(values))
             counts = np.concatenate([~is_nan, is_nan]).astype(np.float32)
-            return {"patients": [(0, counts)], "metrics": [(0, centered_values.astype(np.float32))]}
+            # The marks of the missing values take all of the norm that the other values leave.
+            nan_marks = is_nan * math.sqrt(max(0, 1 - centered_values @ centered_values) / max(1, is_nan.sum()))
+            vector = np.concatenate([centered_values, nan_marks]).astype(np.float32)
+            return {"patients": [(0, counts)], "metrics": [(0, vector)]}
 
         @stack.callback
         def log_nan_counts() -> None:
@@ -205,19 +218,36 @@ class PatientPasses:
         for (identifier, rank), cost in zip(ranks.items(), charge.costs, strict=True):
             if cost:
                 costs.setdefault(rank, {})[identifier] = min(cost, max_cost or cost)
+        failure_names = self._list_failure_sums(specs)
+        specs = {name: it._replace(length=it.length + (name in failure_names)) for name, it in specs.items()}
         rank_results = self._run_on_every_rank(costs, measurement, specs, self._adapter_seed)
         errors = [error for _, rank_errors in rank_results for error in rank_errors]
         if errors and len(errors) == sum(map(len, costs.values())):
-            raise self._first_error or InvalidInputError(f"every patient's pass failed, the first with {errors[0]}")
-        if errors:
+            error = self._first_error or InvalidInputError(f"every patient's pass failed, the first with {errors[0]}")
+            if not failure_names:
+                raise error
+            LOGGER.error("every patient's pass failed, so the charge buys only noise; stop the site", exc_info=error)
+        elif errors:
             LOGGER.warning("%d patients add nothing: their passes failed, the first with %s", len(errors), errors[0])
         for exported_sums, _ in rank_results:
             for name, values in exported_sums.items():
                 self._sums[name].add_values(values)
         results = {name: charge.add_noise(self._sums.pop(name)) for name in specs}
-        return {
+        sums = {
             name: NoisySum(np.frombuffer(data, np.float32), deviation) for name, (data, deviation) in results.items()
         }
+        for name in failure_names:
+            (totals, deviation), (counts, count_deviation) = sums[name], sums["patients"]
+            failure_count, sums[name] = totals[-1], NoisySum(totals[:-1], deviation)
+            has_successes = counts.max() > min(failure_count, MAX_SUCCESS_DEVIATIONS * count_deviation)
+            if failure_count > max(0.5, MIN_FAILURE_DEVIATIONS * deviation) and not has_successes:
+                message = f"by a noisy count, most patients' passes failed; the first errors are {errors[:1]}"
+                raise FailedPassesError(self._first_error or InvalidInputError(message))
+        return sums
+
+    def _list_failure_sums(self, specs: Mapping[str, SumSpec]) -> frozenset[str]:
+        """In differential mode, an error must not follow from the exact number of failed passes."""
+        return FAILURE_SUM_NAMES.intersection(specs if self.outside_passes else ())
 
     def _run_own_passes(
         self, costs: dict[int, dict[bytes, int]], measurement: Measurement, specs: dict[str, SumSpec], adapter_seed: int
@@ -248,7 +278,7 @@ class PatientPasses:
                     traceback.clear_frames(error.__traceback__)
                     self._first_error = self._first_error or error
                     errors.append(repr(error))
-                    continue
+                    vectors = {name: [(specs[name].length - 1, ONE[0][1])] for name in self._list_failure_sums(specs)}
                 for name in sums.keys() & vectors.keys():
                     sums[name].add_patient(cost, vectors.pop(name))
         return errors

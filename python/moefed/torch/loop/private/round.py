@@ -27,7 +27,7 @@ from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
 from moefed.torch.loop.private.evaluation import Bounds as Bounds
 from moefed.torch.loop.private.evaluation import EvaluationInputs, check_bounds, measure_means
 from moefed.torch.loop.private.gradient_space import GradientSpace
-from moefed.torch.loop.private.passes import GradientMeasurement, PatientPasses, SumSpec
+from moefed.torch.loop.private.passes import FailedPassesError, GradientMeasurement, PatientPasses, SumSpec
 from moefed.torch.loop.private.release import OverrunTracker
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.session import ClusterSession
@@ -133,8 +133,21 @@ class PrivateRound:
                 "every expert of the working set is in excluded_experts, is reserved for other sites, or has no "
                 "parameter that requires a gradient"
             )
+        expert_count = len(self._session.client.layout.experts)
+        census = Census(self._passes, charge, ranks, expert_count, experts, self._round_info.reserved_experts)
+        try:
+            self._compute_step(charge, census, ranks, settings)
+        except FailedPassesError as failure:
+            # A first census's counts and routing cost less than an evaluation, which leaves the campaign its census.
+            is_first_pass = charge.step_number == 1 and not census.has_run
+            evaluation_charge = self._plan_charge("evaluation", ranks, settings) if is_first_pass else None
+            self._client.charge_absence(evaluation_charge or charge)
+            raise failure.error from failure.error.__cause__
+
+    def _compute_step(
+        self, charge: _native.Charge, census: Census, ranks: dict[bytes, int], settings: StepSettings
+    ) -> None:
         session, layout = self._session, self._session.client.layout
-        census = Census(self._passes, charge, ranks, len(layout.experts), experts, self._round_info.reserved_experts)
         estimates, binding = census.estimates, session.working_copy.binding
         if charge.step_number == 1:
             census.measure_site([it for it in session.update_rule.routers if it.name in binding.locations])
@@ -308,11 +321,16 @@ class PrivateRound:
                 return None
             if (charge := self._plan_charge("evaluation", ranks, settings)) is None:
                 return None
-            means, count = measure_means(self._passes, charge, ranks, bounds)
+            try:
+                groups = measure_means(self._passes, charge, ranks, bounds)
+            except FailedPassesError as failure:
+                self._client.charge_absence(charge)
+                raise failure.error from failure.error.__cause__
+            means = {name: mean for group in groups.values() for name, mean in group.items()}
             if means:
                 inputs.record_result(means)
-                report = {"version": version, "record_count": count, "metrics": means}
-                self._client.charge_report(charge, json.dumps(report))
+                reports = [{"version": version, "record_count": count, "metrics": it} for count, it in groups.items()]
+                self._client.charge_report(charge, json.dumps(reports))
             else:
                 self._client.charge_absence(charge)
                 inputs.record_result(means)
