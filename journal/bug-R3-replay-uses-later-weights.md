@@ -1,13 +1,10 @@
-# R3: replay uses later weights (open)
+# R3: a replay used later weights
 
-**Found by.** A model, as tester.
-
-**Symptom.** PRIV-15: on an accelerator, a head whose rows depend on the weights is withheld although it meets the privacy floor.
-
-**Cause, by reading.** on a device `poll_tasks` defers all tasks (`python/moefed/torch/observe/updates.py:209-212`, `197-200`), so a pass is
-replayed after one or two optimizer steps. The shadow shares the current weights (`python/moefed/torch/observe/shadow.py:185`), selects
-other rows, and `find_trace` (`examination.py:40`) finds no trace of that size. By reading, a top-k selection credits other patients.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case R3 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** On an accelerator, a head whose rows depend on the weights was withheld although it met the floors.
+- **Cause.** A device's tasks ran after one or two optimizer steps, and the replay shares the current weights. A step with a
+  closure had the same fault on the CPU.
+- **Fix.** If a call was saved for verification, the tasks are awaited before the step, or at the end of its closure.
+- **Test.** `test_pass_on_a_device_is_replayed_before_the_step`, with a substitute for the device.
+- **Costs and limits.** One synchronization with the device in each step while any tensor or word needs records. Not measured, and
+  not run on a GPU. An update without a `torch.optim` optimizer, or within the backward pass, still precedes the replay.

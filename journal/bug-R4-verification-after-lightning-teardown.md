@@ -1,12 +1,10 @@
-# R4: verification after lightning teardown (open)
+# R4: verification ran after Lightning's teardown
 
-**Found by.** A model, as tester.
-
-**Symptom.** PY-15, PY-21: on an accelerator, `submit()` after `Trainer.fit` refuses a correct model.
-
-**Cause, by reading.** the last step's tasks wait until `submit()`. `Strategy.teardown` has moved the model to the CPU by then (lightning
-`strategies/strategy.py:536`), while the saved inputs are on the device. `python/moefed/torch/lightning.py:60` does not drain the queue.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case R4 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** On an accelerator, `submit()` after `Trainer.fit` refused a correct model.
+- **Cause.** The last step's tasks waited until `submit()`. Lightning had moved the model to the CPU by then, but not the saved
+  inputs.
+- **Fix.** That of [R3](bug-R3-replay-uses-later-weights.md). The callback also runs the remaining tasks in `on_train_end`, for a
+  last step that a gradient scaler skipped.
+- **Test.** `test_pass_on_a_device_is_replayed_before_the_step`, where float64 stands for the other device.
+- **Costs and limits.** Not run on a GPU.

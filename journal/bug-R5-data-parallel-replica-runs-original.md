@@ -1,12 +1,9 @@
-# R5: data parallel replica runs original (open)
+# R5: a replica of DataParallel ran the original module
 
-**Found by.** A model, as tester.
-
-**Symptom.** PY-14, PY-21: while a Site is open, each replica of `nn.DataParallel` runs the original module, on the first GPU.
-
-**Cause, by reading.** `python/moefed/torch/observe/hooks.py:180-181` stores a bound `forward` in `__dict__`, which
-`_replicate_for_data_parallel` copies. Line 111 ignores replicas, so rebinding alone would count no tokens.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case R5 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** While a Site was open, each replica ran the original module, and crashed on the second device.
+- **Cause.** Replication copies the bound `forward` in `__dict__`. The hooks ignore replicas, so rebinding it would count no
+  tokens.
+- **Fix.** Replicating the model of an open Site raises `ModelMismatchError`, which names torchrun and `CUDA_VISIBLE_DEVICES`.
+- **Test.** `test_data_parallel_is_refused_only_for_an_observed_model`.
+- **Costs and limits.** `nn.DataParallel` on several GPUs remains unsupported.

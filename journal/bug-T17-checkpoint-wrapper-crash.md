@@ -1,12 +1,7 @@
-# T17: checkpoint wrapper crash (open)
+# T17: `checkpoint_wrapper` raised a KeyError
 
-**Found by.** A model, as tester.
-
-**Symptom.** `Site` raises a bare `KeyError` for a model with PyTorch's `checkpoint_wrapper`, the usual companion of FSDP2.
-
-**Cause, by reading.** python/moefed/torch/observe/inference.py:67 looks up `state_dict` paths in `named_modules`, which has
-`_checkpoint_wrapped_module`.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case T17 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** `Site` raised a bare `KeyError` for a model with PyTorch's `checkpoint_wrapper`.
+- **Cause.** The keys of `state_dict` omit `_checkpoint_wrapped_module`, and were looked up in `named_modules`, which has it.
+- **Fix.** Each key is mapped to the tensor's real path. The wrapped module, and not its wrapper, is a branch.
+- **Test.** `test_checkpoint_wrapper_does_not_change_the_counts`.

@@ -1,12 +1,7 @@
-# T18: selective checkpoint refusal (open)
+# T18: selective checkpointing was refused
 
-**Found by.** A model, as tester.
-
-**Symptom.** A model with selective activation checkpointing is refused at its first step, because its verification fails.
-
-**Cause, by reading.** python/moefed/torch/observe/shadow.py:277,302 runs the replay under `saved_tensors_hooks`, which a selective
-checkpoint rejects.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case T18 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** The verification of the first step failed.
+- **Cause.** A selective checkpoint's cache serves one backward pass, and a replay has several.
+- **Fix.** In a replay, a selective checkpoint recomputes everything.
+- **Test.** `test_expert_that_checkpoints_itself_is_counted`, and case T18 of tests/known_bugs.

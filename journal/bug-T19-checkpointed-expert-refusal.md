@@ -1,12 +1,8 @@
-# T19: checkpointed expert refusal (open)
+# T19: an expert that checkpoints itself was refused
 
-**Found by.** A model, as tester.
-
-**Symptom.** A model whose experts checkpoint their own `forward` is refused at its first step, because its verification fails.
-
-**Cause, by reading.** python/moefed/torch/observe/replay.py:119-122 switches `requires_grad` between the forward pass and its
-recomputation.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case T19 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** The verification of the first step failed.
+- **Cause.** The replay freezes an expert's parameters during its call, but did not during a recomputation within that call. The
+  check of a fused layer ran several backward passes through a reentrant checkpoint.
+- **Fix.** A recomputation freezes the parameters that its forward pass had frozen. Both checks adapt checkpoints in the same way.
+- **Test.** `test_expert_that_checkpoints_itself_is_counted`.

@@ -1,11 +1,10 @@
-# T36: two steps per batch (open)
+# T36: a second step on one batch was refused
 
-**Found by.** A model, as tester.
-
-**Symptom.** A loop that takes two optimizer steps on each batch of `iterate_batches` is refused for missing records.
-
-**Cause, by reading.** python/moefed/torch/observe/batches.py `finish_step`.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case T36 of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** A loop with two optimizer steps on each batch of `iterate_batches` was refused for missing records.
+- **Cause.** The identifiers expired after the first step.
+- **Fix.** Until the iterator continues, a call whose inputs have the same row sums as the batch's first call gets its identifiers
+  again.
+- **Test.** `test_further_step_has_the_records_of_a_held_batch_only_with_its_inputs`.
+- **Costs and limits.** One sum over each batch's inputs. A step on other inputs, such as another augmentation, still needs
+  `add_records`, because they may be other patients'.

@@ -7,4 +7,4 @@
 - **Test.** `test_learned_query_of_a_batch_with_one_row_is_no_data`.
 - **Costs and limits.** A compiled pass hides that it is one.
 
-The compiled pass is open as W4b: `tests/known_bugs/training/compiled_single_row_batch_withholds_attention.py`.
+For the compiled pass, see [W4b](bug-W4b-compiled-single-row-batch-withholds-attention.md).

@@ -5,6 +5,5 @@
 - **Cause.** Both were placeholders, so all records counted.
 - **Fix.** A call with zero and non-zero rows shows that the input is not constant.
 - **Test.** `test_majority_image_among_zeros_is_no_constant_input`.
-- **Costs and limits.** Still open if that image fills every row of each batch that has it.
 
-An image in every row of a batch is open as W9b: `tests/known_bugs/training/whole_batch_image_passes_as_placeholder.py`.
+For an image in every row of a batch, see [W9b](bug-W9b-whole-batch-image-passes-as-placeholder.md).

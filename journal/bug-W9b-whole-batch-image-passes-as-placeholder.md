@@ -1,11 +1,10 @@
-# W9b: whole batch image passes as placeholder (open)
+# W9b: an image that filled a batch passed as a constant input
 
-**Found by.** A model, as tester.
-
-**Symptom.** W9b: with zero-filled missing images, the one real image is published if its patient has every row of a batch.
-
-**Cause, by reading.** The fix of W9 does not cover this trigger; see bug-W9-majority-image.md.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case W9b of tests/known_bugs, expected to fail.
+- **Found by** a model, as tester.
+- **Symptom.** With zero-filled missing images, the one real image was published if its patient had every row of a batch.
+- **Cause.** Placeholders were decided within each call, where equal rows look constant.
+- **Fix.** A non-zero value that fills a call is constant only once two records have had it. Until then, each distinct value
+  counts as one record.
+- **Test.** `test_image_that_fills_one_patients_batch_is_no_constant_input`.
+- **Costs and limits.** Only inputs without a gradient are compared, because a trained activation differs in every step. A later
+  layer of the encoder that is a branch of its own can still count every record.

@@ -183,7 +183,8 @@ def test_each_positive_output_of_a_multi_label_head_is_a_label(observe_model):
     assert list_common_words(counter, "head.weight", kind="output") == list(range(1, 21))
 
 
-def test_learned_query_of_a_batch_with_one_row_is_no_data(observe_model):
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_learned_query_of_a_batch_with_one_row_is_no_data(observe_model, is_compiled):
     def pool_tokens(model, features):
         tokens = model.moe(features, torch.zeros(features.shape[:2], dtype=torch.long))
         return model.pool(model.query.repeat(len(tokens), 1, 1), tokens, tokens)[0]
@@ -191,9 +192,10 @@ def test_learned_query_of_a_batch_with_one_row_is_no_data(observe_model):
     model = Network(pool_tokens, pool=nn.MultiheadAttention(WIDTH, 2, batch_first=True))
     model.query = nn.Parameter(torch.randn(1, 1, WIDTH))
     counter = observe_model(model, 99)
+    run_model = torch.compile(model, fullgraph=True, backend="eager") if is_compiled else model
     for rows in ROWS.tensor_split([1]):
         counter.add_records(rows)
-        model(torch.randn(len(rows), 3, WIDTH)).square().mean().backward()
+        run_model(torch.randn(len(rows), 3, WIDTH)).square().mean().backward()
         take_step(model)
     assert read_record_counts(counter)["pool"] == ROW_COUNT
 

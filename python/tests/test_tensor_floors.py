@@ -77,6 +77,19 @@ def test_parameter_that_is_unfrozen_for_one_patient_is_withheld(run_round, name)
     assert receipt.withheld_tensors == {name: "its steps had 1 of 64 records"}
 
 
+@pytest.mark.parametrize("early_row_count", [1, 128])
+def test_parameter_that_alone_returns_to_an_early_step_has_that_steps_records(run_round, early_row_count):
+    def train(training_round):
+        train_rows(training_round, model, ROWS[:early_row_count])
+        state = {"head.weight": model.head.weight.detach().clone()}
+        train_rows(training_round, model, ROWS[early_row_count:])
+        model.load_state_dict(state, strict=False)
+
+    receipt, deltas = run_round(model := Classifier(), train)
+    assert deltas["head.weight"].any() == (early_row_count > 1) and deltas["head.bias"].any()
+    assert receipt.withheld_tensors == ({} if early_row_count > 1 else {"head.weight": "its steps had 1 of 64 records"})
+
+
 def test_adapter_does_not_take_the_records_of_an_inactive_one(observe_model):
     config = peft.LoraConfig(r=2, target_modules=r"experts\.\d\.0")
     counter = observe_model(model := Classifier(), 64)
@@ -251,10 +264,7 @@ def test_tensor_that_resembles_a_word_table_but_that_all_records_trained_is_sent
     torch.testing.assert_close(deltas[name], model.get_parameter(name).data - initial)
 
 
-COUNTS_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare matrix counts rows as records")
-
-
-@pytest.mark.parametrize("epoch_count", [1, pytest.param(64, marks=COUNTS_ROWS)])
+@pytest.mark.parametrize("epoch_count", [1, 64])
 def test_bare_matrix_that_one_row_of_a_large_batch_reaches_is_withheld(run_round, epoch_count):
     def train(training_round):
         for _ in range(epoch_count):

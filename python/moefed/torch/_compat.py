@@ -1,9 +1,10 @@
 """Every private PyTorch API that the package uses. CI runs the tests with the oldest and the newest supported torch."""
 
+import inspect
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
-from functools import partial
+from functools import partial, wraps
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -24,6 +25,9 @@ FORWARD_HOOK_OPTIONS = ("_forward_pre_hooks_with_kwargs", "_forward_hooks_with_k
 BACKWARD_HOOKS = ("_backward_pre_hooks", "_backward_hooks")
 COMPILED_CALL = "_compiled_call_impl"
 """The attribute that `Module.compile` sets."""
+CHECKPOINTED_CHILD = "_checkpoint_wrapped_module"
+"""The child of a `checkpoint_wrapper`. The keys of `state_dict` omit it."""
+REPLICATE_METHOD = "_replicate_for_data_parallel"
 _HAS_EXPORTING_FLAG = hasattr(torch.compiler, "_is_exporting_flag")
 _DISPATCHING_MODULES = ("torch._tensor", "torch.functional", "torch.overrides")
 MISSING_DERIVATIVE_NODE = "NotImplemented"
@@ -152,6 +156,12 @@ def compute_gradients(roots: Sequence[Tensor], gradients: Sequence[Tensor], inpu
 
 
 _CHECKPOINT_LOCK = threading.RLock()
+_CHECKPOINT_GENERATOR = next(
+    name
+    for name in ("_checkpoint_without_reentrant_generator_impl", "_checkpoint_without_reentrant_generator")
+    if hasattr(torch.utils.checkpoint, name)
+)
+"""The function that implements a non-reentrant checkpoint. torch 2.8 has only the second."""
 
 
 @contextmanager
@@ -171,6 +181,46 @@ def avoid_reentrant_checkpoints() -> Iterator[None]:
             yield
         finally:
             del function_class.apply  # The original is inherited.
+
+
+@contextmanager
+def make_checkpoints_repeatable(parameters: Sequence[Tensor] = ()) -> Iterator[None]:
+    """Let this thread's checkpoints recompute in each of several backward passes.
+
+    A selective checkpoint recomputes everything. `parameters` have the `requires_grad` of the forward pass.
+    """
+    library: Any = torch.utils.checkpoint
+
+    def create_contexts(context_fn: Callable[[], Any]) -> Any:
+        contexts = context_fn()
+        return library.noop_context_fn() if isinstance(contexts[0], library._CachingTorchDispatchMode) else contexts
+
+    with avoid_reentrant_checkpoints():
+        thread_id, create_generator = threading.get_ident(), getattr(library, _CHECKPOINT_GENERATOR)
+
+        @wraps(create_generator)
+        def create_repeatable_generator(*arguments: Any, **keywords: Any) -> Any:
+            call = inspect.signature(create_generator).bind(*arguments, **keywords)
+            if threading.get_ident() == thread_id:
+                frozen_parameters = [parameter for parameter in parameters if not parameter.requires_grad]
+                call.arguments["fn"] = _freeze_parameters(frozen_parameters)(call.arguments["fn"])
+                call.arguments["context_fn"] = partial(create_contexts, call.arguments["context_fn"])
+            return create_generator(*call.args, **call.kwargs)
+
+        setattr(library, _CHECKPOINT_GENERATOR, create_repeatable_generator)
+        try:
+            yield
+        finally:
+            setattr(library, _CHECKPOINT_GENERATOR, create_generator)
+
+
+@contextmanager
+def _freeze_parameters(parameters: Sequence[Tensor]) -> Iterator[None]:
+    with ExitStack() as stack:
+        for parameter in parameters:
+            stack.callback(parameter.requires_grad_, parameter.requires_grad)
+            parameter.requires_grad_(False)
+        yield
 
 
 def get_default_store() -> Any:

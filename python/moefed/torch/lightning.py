@@ -65,4 +65,5 @@ class DeadlineCallback(Callback):
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._run.finish_run()
+        self._training_round.get_token_counts()  # Runs the pending replays before Lightning moves the model to the CPU.
         trainer.limit_val_batches = self._validation_limit

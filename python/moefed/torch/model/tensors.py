@@ -14,14 +14,15 @@ from torch import Tensor
 from torch.nn import Module, Parameter
 
 from moefed.errors import ModelMismatchError
+from moefed.torch._compat import CHECKPOINTED_CHILD, get_child
 from moefed.torch.model.adapters import Adapter, AdapterSet, list_saved_modules
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.model.sharding import assign_tensor, gather_tensor, is_sharded, list_shard_ranks
 
 WRAPPER_PREFIXES = ("module.", "_module.", "_orig_mod.", "base_model.model.")
 """What DistributedDataParallel, Opacus, torch.compile and peft put before the names of the model that they wrap."""
-WRAPPER_COMPONENT = re.compile(r"\b(_orig_mod|base_layer)\.")
-"""What torch.compile and peft put into the names of a submodule that they wrap."""
+WRAPPER_COMPONENT = re.compile(rf"\b(_orig_mod|base_layer|{CHECKPOINTED_CHILD})\.")
+"""What torch.compile, peft and checkpoint_wrapper put into the names of a submodule that they wrap."""
 SAMPLE_LENGTH = 64
 """About this many elements of each parameter are compared between the ranks."""
 
@@ -56,6 +57,8 @@ class ModelTensors:
         # A `state_dict` hook may return copies.
         state.update(self.model.named_parameters(remove_duplicate=False))
         state.update(self.model.named_buffers(remove_duplicate=False))
+        wrapped_paths = {path.replace(f"{CHECKPOINTED_CHILD}.", ""): path for path in state}
+        paths = [wrapped_paths.get(path, path) for path in paths]
         self.paths, self._originals = {self._remove_wrappers(path): path for path in paths}, {}
         for wrapper_path, wrapper in list_saved_modules(self.model):
             adapter_name = next((it for it in wrapper.active_adapters if it in wrapper.modules_to_save), None)
@@ -235,6 +238,8 @@ class ModelTensors:
 def _unwrap_model(model: Module, saved_names: Container[str]) -> Module:
     if any(name.endswith("_fsdp_wrapped_module") for name, _ in model.named_modules()):
         raise ModelMismatchError("FullyShardedDataParallel is not supported; use torch.distributed.fsdp.fully_shard")
+    if (checkpointed_model := get_child(model, CHECKPOINTED_CHILD)) is not None:
+        return _unwrap_model(checkpointed_model, saved_names)
     names = model.state_dict().keys()
     for prefix in WRAPPER_PREFIXES:
         if names and all(name.startswith(prefix) and name not in saved_names for name in names):

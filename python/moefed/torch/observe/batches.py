@@ -124,6 +124,8 @@ class BatchTracker:
         self.thread_id = threading.get_ident()
         """The thread of the last forward pass."""
         self.has_received_records = False
+        self.may_need_replay = False
+        """Whether a call was saved for verification since the tasks were last awaited."""
         self.is_verifying = description.verify
         self.verify_later: Callable[[Batch], None] = lambda _: None
         self.observe_rows: Callable[[Batch, dict[str, Tensor]], None] = lambda *_: None
@@ -153,6 +155,8 @@ class BatchTracker:
         self._are_records_unused = self._are_records_interleaved = False
         self._holder: object = None
         """Identifies the open `hold_records` context that supplied the identifiers."""
+        self._held_inputs: dict[str, tuple[Keys, list[Tensor]]] = {}
+        """For each outermost module, the identifiers and the input sums of its first call in that context."""
         self._pending_keys: deque[tuple[int, Keys]] = deque(maxlen=MAX_PENDING_BATCH_COUNT)
         """The identifiers of this step, each with the sequence number of the first autograd node after them."""
 
@@ -172,6 +176,19 @@ class BatchTracker:
         finally:
             if self._holder is holder:
                 self._holder = None
+
+    def _renew_held_records(self, path: str, tensors: dict[str, Tensor]) -> None:
+        """Restore the identifiers of an iterator's batch for a further step, if that step has the same inputs."""
+        if self._holder is None or (self._record_keys is None) != (path in self._held_inputs):
+            return
+        inputs = (it.detach() for it in tensors.values() if it.layout == torch.strided and not is_transformed(it))
+        sums = [tensor[..., None].flatten(1).nansum(1) for tensor in inputs if not tensor.is_complex()]
+        if self._record_keys is not None:
+            self._held_inputs[path] = self._record_keys, sums
+            return
+        keys, first_sums = self._held_inputs[path]
+        if sums and len(sums) == len(first_sums) and all(map(torch.equal, sums, first_sums)):
+            self._record_keys = keys
 
     def _find_record_keys(self) -> Keys | None:
         """Reentrant checkpointing repeats a pass in the backward pass, when other identifiers may be the latest."""
@@ -284,6 +301,7 @@ class BatchTracker:
         if not path:
             inputs = (it for it in tensors.values() if it.requires_grad and not is_transformed(it))
             batch.input_addresses = set(map(get_address, inputs)) - {0}
+        self._renew_held_records(path, tensors)
         if (keys := self._find_record_keys()) is not None:
             batch.record_keys, batch.recomputed_keys = keys, keys if is_in_backward() else None
             if name is not None:
@@ -297,7 +315,7 @@ class BatchTracker:
             row_count = len(batch.record_keys)
             kinds = {(key.rstrip("0123456789"), it.ndim, len(it) == row_count) for key, it in tensors.items()}
             batch.signature = path, module.training, flags, frozenset(kinds)
-            batch.saved_call = SavedCall(module, call)
+            batch.saved_call, self.may_need_replay = SavedCall(module, call), True
             if has_records and row_count > 1:
                 batch.move_recorder = MoveRecorder(row_count)
         if has_records and path in self._expert_ancestors and not batch.has_row_list and self.needs_records():

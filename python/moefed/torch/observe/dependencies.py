@@ -55,6 +55,8 @@ DISABLING_ARGUMENTS = {
 class DependencyMode(TorchFunctionMode):
     def __init__(self, shadow: Shadow, row_count: int = 0) -> None:
         self._shadow, self._row_count = shadow, row_count
+        self.measures_values = False
+        """Whether projections have the values of any tensor, without dropout, so that two replays can be compared."""
         self._has_used_parameter = False
         self._surrogates: dict[int, tuple[Tensor, Tensor]] = {}
         self._directions: dict[tuple[int, torch.device], Tensor] = {}
@@ -97,6 +99,9 @@ class DependencyMode(TorchFunctionMode):
         """Return a differentiable value for each feature vector or each element, or None for a constant."""
         with self.suspend(), torch.autocast(tensor.device.type, enabled=False):
             carrier = self._find_carrier(tensor)
+            if self.measures_values and tensor.is_floating_point():
+                carrier = tensor.detach().float().requires_grad_()
+                self._generator.manual_seed(0)
             if carrier is None or carrier.layout != torch.strided or not carrier.is_floating_point():
                 return None
             if carrier.ndim < 2 or not has_features:
@@ -126,6 +131,8 @@ class DependencyMode(TorchFunctionMode):
             return target
         if name in ("detach", "detach_", "data") and tensors[0].requires_grad:
             return tensors[0]
+        if self.measures_values and "dropout" in name and "training" in keywords:
+            keywords["training"] = False
         if function is functional.batch_norm:
             function = _normalize_with_constants
         elif function in (functional.embedding, functional.embedding_bag):

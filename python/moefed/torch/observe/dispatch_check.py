@@ -29,7 +29,11 @@ def find_dispatch_fault(
     is_chosen = np.zeros((len(choices), expert_count + 1), bool)
     np.put_along_axis(is_chosen, choices, True, 1)
     is_chosen = is_chosen[:, :expert_count]
-    with saved_call.create_shadow() as (shadow, call), _compat.forbid_collectives():
+    with (
+        saved_call.create_shadow() as (shadow, call),
+        _compat.forbid_collectives(),
+        _compat.make_checkpoints_repeatable(),
+    ):
         owners: dict[Tensor, list[tuple[int, int | None]]] = {}
         for expert, group in enumerate(locations):
             # An expert's smallest parameter has the cheapest gradient.

@@ -3,10 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from moefed.torch.observe.batches import Batch, BatchTracker
 from moefed.torch.observe.description import (
@@ -20,6 +21,8 @@ from moefed.torch.observe.description import (
 from moefed.torch.observe.layouts import ROUTED_ROLES, Assignment, Claim, Origin
 from moefed.torch.observe.replay import ProbedModules, Replay, replay_batch
 from moefed.torch.observe.row_moves import Move
+from moefed.torch.observe.row_swaps import contradicts_row_order
+from moefed.torch.observe.shadow import SavedCall
 
 
 @dataclass
@@ -32,6 +35,8 @@ class Findings:
     """Those of the real pass that the replay did not have."""
     missed_moves: Set[Move] = frozenset()
     """The permutations of the real pass that the replay did not make, so that it proves nothing about that pass."""
+    assumed_origin: Origin | None = None
+    """The first tensor of experts' tokens in which autograd found no input."""
     fault: str | None = None
     replay_error: str | None = None
 
@@ -71,7 +76,11 @@ class Examiner:
                 findings.fault = self._find_module_fault(replay)
                 if findings.fault is None and batch.distinct_record_count > 1:
                     self._examine_claims(batch, replay, known_orders, findings)
-                return findings
+            if findings.fault is None and (origin := findings.assumed_origin) and origin not in known_orders:
+                del replay
+                if self._contradicts_order(batch, row_axis, origin, findings.orders[origin]):
+                    findings.fault = describe_misplaced_tokens(batch.input_name, origin)
+            return findings
         except Exception as error:
             if self._offloads_tensors or not isinstance(error, torch.OutOfMemoryError):
                 return Findings(replay_error=repr(error))
@@ -80,6 +89,23 @@ class Examiner:
         # Unlike training, a replay keeps the activations of a frozen encoder.
         self._offloads_tensors = True
         return self.examine_batch(batch, row_axis, known_orders, moves)
+
+    def _contradicts_order(self, batch: Batch, row_axis: int, origin: Origin, order: TokenOrder | None) -> bool:
+        row_count = len(batch.record_keys)
+
+        def measure_rows(saved_call: SavedCall) -> NDArray[np.float32] | None:
+            self.claims, copy = [], replace(batch, saved_call=saved_call)
+            with replay_batch(
+                copy, row_axis, self._batches, self._probed, self._random, self._offloads_tensors, measures_values=True
+            ):
+                projection = next((claim.projection for claim in self.claims if claim.origin == origin), None)
+            if projection is None or projection.numel() % row_count:
+                return None
+            values = projection.numpy(force=True)
+            return values.reshape(row_count, -1) if order == "batch_first" else values.reshape(-1, row_count).T
+
+        assert batch.saved_call is not None
+        return contradicts_row_order(batch.saved_call, row_axis, batch.has_row_list, measure_rows, self._random)
 
     def _find_module_fault(self, replay: Replay) -> str | None:
         if (module := replay.find_bypassed_module(self.claims)) is not None:
@@ -138,6 +164,8 @@ class Examiner:
                 units_by_input[next(it for it in units_by_input if it in names.values())].append(list(names))
             else:
                 findings.orders[origin] = None if origin.role == "branch" else self.assume_order(unit[0])
+                if origin.role == "experts":
+                    findings.assumed_origin = findings.assumed_origin or origin
         return units_by_input
 
     def find_declared_order(self, origin: Origin) -> TokenOrder | None:

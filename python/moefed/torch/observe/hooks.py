@@ -18,6 +18,7 @@ from torch import Tensor
 from torch.nn import Module
 from torch.utils.hooks import RemovableHandle
 
+from moefed.errors import ModelMismatchError
 from moefed.torch import _compat
 from moefed.torch.observe.calls import (
     Arguments,
@@ -220,12 +221,14 @@ class HookSet:
             return output if replacement is None else replacement
 
         def restore_forward(state: dict[str, Any]) -> None:
+            state.pop(_compat.REPLICATE_METHOD, None)
             if state.get("forward") == method:
                 del state["forward"]
                 state.update({} if own_forward is None else {"forward": own_forward})
 
         method = MethodType(functools.wraps(type(module).forward)(observed_forward), module)
         vars(module)["forward"], self._forward_restorers[module] = method, restore_forward
+        vars(module)[_compat.REPLICATE_METHOD] = _refuse_replication
         # A wrapper that another library has put around `method` keeps calling it.
         self._restorers += [hooks.clear, lambda: restore_forward(vars(module))]
         self._add_hook(module)
@@ -261,6 +264,15 @@ class HookSet:
             vars(module).pop("__getstate__", None)
             for handle in entries:
                 handle.remove()
+
+
+def _refuse_replication() -> None:
+    """A replica would share the `forward` that is bound to the original, and no hook would count its tokens."""
+    raise ModelMismatchError(
+        "nn.DataParallel cannot replicate the model of an open Site, because the replicas' tokens cannot be counted. "
+        "Start one process for each GPU with torchrun, or select one GPU with CUDA_VISIBLE_DEVICES; otherwise the "
+        "transformers Trainer selects nn.DataParallel by itself"
+    )
 
 
 def select_call(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:

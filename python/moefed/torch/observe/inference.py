@@ -10,6 +10,7 @@ from torch import nn
 
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.layout import TensorPart
+from moefed.torch._compat import CHECKPOINTED_CHILD, get_child
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.batches import has_forward, list_ancestors
 from moefed.torch.observe.calls import list_parameter_names
@@ -123,7 +124,9 @@ class ModelStructure:
                 module, experts = self._model.get_submodule(path), self.experts_by_path.get(path)
                 if experts == self.experts_by_path[""] or not has_forward(module):
                     continue
-                is_numbered = path.rpartition(".")[2].isdigit()
+                if get_child(module, CHECKPOINTED_CHILD) is not None:
+                    continue
+                is_numbered = path.removesuffix(f".{CHECKPOINTED_CHILD}").rpartition(".")[2].isdigit()
                 if not (is_numbered and experts):
                     yield path
                 package = type(module).__module__

@@ -130,6 +130,9 @@ class Replay:
             shadows[module].register_forward_hook(enable_gradients, always_call=True)
             enable_gradients()
 
+    def list_expert_parameters(self) -> list[Tensor]:
+        return list(self._expert_parameters)
+
     def _check_positions(self, module: Module, shadow: Module, arguments: Any) -> None:
         """Positions that the model receives ascend along an axis, apart from restarts. Words descend as often."""
         with self.mode.suspend():
@@ -395,11 +398,13 @@ def replay_batch(
     probed: ProbedModules,
     random: np.random.Generator,
     offloads_tensors: bool,
+    measures_values: bool = False,
 ) -> Iterator[Replay]:
     """Run the forward pass, and yield the `Replay`. Its probes must run within this context."""
     assert batch.saved_call is not None
     with batch.saved_call.create_shadow(offloads_tensors) as (shadow, call):
         replay = Replay(batch, shadow, random)
+        replay.mode.measures_values = measures_values
         replay.prepare_modules(probed)
         call, project_tensor = replay.prepare_call(call, row_axis), replay.mode.project_tensor
         copy = replace(
@@ -416,7 +421,7 @@ def replay_batch(
         with (
             batches.replace_batch(copy),
             _compat.forbid_collectives(),
-            _compat.avoid_reentrant_checkpoints(),
+            _compat.make_checkpoints_repeatable(replay.list_expert_parameters()),
             replay.mode,
         ):
             try:

@@ -87,6 +87,7 @@ class TokenCounter:
         )
         self._updates.list_parameters = self._model.parameters
         self._updates.observe_parameters = self._observe_step
+        self._updates.observe_step_end = self._tensor_records.remember_checksums
         self._updates.observe_weights = self._rollbacks.observe_weights
         try:
             if is_manual:

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor
 
 from moefed.torch._compat import is_transformed
+from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch
 from moefed.torch.observe.forward_pass import TokenLocator
 from moefed.torch.observe.graph_uses import is_repeated_parameter
@@ -75,16 +76,20 @@ class RowOwners:
 class PlaceholderFilter:
     """Credits a branch with no row whose input is zero, or equals that of most rows of its call.
 
-    A branch that has received only such rows has a constant input, which reveals no record, so they count.
+    A branch that has received only such rows has a constant input, which reveals no record, so they count. A non-zero
+    value that fills a call is constant only once two records have had it.
     """
 
     def __init__(self, updates: UpdateTracker, meter: UsageMeter) -> None:
         self._updates, self._meter = updates, meter
         self._has_placeholder = self._has_data = self._has_several_rows = False
+        self._shared_hashes: set[int] = set()
+        self._sole_owners: dict[int, int] = {}
+        """The record of each value that has filled a call and that no other record has had, by the value's hash."""
 
     @property
     def has_only_placeholders(self) -> bool:
-        return self._has_placeholder and not self._has_data
+        return self._has_placeholder and not (self._has_data or self._sole_owners)
 
     def wrap_locator(
         self, locate_tokens: TokenLocator, inputs: Tensor, output: Tensor, token_count: int, batch: Batch
@@ -97,18 +102,49 @@ class PlaceholderFilter:
             return locate_tokens
         if (rows := inputs.detach().movedim(axis, 0).flatten(1)).shape[1] < MIN_PLACEHOLDER_LENGTH:
             return locate_tokens
-        is_placeholder = copy_to_host(_find_placeholders(rows) | is_repeated_parameter(inputs))
+        is_placeholder = copy_to_host(_find_placeholders(rows) | self._is_parameter(inputs, rows))
+        is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
+        if not (inputs.requires_grad or self._has_data):
+            is_uniform, row = copy_to_host((rows == rows[:1]).all()), copy_to_host(rows[0].float())
+            observe_value = partial(self._observe_value, batch, is_uniform, row, is_new_value)
+            self._updates.queue.add_task(observe_value, inputs.device)
         has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
         self._updates.queue.add_task(partial(self._observe_rows, is_placeholder, has_distinct_rows), inputs.device)
 
         def locate_data_tokens(tokens: Indexes) -> Credits | None:
-            if not (self._has_data and (flags := is_placeholder.numpy()).any()):
+            if not ((self._has_data or self._sole_owners) and (flags := is_placeholder.numpy()).any()):
                 return locate_tokens(tokens)
+            flags = np.append(False, flags[1:]) if is_new_value else flags  # Each distinct value is one record.
             indexes = np.flatnonzero(~flags[tokens // (token_count // grid.numel()) % len(flags)])
             credits = locate_tokens(tokens[indexes]) if len(indexes) else None
             return credits and credits._replace(selection=indexes[credits.selection])
 
         return locate_data_tokens
+
+    def _is_parameter(self, inputs: Tensor, rows: Tensor) -> Tensor | bool:
+        """A compiled pass hides the graph of `inputs`, so a single row is compared with the parameters' values."""
+        if len(rows) > 1 or self._has_data or not (inputs.requires_grad and inputs.is_leaf):
+            return is_repeated_parameter(inputs)
+        parameters = (it for it in self._updates.list_parameters() if it.numel() == rows.numel() and not is_sharded(it))
+        matches = [(parameter.detach().flatten().to(rows) == rows).all() for parameter in parameters]
+        return torch.stack(matches).any() if matches else False
+
+    def _observe_value(self, batch: Batch, is_uniform: Tensor, row: Tensor, is_new_value: Tensor) -> None:
+        if self._has_data or not (is_uniform and row.any() and batch.distinct_record_count):
+            return
+        value_hash, owner = hash(row.numpy().tobytes()), hash(np.unique(batch.record_keys).tobytes())
+        if value_hash in self._shared_hashes:
+            return
+        if batch.distinct_record_count == 1 and self._sole_owners.get(value_hash, owner) == owner:
+            if self.has_only_placeholders:
+                self._meter.discard_records()
+            if len(self._sole_owners) < MAX_OWNER_COUNT:
+                self._sole_owners[value_hash] = owner
+        else:
+            self._sole_owners.pop(value_hash, None)
+            if len(self._shared_hashes) < MAX_OWNER_COUNT:
+                self._shared_hashes.add(value_hash)
+        is_new_value.fill_(True)
 
     def _observe_rows(self, is_placeholder: Tensor, has_distinct_rows: Tensor) -> None:
         flags = is_placeholder.numpy()

@@ -7,8 +7,10 @@ needs no other rank.
 
 import copy
 import random
+import sys
 import threading
 import warnings
+from argparse import Namespace
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -29,6 +31,11 @@ from moefed.torch.observe.hooks import ObserverHook
 
 MAX_CLONED_ELEMENT_COUNT = 2**20
 """A larger buffer is shared like a parameter, and `DependencyMode` skips writes to it."""
+MAX_ATTRIBUTE_DEPTH = 8
+MAX_NESTED_ITEM_COUNT = 1024
+"""A longer container within a nested object of a module, such as a list of samples, is shared."""
+FRAMEWORK_PACKAGES = sys.stdlib_module_names | {"accelerate", "lightning", "pytorch_lightning", "torch", "transformers"}
+"""Their objects, such as trainers, loggers and data sets, are copied only as direct attributes of a module."""
 SUBSTITUTE_DEVIATION = 0.02
 LIBRARY_PREFIXES = ("monai.", "peft.", "timm.", "torch.nn.utils.", "torchvision.", "transformers.")
 """The packages that define models. Their hooks take part in the computation, as by collecting hidden states."""
@@ -92,6 +99,13 @@ def _is_plain_object(value: Any) -> bool:
     return hasattr(value, "__dict__") and not hasattr(kind, "__del__") and not getattr(kind, "__slots__", ())
 
 
+def _is_framework_object(value: Any) -> bool:
+    if isinstance(value, torch.utils.data.Dataset | torch.optim.Optimizer):
+        return True
+    package = type(value).__module__.partition(".")[0]
+    return package in FRAMEWORK_PACKAGES and not isinstance(value, SimpleNamespace | Namespace)
+
+
 @dataclass
 class ShadowHook:
     """An observer's hook on a shadow. It runs only if it has a context to run in."""
@@ -145,7 +159,7 @@ class Shadow(ValueCopier):
             elif name in _compat.BACKWARD_HOOKS or (name.endswith("_hooks") and isinstance(value, dict) and not value):
                 state[name] = type(value)()
             elif name not in (_compat.COMPILED_CALL, "__getstate__"):
-                state[name] = self.copy_value(value, 1)
+                state[name] = self.copy_value(value, MAX_ATTRIBUTE_DEPTH)
         if isinstance(shadow, torch.nn.SyncBatchNorm):
             shadow.training = False
         elif isinstance(shadow, torch.nn.RNNBase) and not shadow.training:
@@ -170,6 +184,11 @@ class Shadow(ValueCopier):
             return self.observer_hooks[-1]
         if isinstance(value, MethodType | FunctionType | partial):
             return self._rebind_function(value)
+        if isinstance(value, dict | list | deque | tuple | set):
+            if 0 < depth < MAX_ATTRIBUTE_DEPTH - 1 and len(value) > MAX_NESTED_ITEM_COUNT:
+                return value
+        elif _is_framework_object(value):
+            depth = int(depth == MAX_ATTRIBUTE_DEPTH)
         return super()._create_copy(value, depth)
 
     def _copy_tensor(self, tensor: Tensor) -> Tensor:
@@ -252,6 +271,11 @@ class SavedCall:
             kind: (torch.get_autocast_dtype(kind), torch.is_autocast_enabled(kind))
             for kind in {"cpu", *(device.type for device in devices)}
         }
+
+    def copy_with_current_random_state(self) -> "SavedCall":
+        duplicate = copy.copy(self)
+        duplicate._random_states = self._get_random_states()
+        return duplicate
 
     def synchronize_devices(self) -> None:
         for device in self._devices:

@@ -21,6 +21,7 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed.torch._compat import get_running_node
 from moefed.torch.model.binding import ModelBinding
+from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch, BatchTracker
 from moefed.torch.observe.graph_uses import iterate_matrix_uses
 from moefed.torch.observe.hooks import HookSet
@@ -29,6 +30,8 @@ from moefed.usage import Keys
 
 DEFAULT_MOMENTUM = 0.1
 MAX_PASS_COUNT = 256
+MAX_CHECKSUM_COUNT = 4096
+CHECKSUM_WIDTH = 256
 UNKNOWN_RECORDS = frozenset({-1})
 """All passes without identifiers may have the same patient."""
 
@@ -41,6 +44,16 @@ class _ParameterRecords:
     unapplied_keys: set[int] = field(default_factory=set)
     """Those since the parameter's last step, whether or not `.grad` was cleared."""
     get_gradient: Callable[[], Tensor | None] = lambda: None
+    initial_checksum: int | None = None
+    early_keys: dict[int, frozenset[int]] = field(default_factory=dict)
+    """`applied_keys` after each step that left them below the limit, by the checksum of the parameter."""
+    last_keys: frozenset[int] = frozenset()
+
+    def find_current_keys(self, parameter: Tensor) -> set[int]:
+        """A checkpoint may have restored the values of an early step, for only some of the model's parameters."""
+        if self.early_keys and (keys := self.early_keys.get(_compute_checksum(parameter))):
+            return set(keys)
+        return self.applied_keys or self.unapplied_keys
 
 
 class TensorRecords:
@@ -70,6 +83,9 @@ class TensorRecords:
         self._records: dict[Tensor, _ParameterRecords] = defaultdict(_ParameterRecords)
         self._data_row_counts: dict[Tensor, float] = {}
         """The rows of data that each bare matrix has read. It cannot have more records."""
+        self._read_keys: dict[Tensor, set[int]] = defaultdict(set)
+        """The records of the batches that had those rows. A later epoch may read the same rows, so it adds none."""
+        self._stepped_parameters: set[Tensor] = set()
         self._unhooked_parameters: list[Tensor] | None = None
         self._batch_keys = self._backward_keys = self._step_keys = frozenset[int]()
         self._has_backward_run = self._has_step_run = False
@@ -92,10 +108,16 @@ class TensorRecords:
             ]
         self._unhooked_parameters = [it for it in self._unhooked_parameters if not it.requires_grad]
 
-    def _count_data_rows(self, _: Batch) -> None:
+    def _count_data_rows(self, batch: Batch) -> None:
         if matrices := {matrix for matrix, count in self._data_row_counts.items() if count < self._record_limit}:
+            row_counts: dict[Tensor, float] = defaultdict(float)
             for matrix, _use, row_count in iterate_matrix_uses(get_running_node(), matrices):
-                self._data_row_counts[matrix] += row_count
+                row_counts[matrix] += row_count
+            keys = set() if isinstance(batch.record_keys, str) else set(batch.record_keys.reshape(-1).tolist())
+            for matrix, row_count in row_counts.items():
+                if row_count >= len(keys) or not keys <= self._read_keys[matrix]:
+                    self._data_row_counts[matrix] += row_count
+                self._read_keys[matrix] |= keys
 
     def _unite_keys(self, keys: frozenset[int], new_keys: frozenset[int]) -> frozenset[int]:
         return keys | new_keys if len(keys) < self._record_limit else keys
@@ -104,6 +126,8 @@ class TensorRecords:
         records = self._records[parameter]
         if gradient is None or len(records.applied_keys) >= self._record_limit:
             return
+        if records.initial_checksum is None and len(self._backward_keys) < self._record_limit:
+            records.initial_checksum = _compute_checksum(parameter)
         if parameter.grad is None:
             records.accumulated_keys = set()
         for keys in (records.accumulated_keys, records.unapplied_keys):
@@ -124,6 +148,16 @@ class TensorRecords:
                 keys = records.accumulated_keys if is_direct else records.unapplied_keys | self._step_keys
                 records.applied_keys |= keys
                 records.accumulated_keys, records.unapplied_keys = set(), set()
+                self._stepped_parameters.add(parameter)
+
+    def remember_checksums(self) -> None:
+        while self._stepped_parameters:
+            records = self._records[parameter := self._stepped_parameters.pop()]
+            if len(records.applied_keys) < self._record_limit and len(records.early_keys) < MAX_CHECKSUM_COUNT:
+                if records.last_keys != records.applied_keys:
+                    records.last_keys = frozenset(records.applied_keys)
+                if (checksum := _compute_checksum(parameter)) != records.initial_checksum:
+                    records.early_keys[checksum] = records.last_keys
 
     def read_parameter_records(self) -> dict[str, set[int]]:
         """Return, by part name, the records of the steps that trained a parameter or its active adapters."""
@@ -134,7 +168,7 @@ class TensorRecords:
         keys_by_name: dict[str, set[int]] = {}
         for name, location in self._locations.items() if self._records else ():
             for tensor in (weight := location.get_tensor(), *factors.get(id(weight), ())):
-                if (records := self._records.get(tensor)) and (keys := records.applied_keys or records.unapplied_keys):
+                if (records := self._records.get(tensor)) and (keys := records.find_current_keys(tensor)):
                     if 0 < (row_count := self._data_row_counts.get(tensor, 0)) < len(keys):
                         keys = set(sorted(keys)[: int(row_count)])
                     keys_by_name[name] = keys | keys_by_name.get(name, set())
@@ -162,6 +196,15 @@ class TensorRecords:
                     weights[key] += momentum * (1 - momentum) ** age / len(keys)
             shares[module] = max(weights.values(), default=0)
         return {name: shares.get(self._locations[name].module, 0) for name in self._statistic_names}
+
+
+def _compute_checksum(parameter: Any) -> int:
+    """Return a hash of sums of the bit patterns of this rank's elements, which are exact on every device."""
+    values = (parameter.detach().to_local() if is_sharded(parameter) else parameter.detach()).to_dense().reshape(-1)
+    bits = values.view({1: torch.int8, 2: torch.int16}.get(values.itemsize, torch.int32))
+    blocks, remainder = bits.tensor_split([len(bits) - len(bits) % CHECKSUM_WIDTH])
+    sums = blocks.view(-1, CHECKSUM_WIDTH).sum(0, dtype=torch.int32)
+    return hash(torch.cat([sums, remainder]).cpu().numpy().tobytes())
 
 
 def _select_gradient_mode(*_: Any) -> list[bool]:

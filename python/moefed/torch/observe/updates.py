@@ -7,8 +7,8 @@
 - Otherwise the gradients are applied out of sight, as with FSDP or a manual sum. Every pass then counts,
   except those in evaluation mode or with a differentiable input, in a round that also has passes without.
 
-The bookkeeping runs on the host, in order, as copies from the device complete. Only a task that verifies a pass
-waits for the device. Tasks run between passes, so that such a task does not add to a step's peak memory.
+The bookkeeping runs on the host, in order, as copies from the device complete. Only a step whose passes may need
+verification waits for the device. Tasks run between passes, so that a replay does not add to a step's peak memory.
 """
 
 # mypy: allow-untyped-calls
@@ -47,6 +47,7 @@ class UpdateTracker:
         """If set, it receives each pass and its gradient flags, in place of the meters."""
         self.observe_parameters: Callable[[Iterable[Tensor]], None] = lambda _: None
         self.observe_weights: Callable[[torch.optim.Optimizer], None] = lambda _: None
+        self.observe_step_end: Callable[[], None] = lambda: None
         self.list_parameters: Callable[[], Iterable[Tensor]] = list
         self.reset_state()
         # A step with a closure runs its passes between the two hooks.
@@ -72,15 +73,34 @@ class UpdateTracker:
         for handle in self._handles:
             handle.remove()
 
-    def _observe_started_step(self, optimizer: torch.optim.Optimizer, arguments: Any, keywords: Any) -> None:
+    def _observe_started_step(self, optimizer: torch.optim.Optimizer, arguments: Any, keywords: Any) -> Any:
         if self._is_own_step(optimizer):
             # A step without new passes, as of an outer optimizer, applies the training of the weights that it replaced.
             has_closure = _has_closure(arguments, keywords)
             if (self.active_meters or has_closure) and not _compat.is_in_backward():
                 self.observe_weights(optimizer)
             self._observe_step(optimizer, has_gradients=not has_closure)
-            if not has_closure:
-                self._observe_master_step(optimizer)
+            if has_closure:
+                arguments = (arguments[0], *map(self._wrap_closure, arguments[1:]))
+                return arguments, {name: self._wrap_closure(value) for name, value in keywords.items()}
+            self._observe_master_step(optimizer)
+            self._finish_replays()
+        return None
+
+    def _wrap_closure(self, closure: Any) -> Any:
+        def run_closure(*arguments: Any, **keywords: Any) -> Any:
+            loss = closure(*arguments, **keywords)
+            self._finish_replays()
+            return loss
+
+        return run_closure if callable(closure) and not isinstance(closure, torch.nn.Module) else closure
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _finish_replays(self) -> None:
+        """A replay shares the model's weights, so it must run before a step changes them."""
+        if self.batches.may_need_replay and not _compat.is_in_backward():
+            self.batches.may_need_replay = False
+            self.queue.run_tasks(may_wait=True)
 
     def _observe_master_step(self, optimizer: torch.optim.Optimizer) -> None:
         """The meters that are still active have no parameter in `optimizer`, which may hold their master weights."""
@@ -119,6 +139,7 @@ class UpdateTracker:
     def _observe_finished_step(self, optimizer: torch.optim.Optimizer, arguments: Any, keywords: Any) -> None:
         if self._is_own_step(optimizer):
             self._observe_step(optimizer, has_gradients=True)
+            self.observe_step_end()
             if _has_closure(arguments, keywords):
                 self._observe_master_step(optimizer)
             if not _compat.is_in_backward():

@@ -1,0 +1,87 @@
+"""Checks the order of tokens that autograd cannot connect to an input, as after NumPy or a buffer of earlier batches.
+
+The pass is repeated with half of its rows permuted, which preserves the statistics of the batch. The tokens of those
+rows must change, and no others.
+"""
+
+import copy
+from collections.abc import Callable
+from numbers import Number
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from torch import Tensor
+
+from moefed.torch.observe.calls import Call
+from moefed.torch.observe.shadow import IMMUTABLE_TYPES, SavedCall, ValueCopier
+from moefed.usage import Indexes
+
+MIN_ROW_COUNT = 3
+MAX_OUTSIDE_SHARE = 1 / 20
+"""The largest mean change of the other rows, relative to that of the permuted rows. It allows for rounding."""
+MAX_NOISE_FACTOR = 8
+"""A change is inconclusive below this multiple of the difference between two replays of one call."""
+MIN_NOISE_SHARE = 1 / 2
+"""Tokens are noise, as in a generator, if another seed changes them by this share of the difference between rows."""
+
+
+class _RowPermuter(ValueCopier):
+    def __init__(self, order: Indexes, row_axis: int, has_row_list: bool) -> None:
+        super().__init__()
+        self._order, self._row_axis, self._has_row_list = order.tolist(), row_axis, has_row_list
+        self.has_rows = False
+        self.has_unknown_rows = False
+        """Whether an argument may have rows that were not permuted, as a ragged tensor or an opaque object may."""
+
+    def _create_copy(self, value: Any, depth: int) -> Any:
+        row_count = len(self._order)
+        if isinstance(value, Tensor | np.ndarray):
+            for axis in (it for it in (self._row_axis, 0) if value.shape[it : it + 1] == (row_count,)):
+                self.has_rows = True
+                return value[:, self._order] if axis else value[self._order]
+            self.has_unknown_rows |= value.ndim > 0 and len(value) > row_count
+        elif type(value) in (list, tuple) and len(value) == row_count:
+            if self._has_row_list or not all(getattr(it, "shape", ())[:1] == (row_count,) for it in value):
+                self.has_rows = True
+                return type(value)(value[index] for index in self._order)
+        elif not isinstance(value, (dict, list, tuple, Number, *IMMUTABLE_TYPES)):
+            self.has_unknown_rows = True
+        return super()._create_copy(value, depth)
+
+
+def contradicts_row_order(
+    saved_call: SavedCall,
+    row_axis: int,
+    has_row_list: bool,
+    measure_rows: Callable[[SavedCall], NDArray[np.float32] | None],
+    random: np.random.Generator,
+) -> bool:
+    """`measure_rows` replays a call, and returns the [rows, values] of the tokens in their assumed order."""
+    baseline = measure_rows(saved_call)
+    if baseline is None or len(baseline) < MIN_ROW_COUNT:
+        return False
+
+    def measure_changes(call: SavedCall) -> NDArray[np.float32] | None:
+        values = measure_rows(call)
+        return None if values is None or values.shape != baseline.shape else np.abs(values - baseline).mean(1)
+
+    order = np.arange(len(baseline))
+    rows, other_rows = np.array_split(random.permutation(order), 2)
+    order[rows] = np.roll(rows, 1)
+    permuter, permuted_call = _RowPermuter(order, row_axis, has_row_list), copy.copy(saved_call)
+    call = saved_call.call
+    permuted_call.call = Call(
+        call.names, tuple(map(permuter.copy_value, call.arguments)), permuter.copy_value(call.keywords)
+    )
+    if not permuter.has_rows or permuter.has_unknown_rows or np.allclose(baseline[order], baseline, atol=1e-5):
+        return False
+    if (changes := measure_changes(permuted_call)) is None:
+        return False
+    if changes[other_rows].mean() < MAX_OUTSIDE_SHARE * changes[rows].mean():
+        return False
+    noise = measure_changes(saved_call)  # A generator outside of the model does not repeat its values.
+    if noise is None or changes[other_rows].mean() < MAX_NOISE_FACTOR * noise.mean():
+        return False
+    noise = measure_changes(saved_call.copy_with_current_random_state())
+    return noise is not None and bool(noise.mean() < MIN_NOISE_SHARE * np.abs(baseline[order] - baseline)[rows].mean())

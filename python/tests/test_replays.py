@@ -1,0 +1,169 @@
+"""A replay sees the weights of its pass, has no effect on the model, and checks rows that autograd cannot follow."""
+
+import copy
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
+
+import moefed
+from moefed.torch.observe.host_queue import HostQueue
+from observed_models import ROW_COUNT, Network, create_layout, read_record_counts, take_step, train_steps
+from plain_model import WIDTH
+from test_tensor_floors import Classifier
+
+ROWS = torch.arange(ROW_COUNT)
+GENERATOR = np.random.default_rng(0)
+
+
+def create_rows():
+    return [torch.randn(ROW_COUNT, WIDTH)]
+
+
+def route_previous_batch(model, features):
+    previous_features, model.features = getattr(model, "features", features), 0.9 * features
+    return model.route(nn.functional.dropout(previous_features))
+
+
+def route_array(transform):
+    return lambda model, it: model.route(nn.functional.dropout(torch.from_numpy(transform(it.numpy()))))
+
+
+MOVED_ROWS = {
+    "rolled": route_array(lambda it: 0.9 * np.roll(it, 1, 0)),
+    "sorted": route_array(lambda it: 0.9 * it[it[:, 0].argsort()]),
+    "mixed": route_array(lambda it: 0.7 * it + 0.3 * np.roll(it, 1, 0)),
+    "delayed": route_previous_batch,
+}
+ORDERED_ROWS = {
+    "elementwise": route_array(np.tanh),
+    "standardized": route_array(lambda it: (it - it.mean(0)) / it.std(0)),
+    "augmented": route_array(lambda it: it + np.random.randn(*it.shape).astype("float32")),
+    "global generator": route_array(lambda it: it + 0.2 * GENERATOR.standard_normal(it.shape, "float32")),
+    "generated": lambda model, it: model.route(torch.randn(it.shape)) - it,
+    "constant": lambda model, it: model.route(nn.functional.dropout(torch.ones(it.shape))) - it,
+}
+
+
+@pytest.mark.parametrize("name", MOVED_ROWS)
+def test_rows_that_move_outside_of_autograd_are_refused(observe_model, name):
+    with pytest.raises(moefed.ModelMismatchError, match="not in the order of the rows"):
+        train_steps(model := Network(MOVED_ROWS[name]), observe_model(model, 99), create_rows)
+
+
+@pytest.mark.parametrize("name", ORDERED_ROWS)
+def test_rows_that_keep_their_order_outside_of_autograd_count(observe_model, name):
+    model = Network(ORDERED_ROWS[name])
+    assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+@pytest.fixture(autouse=True)
+def seed_generator():
+    torch.manual_seed(0)
+    np.random.seed(0)
+
+
+CHECKPOINT_OPTIONS = {
+    "reentrant": {"use_reentrant": True},
+    "non-reentrant": {"use_reentrant": False},
+    "selective": {
+        "use_reentrant": False,
+        "context_fn": partial(create_selective_checkpoint_contexts, [torch.ops.aten.addmm.default]),
+    },
+}
+
+
+@pytest.mark.parametrize("kind", CHECKPOINT_OPTIONS)
+@pytest.mark.parametrize("is_fused", [False, True])
+def test_expert_that_checkpoints_itself_is_counted(observe_model, kind, is_fused):
+    stem = nn.Linear(WIDTH, WIDTH)
+    model = Network(lambda model, it, _: model.route(model.stem(it)), stem=stem) if is_fused else Classifier(stem=stem)
+    expert = model.moe.experts if is_fused else model.experts[1]
+
+    class CheckpointedExpert(type(expert)):
+        def forward(self, *inputs):
+            return checkpoint(super().forward, *inputs, **CHECKPOINT_OPTIONS[kind])
+
+    expert.__class__ = CheckpointedExpert
+    counts = train_steps(model, observe_model(model, 99), lambda: [*create_rows(), (ROWS == 0).long()])
+    assert (counts[0], counts[1]) == (21, 1)
+
+
+@pytest.mark.parametrize("path", ["moe", "moe.experts", "stem"])
+def test_checkpoint_wrapper_does_not_change_the_counts(observe_model, path):
+    model = Network(lambda model, it: model.route(model.stem(it)), stem=nn.Linear(WIDTH, WIDTH))
+    layout = create_layout(model)
+    model.set_submodule(path, checkpoint_wrapper(model.get_submodule(path)))
+    assert list(train_steps(model, observe_model(model, 99, layout=layout), create_rows).values()) == [21, 1, 22]
+
+
+def test_replay_does_not_advance_a_nested_attribute(observe_model):
+    def count_call(model, features):
+        model.settings.training["schedules"][0].state.call_count += 1
+        return model.route(features)
+
+    model, state = Network(count_call), SimpleNamespace(call_count=0)
+    model.settings = SimpleNamespace(training={"schedules": [SimpleNamespace(state=state)]})
+    train_steps(model, observe_model(model, 99), create_rows)
+    assert state.call_count == 3
+
+
+@pytest.mark.parametrize("has_closure", [False, True])
+@pytest.mark.parametrize("is_model_moved", [False, True])
+def test_pass_on_a_device_is_replayed_before_the_step(observe_model, monkeypatch, has_closure, is_model_moved):
+    def compute_loss(model, features):
+        hidden = model.route(features)
+        return model.head(hidden[: 5 if model.head.bias < 1 else 2]).sum() - 100 * model.head.bias.sum()
+
+    def run_pass():
+        model(*create_rows()).backward()
+
+    run_tasks = HostQueue.run_tasks  # A busy device completes its copies only if the host waits.
+    monkeypatch.setattr(HostQueue, "run_tasks", lambda queue, may_wait=False: may_wait and run_tasks(queue, True))
+    counter = observe_model(model := Network(compute_loss, head=nn.Linear(WIDTH, 1)), 99)
+    counter.add_records(ROWS)
+    torch.optim.SGD(model.parameters(), lr=0.1).step(run_pass if has_closure else run_pass())
+    model.to(torch.float64 if is_model_moved else torch.float32)
+    assert read_record_counts(counter)["head"] == 5
+
+
+def test_data_parallel_is_refused_only_for_an_observed_model(observe_model):
+    counter = observe_model(model := Network(Network.route))
+    with pytest.raises(moefed.ModelMismatchError, match="torchrun"):
+        model._replicate_for_data_parallel()
+    assert copy.deepcopy(model)._replicate_for_data_parallel()._is_replica
+    counter.remove_hooks()
+    assert model._replicate_for_data_parallel()._is_replica
+
+
+def test_further_step_has_the_records_of_a_held_batch_only_with_its_inputs(observe_model):
+    counter, [features] = observe_model(model := Network(Network.route), 99), create_rows()
+    with counter.hold_records(lambda: counter.add_records(ROWS)):
+        for _ in range(3):
+            model(features.clone()).sum().backward()
+            take_step(model)
+        assert read_record_counts(counter) == {0: 7, 1: 1}
+        with pytest.raises(moefed.InvalidInputError, match="add_records"):
+            model(features.flip(0)).sum().backward()
+            take_step(model)
+
+
+@pytest.mark.parametrize("placeholder", [0.0, 0.5])
+@pytest.mark.parametrize("row_count", [1, ROW_COUNT])
+@pytest.mark.parametrize("has_image", [False, True])
+def test_image_that_fills_one_patients_batch_is_no_constant_input(observe_model, placeholder, row_count, has_image):
+    def add_images(model, features, images):
+        return model.moe(features + model.stem(images), torch.zeros(len(features), dtype=torch.long))
+
+    counter = observe_model(model := Network(add_images, stem=nn.Linear(WIDTH, WIDTH)), 99)
+    for step, ids in enumerate([ROWS, [77] * row_count, ROWS + ROW_COUNT]):
+        image = torch.randn(WIDTH) if has_image and step == 1 else torch.full([WIDTH], placeholder)
+        counter.add_records(ids)
+        model(torch.randn(len(ids), WIDTH), image.repeat(len(ids), 1)).sum().backward()
+        take_step(model)
+    assert read_record_counts(counter)["stem"] == (1 if has_image else 2 * ROW_COUNT + 1)
