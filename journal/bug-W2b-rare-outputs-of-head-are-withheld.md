@@ -6,6 +6,7 @@
 
 **Cause, by reading.** The fix of W2 does not cover this trigger; see bug-W2-multi-label-head.md.
 
-**Fix.** There was no time to try one.
+**Fix.** None was tried. By shapes and gradients, such a head cannot be distinguished from a sigmoid decoder of a bag of words, whose
+rare rows must be withheld.
 
 **Test.** Case W2b of tests/known_bugs, expected to fail.

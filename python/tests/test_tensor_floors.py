@@ -90,6 +90,21 @@ def test_parameter_that_alone_returns_to_an_early_step_has_that_steps_records(ru
     assert receipt.withheld_tensors == ({} if early_row_count > 1 else {"head.weight": "its steps had 1 of 64 records"})
 
 
+@pytest.mark.parametrize("rare_record_count", [1, 64])
+def test_decayed_router_rows_of_a_numpy_submission_do_not_sum_to_a_withheld_row(start_cluster, rare_record_count):
+    cluster = start_cluster(model := Classifier(), "--backbone=shared", has_floors=True)
+    del model.experts[3:]
+    deltas = {name: torch.zeros_like(tensor).numpy() for name, tensor in model.state_dict().items()}
+    common_gradient, rare_gradient, decay = 0.01 * FEATURES[:3]
+    deltas["gate.weight"][:3] = (
+        torch.stack([common_gradient, -common_gradient - rare_gradient, rare_gradient]) + 3 * decay
+    )
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        site.submit(0, deltas, counts := {0: 128, 1: 128, 2: rare_record_count}, records=counts)
+    expected_sum = torch.zeros(WIDTH) if rare_record_count == 1 else 6 * decay - rare_gradient
+    torch.testing.assert_close(publish_deltas(cluster)["gate.weight"][:2].sum(0), expected_sum)
+
+
 def test_adapter_does_not_take_the_records_of_an_inactive_one(observe_model):
     config = peft.LoraConfig(r=2, target_modules=r"experts\.\d\.0")
     counter = observe_model(model := Classifier(), 64)

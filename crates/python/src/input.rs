@@ -100,6 +100,8 @@ impl Input {
                 experts: counts.into_iter().map(|(expert, count)| (ExpertIndex(expert), count.into())).collect(),
                 shared: argument.shared_records.map(Into::into),
                 tensors: argument.tensor_records.into_iter().flatten().map(|(name, it)| (name, it.into())).collect(),
+                // Only the PyTorch client submits weights, and it estimates the decay from their base.
+                is_router_decay_removed: argument.subtracts_base,
             }),
             withheld: Withheld { tensors: argument.withheld_tensors.unwrap_or_default(), ..Withheld::default() },
             encoding: parse_variant("encoding", &argument.encoding)?,

@@ -44,6 +44,9 @@ pub struct RecordCounts {
     /// Replaces `shared` for the named tensors, such as those of an encoder that only some records reach.
     #[serde(default)]
     pub tensors: BTreeMap<String, RecordCount>,
+    /// Whether the caller has removed the weight decay that would hide a cancellation of a router's rows.
+    #[serde(skip)]
+    pub is_router_decay_removed: bool,
 }
 
 /// The kit's floors for one model.
@@ -156,6 +159,7 @@ pub(crate) async fn apply_floors(
         withheld_tensors.extend(is_withheld.then_some(index));
     }
     if !input.tokens.0.is_empty() {
+        let is_decay_removed = counts.is_router_decay_removed;
         let (source, tokens, counts) = (input.deltas.clone(), input.tokens.clone(), counts.experts.clone());
         let protect_router = move |rows: &mut RouterRows| {
             let has_sparse_row = rows.keys().any(|expert| sparse_experts.contains(expert));
@@ -165,7 +169,7 @@ pub(crate) async fn apply_floors(
             rows.retain(|expert, _| tokens.0.contains_key(expert));
             let mut rows: Vec<_> = rows.values_mut().map(Vec::as_mut_slice).collect();
             if has_sparse_row && unsent_records < floors.get_min_records().into() {
-                center_rows(&mut rows);
+                center_rows(&mut rows, is_decay_removed);
             }
             if has_sparse_row {
                 project_rows(rows);

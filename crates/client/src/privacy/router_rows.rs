@@ -8,11 +8,13 @@
 const MAX_RESIDUAL_SHARE: f64 = 1.0 / 3.0;
 
 /// Removes the sum of all rows. That slows the router's learning, so it is only for a sum that few records shaped.
-pub(super) fn center_rows(rows: &mut [&mut [f32]]) {
+pub(super) fn center_rows(rows: &mut [&mut [f32]], is_decay_removed: bool) {
     let mut sum = vec![0.0; rows.first().map_or(0, |row| row.len())];
     rows.iter().for_each(|row| add_scaled(&mut sum, row, 1.0));
     // Rows that move together have a long sum. Their own tokens made it, and the router needs it to favour them.
-    if compute_dot(&sum, &sum) < rows.iter().map(|row| compute_dot(row, row)).sum() {
+    // Weight decay also makes a long sum, from which a reader can subtract it. A single row has no cancellation.
+    let may_hide_cancellation = !is_decay_removed && rows.len() > 1;
+    if may_hide_cancellation || compute_dot(&sum, &sum) < rows.iter().map(|row| compute_dot(row, row)).sum() {
         let scale = -1.0 / rows.len() as f64;
         rows.iter_mut().for_each(|row| add_scaled(row, &sum, scale));
     }

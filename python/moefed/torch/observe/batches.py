@@ -182,7 +182,7 @@ class BatchTracker:
         if self._holder is None or (self._record_keys is None) != (path in self._held_inputs):
             return
         inputs = (it.detach() for it in tensors.values() if it.layout == torch.strided and not is_transformed(it))
-        sums = [tensor[..., None].flatten(1).nansum(1) for tensor in inputs if not tensor.is_complex()]
+        sums = [tensor[..., None].flatten(1).float().nansum(1) for tensor in inputs if not tensor.is_complex()]
         if self._record_keys is not None:
             self._held_inputs[path] = self._record_keys, sums
             return
