@@ -1,11 +1,13 @@
-# S17b: discarded gradient with flat master weights (open)
+# S17b: discarded gradient with flat master weights
 
 **Found by.** A model, as tester.
 
 **Symptom.** S17b: with flattened master weights, batches whose gradients the loop discards are counted.
 
-**Cause, by reading.** The fix of S17 does not cover this trigger; see bug-S17-discarded-gradients.md.
+**Cause.** Gradient norms were compared tensor by tensor, and a flat tensor has one norm.
 
-**Fix.** There was no time to try one.
+**Fix.** The flat gradient's non-zero elements are split by those of the model's gradients. That waits for the device and copies
+the gradient to the host in each step; it was not timed. Flat tensors in another order than `model.parameters()`, FSDP and manual
+sums still count a discarded gradient.
 
-**Test.** Case S17b of tests/known_bugs, expected to fail.
+**Test.** `test_flat_master_weights_count_a_cleared_gradient_only_if_it_was_summed`.

@@ -1,11 +1,12 @@
 """Finds the shared parameters whose gradients never came from data.
 
-The gradient of an L2 or a proximal penalty is a linear combination of the parameter and its change in the round. A
-parameter is examined, which waits for its device, until one of its gradients is no such combination.
+The gradient of L2, L1 and proximal penalties is a linear combination of the parameter, its sign and its change in the
+round. A parameter is examined, which waits for its device, until one of its gradients is no such combination.
 """
 
 # mypy: allow-untyped-calls
 
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -20,7 +21,7 @@ from moefed.torch._compat import call_after_backward
 from moefed.torch.model.binding import ModelBinding
 from moefed.usage import GradientSource
 
-Coefficients = tuple[float, float]
+Coefficients = tuple[float, ...]
 
 MIN_FITTED_ELEMENT_COUNT = 16
 """A smaller parameter could fit by chance, so it must have the coefficients of a larger one."""
@@ -38,18 +39,21 @@ class _Observation:
         tensors = self.gradient, self.values, self.initial_values
         return _Observation(*(it.flatten()[:SAMPLED_ELEMENT_COUNT].to("cpu", copy=True) for it in tensors))
 
+    def list_terms(self) -> list[Tensor]:
+        return [self.values, self.values.sign(), self.values - self.initial_values]
+
     def fit_coefficients(self) -> Coefficients:
-        columns = torch.stack([self.values, self.values - self.initial_values, self.gradient], 1)
+        columns = torch.stack([*self.list_terms(), self.gradient], 1)
         matrix = columns.double().nan_to_num(0, 0, 0).numpy()
-        decay, proximity = np.linalg.lstsq(matrix[:, :2], matrix[:, 2], rcond=None)[0]
-        return float(decay), float(proximity)
+        return tuple(map(float, np.linalg.lstsq(matrix[:, :-1], matrix[:, -1], rcond=None)[0]))
 
     def matches_penalty(self, coefficients: Coefficients) -> bool:
         if not any(coefficients):
             return not self.gradient.any()
-        decay, proximity = coefficients[0] * self.values, coefficients[1] * (self.values - self.initial_values)
         tolerance = max(MIN_RELATIVE_TOLERANCE, 4 * torch.finfo(self.gradient.dtype).eps)
-        penalty = decay + proximity
+        penalty = torch.zeros_like(self.values)
+        for coefficient, term in zip(coefficients, self.list_terms(), strict=True):
+            penalty += coefficient * term
         return bool((self.gradient - penalty).abs().max() <= tolerance * penalty.abs().max())
 
 
@@ -88,7 +92,8 @@ class PenaltyDetector:
         if values.numel() < MIN_FITTED_ELEMENT_COUNT:
             self._small_observations.append((parameter, sample))
         elif sample.matches_penalty(fit := sample.fit_coefficients()) and observation.matches_penalty(fit):
-            self._coefficients |= {fit, (0, fit[1])}  # An L2 penalty often excludes the biases.
+            # Each penalty may exclude the biases.
+            self._coefficients.update(itertools.product(*((0.0, it) for it in fit)))
         else:
             self._mark_trained(parameter)
             return

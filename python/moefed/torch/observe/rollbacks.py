@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import Module
@@ -29,6 +30,8 @@ SNAPSHOT_STEP_RATIO = 9 / 8
 MAX_TRIAL_COUNT = 64
 """The trials of a round for which samples and additional snapshots are kept."""
 AVERAGE_TOLERANCE = 0.01
+MAX_ROUNDING_SHARE = 1 / 2
+"""A change that is mostly rounding error is no evidence of an average."""
 MIN_RELATIVE_WEIGHT = 1 / 4
 """The weight with which a trial counts in an average, relative to that of a uniform average."""
 
@@ -102,7 +105,11 @@ class RollbackDetector:
         if not np.isfinite(change := sample - self._last_sample).all():
             return
         weights = np.linalg.lstsq(matrix, change, rcond=None)[0]
-        if np.linalg.norm(matrix @ weights - change) > AVERAGE_TOLERANCE * np.linalg.norm(change):
+        residual, change_norm = np.abs(matrix @ weights - change), np.linalg.norm(change)
+        excess = (residual - self._compute_rounding_errors(sample)).clip(0)
+        if np.linalg.norm(excess) > AVERAGE_TOLERANCE * change_norm:
+            return
+        if np.linalg.norm(residual) > MAX_ROUNDING_SHARE * change_norm:
             return
         trials, self._trials = self._trials, []
         usages, token_counts = self._copy_usages(), self._read_token_counts()
@@ -114,6 +121,14 @@ class RollbackDetector:
             for usage, trial_usage in zip(usages, trial.snapshot, strict=True):
                 usage.add_usage(trial_usage)
         self._restore_counts(usages, token_counts)
+
+    def _compute_rounding_errors(self, sample: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return a bound for each element of `sample`, from the dtype of its parameter."""
+        assert self._sampler is not None
+        errors = np.abs(sample)
+        for name, elements in self._sampler.iterate_slices():
+            errors[elements] *= torch.finfo(self._sampler.parameters[name].dtype).eps
+        return errors
 
     def _copy_usages(self) -> list[Usage]:
         return [meter.copy_usage() for _, meter in self._meters]
