@@ -1,11 +1,12 @@
-# T37: reservation crashes ddp (open)
+# T37: reservation crashes ddp
 
 **Found by.** A model, as tester.
 
 **Symptom.** The operator's reservation crashes a running DDP site, whose loop is promised to work unchanged.
 
-**Cause, by reading.** python/moefed/torch/loop/reservations.py leaves the other experts without gradients.
+**Cause.** The reservation left the other experts without gradients, for which DDP waits.
 
-**Fix.** There was no time to try one.
+**Fix.** Under DDP without `find_unused_parameters`, their parameters get zero gradients. Adapters on those experts do not, and still
+need that option.
 
-**Test.** Case T37 of tests/known_bugs, expected to fail.
+**Test.** `test_bypassed_experts_have_zero_gradients_under_ddp`.

@@ -79,6 +79,7 @@ class CarryStore:
         self._republished_version: int = index.get("republished_version", 0)
         self._entries = self._verify_entries(index.get("entries", []))
         self._previous_entries = self._verify_entries(index.get("previous_entries", []))
+        self._remove_unindexed_files()
         if index and index.get("key_id") != self._key_id:
             entries = [self._migrate_entries(it, index["format"]) for it in (self._entries, self._previous_entries)]
             self._write_index(entries[0], entries[1], self.pending_base_version)
@@ -205,10 +206,16 @@ class CarryStore:
         """
         assert self.pending_base_version in (None, base_version), "the previous submission is not settled"
         entries = dict(self._entries)
-        for key, progress in updates:
-            entries.pop(key, None)
-            if progress is not None:
-                entries[key] = self._write_file(progress), progress.token_count
+        try:
+            for key, progress in updates:
+                entries.pop(key, None)
+                if progress is not None:
+                    entries[key] = self._write_file(progress), progress.token_count
+        except BaseException:
+            with convert_os_errors():
+                for file_name, _ in set(entries.values()) - set(self._entries.values()):
+                    (self._directory / file_name).unlink()
+            raise
         if entries != self._entries:
             previous_entries = self._entries if self.pending_base_version is None else self._previous_entries
             self._write_index(entries, {} if base_version is None else previous_entries, base_version)
@@ -243,10 +250,13 @@ class CarryStore:
         versions = {"pending_base_version": base_version, "republished_version": self._republished_version}
         write_record(self._index_path, FORMAT_VERSION, {**fields, **versions, "key_id": self._key_id})
         self._entries, self._previous_entries, self.pending_base_version = entries, previous_entries, base_version
-        file_names = {file_name for file_name, _ in [*entries.values(), *previous_entries.values()]}
+        self._remove_unindexed_files()
+
+    def _remove_unindexed_files(self) -> None:
+        file_names = {file_name for file_name, _ in [*self._entries.values(), *self._previous_entries.values()]}
         self._summaries = {name: self._summaries[name] for name in file_names & self._summaries.keys()}
         with convert_os_errors():
-            for path in self._directory.iterdir():
+            for path in self._directory.glob("*"):
                 if OWN_FILE_NAME.fullmatch(path.name) and path.name not in file_names:
                     path.unlink()
 

@@ -208,3 +208,18 @@ def test_withheld_round_waits_only_for_the_deadline_that_it_trained_for(start_cl
             assert training_round.submit().status == "withheld"
             clock.monotonic.return_value = time.monotonic() + elapsed_seconds
     assert wait_counts == [0, 1, 1]
+
+
+def test_files_of_an_interrupted_write_are_removed(store, tmp_path):
+    def iterate_updates():
+        yield 2, create_progress(3, [1])
+        raise moefed.StorageError
+
+    expected = set(tmp_path.glob("carry/*"))
+    for suffix in ("npz", "tmp"):
+        (tmp_path / f"carry/{'0' * 32}.{suffix}").touch()
+    store = CarryStore(tmp_path, bytes)
+    assert set(tmp_path.glob("carry/*")) == expected
+    with pytest.raises(moefed.StorageError):
+        store.write_progress(iterate_updates())
+    assert set(tmp_path.glob("carry/*")) == expected

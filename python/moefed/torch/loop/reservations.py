@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.nn import Module
+from torch.nn.parallel import DistributedDataParallel
 from torch.overrides import TorchFunctionMode
 
 from moefed.errors import InvalidInputError, ModelMismatchError
@@ -18,6 +19,7 @@ from moefed.torch.model.binding import Location, ModelBinding
 from moefed.torch.observe.hooks import HookSet
 
 PRODUCTS = (torch.nn.functional.linear, torch.matmul, torch.mm, torch.einsum, Tensor.matmul, Tensor.mm)
+SUMS = (torch.add, Tensor.add, Tensor.add_)
 EXCLUDED_LOGIT_OFFSET = -1e4
 """Finite in float16, so that a balance loss or an entropy term stays finite."""
 
@@ -42,6 +44,8 @@ class _ReservedRouter(TorchFunctionMode):
         shape = tuple(location.get_tensor().shape)
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
+        self.bypassed_locations: list[Location] = []
+        """The other experts' tensors, if DDP waits for their gradients."""
         self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
         self.was_rerouted, self.has_routed_freely = self.has_run.clone(), self.has_run.clone()
         """Since the start of the round."""
@@ -61,7 +65,16 @@ class _ReservedRouter(TorchFunctionMode):
             self._is_entered = self._is_pending = False
             _compat.pop_function_mode()
 
+    def _lower_excluded_biases(self, bias: Any) -> Any:
+        """A balancing bias is added to scores between 0 and 1, so it could select an expert whatever its logit is."""
+        shapes = (len(self.experts),), (1, len(self.experts))
+        if self.target is None or not isinstance(bias, Tensor) or bias.requires_grad or tuple(bias.shape) not in shapes:
+            return bias
+        return torch.where(self.target.to(bias.device, non_blocking=True) > 0, bias, bias.min() - 1)
+
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
+        if function in SUMS and len(arguments) == 2 and not self._is_pending:
+            arguments = [arguments[0], self._lower_excluded_biases(arguments[1])]
         output = function(*arguments, **(keywords or {}))
         if not (self._is_pending and self.target is not None and function in PRODUCTS):
             return output
@@ -77,13 +90,21 @@ class _ReservedRouter(TorchFunctionMode):
         constants = (it.detach() if isinstance(it, Tensor) else it for it in arguments[indexes[-1] :])
         output = torch.where(target > 0, output, function(*arguments[: indexes[-1]], *constants, **(keywords or {})))
         logits = _AddRouterLoss.apply(output, target, self._loss_weight)
+        for location in self.bypassed_locations:
+            for parameter in location.module.parameters():
+                if parameter.requires_grad:
+                    logits = logits + parameter.flatten()[:0].sum().to(logits)
         return logits + (EXCLUDED_LOGIT_OFFSET * (target == 0)).to(logits.dtype)
 
 
 class ReservedRouting:
     """A model without reserved experts gets no hooks. A pass in evaluation mode without gradients routes freely."""
 
-    def __init__(self, binding: ModelBinding, hooks: HookSet) -> None:
+    def __init__(self, model: Module, binding: ModelBinding, hooks: HookSet) -> None:
+        self._needs_all_gradients = any(
+            isinstance(it, DistributedDataParallel) and (it.static_graph or not it.find_unused_parameters)
+            for it in model.modules()
+        )
         self._binding, self._hooks = binding, hooks
         self._routers: dict[str, _ReservedRouter] = {}
         self.loss_weight = torch.ones((), device="cpu")
@@ -101,6 +122,13 @@ class ReservedRouting:
             if part.name in self._routers:
                 target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
                 self._routers[part.name].target = target
+                self._routers[part.name].bypassed_locations = [
+                    location
+                    for expert in experts
+                    if self._needs_all_gradients and expert not in reserved_experts
+                    for location in self._binding.list_expert_locations(expert)
+                    if location.row is None
+                ]
                 self._routers[part.name].was_rerouted.zero_()
                 self._routers[part.name].has_routed_freely.zero_()
 

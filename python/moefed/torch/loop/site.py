@@ -87,7 +87,7 @@ class Site:
             cleanup.callback(remove_step_observer, self._local_state)
             self._counter = TokenCounter(self._binding, min_records, min_positions, description, routing == "manual")
             cleanup.callback(self._counter.remove_hooks)
-            self._reserved_routing = ReservedRouting(self._binding, self._counter.hooks)
+            self._reserved_routing = ReservedRouting(model, self._binding, self._counter.hooks)
             self._patient_passes = PatientPasses(model, self._binding, self._counter, ranks)
             if is_differential:
                 self._patient_passes.outside_passes = cleanup.enter_context(closing(OutsidePasses(model)))

@@ -1,0 +1,50 @@
+"""Reservations with a balancing bias, and under DDP."""
+
+import torch
+from torch import nn
+
+from moefed.torch.loop.reservations import ReservedRouting
+from moefed.torch.model.binding import ModelBinding
+from moefed.torch.observe.hooks import HookSet
+from observed_models import create_layout
+from plain_model import EXPERT_COUNT, WIDTH
+
+
+class BiasedRouter(nn.Linear):
+    def forward(self, tokens):
+        scores = super().forward(tokens).sigmoid()
+        indexes = (scores + self.balancing_bias).topk(2).indices
+        return scores.gather(1, indexes), indexes
+
+
+class SparseModel(nn.Module):
+    def __init__(self, balancing_bias):
+        super().__init__()
+        self.gate = BiasedRouter(WIDTH, EXPERT_COUNT)
+        self.gate.balancing_bias = balancing_bias
+        self.experts = nn.ModuleList(nn.Linear(WIDTH, WIDTH) for _ in range(EXPERT_COUNT))
+
+    def forward(self, tokens):
+        weights, indexes = self.gate(tokens)
+        return sum(self.experts[it](tokens).sum() * weights[indexes == it].sum() for it in indexes.unique())
+
+
+def test_balancing_bias_selects_no_other_expert_in_training():
+    model, tokens = SparseModel(torch.tensor([2.0, 2, -1, 0, 0, 0])), torch.randn(32, WIDTH)
+    ReservedRouting(model, ModelBinding(model, create_layout(model)), HookSet()).set_experts({2, 3})
+    assert model.gate(tokens)[1].unique().tolist() == [2, 3]
+    with torch.no_grad():
+        assert model.eval().gate(tokens)[1].unique().tolist() == [0, 1]
+
+
+def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    try:
+        wrapper = nn.parallel.DistributedDataParallel(model := SparseModel(torch.zeros(EXPERT_COUNT)))
+        ReservedRouting(wrapper, ModelBinding(model, create_layout(model)), HookSet()).set_experts({2, 3})
+        for _ in range(2):
+            wrapper(torch.randn(32, WIDTH)).backward()
+    finally:
+        torch.distributed.destroy_process_group()
+    assert [index for index, it in enumerate(model.experts) if it.weight.grad.any()] == [2, 3]
