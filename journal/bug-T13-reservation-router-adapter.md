@@ -1,12 +1,12 @@
-# T13: reservation router adapter (open)
+# T13: reservation router adapter
 
 **Found by.** A model, as tester.
 
 **Symptom.** With a LoRA adapter on the router, a reservation's loss trains nothing, and the reserved experts are never chosen.
 
-**Cause, by reading.** python/moefed/torch/loop/reservations.py:72,92 attach the loss to the frozen base layer's product, before the
-adapter's is added.
+**Cause.** The loss was attached to the frozen base layer's product, before the adapter's is added.
 
-**Fix.** There was no time to try one.
+**Fix.** If a LoRA layer wraps a linear router at the start of a round, its output is rerouted instead. An adapter that is added
+inside the round is not seen until the next. With an adapter, the other experts' logits give the router's input no gradient.
 
-**Test.** Case T13 of tests/known_bugs, expected to fail.
+**Test.** `test_router_loss_trains_the_reserved_rows_of_an_adapter`.

@@ -1,5 +1,6 @@
-"""Reservations with a balancing bias, and under DDP."""
+"""Reservations with a balancing bias, with an adapter, and under DDP."""
 
+import peft
 import torch
 from torch import nn
 
@@ -48,3 +49,16 @@ def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch):
     finally:
         torch.distributed.destroy_process_group()
     assert [index for index, it in enumerate(model.experts) if it.weight.grad.any()] == [2, 3]
+
+
+def test_router_loss_trains_the_reserved_rows_of_an_adapter():
+    model = SparseModel(None)
+    model.gate = nn.Linear(WIDTH, EXPERT_COUNT)
+    layout = create_layout(model)
+    adapted = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["gate"]))
+    (routing := ReservedRouting(adapted, ModelBinding(adapted, layout), HookSet())).set_experts({2, 3})
+    logits = model.gate(torch.randn(32, WIDTH))
+    (0 * logits.sum()).backward()
+    routing.check_routers()
+    assert logits.topk(2).indices.unique().tolist() == [2, 3]
+    assert model.gate.lora_B["default"].weight.grad.any(1).nonzero().flatten().tolist() == [2, 3]

@@ -49,10 +49,21 @@ class _ReservedRouter(TorchFunctionMode):
         self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
         self.was_rerouted, self.has_routed_freely = self.has_run.clone(), self.has_run.clone()
         """Since the start of the round."""
-        self._is_entered = self._is_pending = False
+        self._is_entered = self._is_pending = self._is_adapted = False
+        self.adapter_layer: Module | None = None
+        """The LoRA layer around the router's module. Its output, which includes the adapters', is the logits."""
+
+    def begin_adapted_call(self, module: Module, *_: Any) -> None:
+        self._is_adapted = module is self.adapter_layer and (module.training or torch.is_grad_enabled())
+
+    def end_adapted_call(self, module: Module, arguments: Any, output: Tensor | None) -> Tensor | None:
+        is_adapted, self._is_adapted = self._is_adapted, False
+        if not is_adapted or self.target is None or output is None:
+            return None
+        return self._reroute_logits(output, output.detach(), self.target)
 
     def begin_call(self, module: Module, *_: Any) -> None:
-        if self.target is None or module is not self.location.module:
+        if self.target is None or module is not self.location.module or self._is_adapted:
             return
         if module.training or torch.is_grad_enabled():
             self._is_entered = self._is_pending = True
@@ -83,13 +94,19 @@ class _ReservedRouter(TorchFunctionMode):
         ]
         if not indexes or output.shape[-1] != len(self.experts):
             return output
-        self._is_pending, target = False, self.target.to(output.device, non_blocking=True)
+        self._is_pending = False
+        constants = (it.detach() if isinstance(it, Tensor) else it for it in arguments[indexes[-1] :])
+        constant_output = function(*arguments[: indexes[-1]], *constants, **(keywords or {}))
+        return self._reroute_logits(output, constant_output, self.target)
+
+    def _reroute_logits(self, output: Tensor, constant_output: Tensor, target: Tensor) -> Tensor:
+        """`constant_output` equals `output`, but gives the router's parameters no gradient."""
+        target = target.to(output.device, non_blocking=True)
         self.has_run.fill_(True)
         self.was_rerouted.fill_(True)
         # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
-        constants = (it.detach() if isinstance(it, Tensor) else it for it in arguments[indexes[-1] :])
-        output = torch.where(target > 0, output, function(*arguments[: indexes[-1]], *constants, **(keywords or {})))
-        logits = _AddRouterLoss.apply(output, target, self._loss_weight)
+        output = torch.where(target > 0, output, constant_output)
+        logits: Tensor = _AddRouterLoss.apply(output, target, self._loss_weight)
         for location in self.bypassed_locations:
             for parameter in location.module.parameters():
                 if parameter.requires_grad:
@@ -131,6 +148,15 @@ class ReservedRouting:
                 ]
                 self._routers[part.name].was_rerouted.zero_()
                 self._routers[part.name].has_routed_freely.zero_()
+                self._hook_adapter_layer(self._routers[part.name])
+
+    def _hook_adapter_layer(self, router: _ReservedRouter) -> None:
+        if not isinstance(base_layer := router.location.module, torch.nn.Linear):
+            return
+        for module in self._binding.model.modules():
+            if getattr(module, "base_layer", None) is base_layer and module is not router.adapter_layer:
+                router.adapter_layer = module
+                self._hooks.enclose_calls(module, router.begin_adapted_call, router.end_adapted_call)
 
     def check_evaluation(self) -> None:
         if any(router.was_rerouted and not router.has_routed_freely for router in self._routers.values()):

@@ -233,7 +233,7 @@ class HookSet:
         self._restorers += [hooks.clear, lambda: restore_forward(vars(module))]
         self._add_hook(module)
 
-    def enclose_calls(self, module: Module, begin_call: Callable[..., None], end_call: Callable[..., None]) -> None:
+    def enclose_calls(self, module: Module, begin_call: Callable[..., None], end_call: Callable[..., Any]) -> None:
         """No hook that exists already runs between the two functions."""
         self._add_hook(module, module.register_forward_pre_hook(begin_call))
         self._add_hook(module, module.register_forward_hook(end_call, prepend=True, always_call=True))
