@@ -1,4 +1,4 @@
-# T26: ddp stream string ids (open)
+# T26: ddp stream string ids
 
 **Found by.** A model, as tester.
 
@@ -6,6 +6,7 @@
 
 **Cause, by reading.** python/moefed/torch/trainer.py:124 puts strings into a batch that accelerate dispatches.
 
-**Fix.** There was no time to try one.
+**Fix.** When accelerate dispatches batches to several ranks, the identifiers travel as a tensor of their bytes. `compute_loss` gets them as
+`bytes`, which name the same records.
 
-**Test.** Case T26 of tests/known_bugs, expected to fail.
+**Test.** `test_trainer_gives_each_rank_the_string_identifiers_of_a_stream` in python/tests/test_distributed.py, and case T26 of tests/known_bugs.

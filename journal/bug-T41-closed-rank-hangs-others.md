@@ -1,4 +1,4 @@
-# T41: closed rank hangs others (open)
+# T41: closed rank hangs others
 
 **Found by.** A model, as tester.
 
@@ -7,6 +7,7 @@
 **Cause, by reading.** python/moefed/torch/model/ranks.py:72 only drops the gloo group, and the workers keep its sockets open; other ranks
 wait without a timeout.
 
-**Fix.** There was no time to try one.
+**Fix.** `close` sends the other ranks a message, and no longer relies on the sockets' end. Cost: the connections of the last closed `Site`
+stay open until the next one closes. A rank that fails inside a call still only drops its connections.
 
-**Test.** Case T41 of tests/known_bugs, expected to fail.
+**Test.** `test_closed_rank_ends_the_others_calls_while_its_forked_workers_live` in python/tests/test_distributed.py, and case T41 of tests/known_bugs.

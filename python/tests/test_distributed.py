@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import transformers
 from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
@@ -17,10 +18,12 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.nn.parallel import DistributedDataParallel
 
 import moefed.torch
+import moefed.torch.trainer
 from moefed.testing import find_binary
 from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
 from test_adapters import CASES, add_adapters
 from test_callbacks import ROWS, RecordingModule, run_default_lightning, run_default_trainer
+from test_transformers import create_model as create_language_model
 
 multiprocessing.set_forkserver_preload(
     ["moefed.torch", "peft", "pytest", "torch.distributed.fsdp", "transformers.models.qwen3_moe.modeling_qwen3_moe"]
@@ -256,3 +259,46 @@ def train_one_pass_in_two_rounds(job, run_loop):
 @pytest.mark.parametrize("run_loop", [run_own_loop, run_default_trainer, run_default_lightning])
 def test_ranks_share_one_pass_over_the_sites_rows(start_cluster, run_loop):
     run_ranks(2, train_one_pass_in_two_rounds, start_cluster(create_plain_model(0), has_floors=True), run_loop)
+
+
+def close_site_with_live_workers(job, closing_rank):
+    multiprocessing.current_process().daemon = False
+    loader = torch.utils.data.DataLoader(
+        range(8), num_workers=1, persistent_workers=True, multiprocessing_context="fork"
+    )
+    with moefed.torch.Site(job.kits[0], create_plain_model(0)) as site:
+        training_round = next(site.iterate_rounds())
+        next(iter(loader))
+        if job.rank != closing_rank:
+            with pytest.raises(moefed.MoefedError, match="closed its Site"):
+                training_round.has_time_left()
+    distributed.barrier()
+
+
+@pytest.mark.parametrize("closing_rank", [0, 1])
+def test_closed_rank_ends_the_others_calls_while_its_forked_workers_live(cluster, closing_rank):
+    run_ranks(3, close_site_with_live_workers, cluster, closing_rank)
+
+
+class NoteStream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        for index, row in enumerate(torch.randint(2, 48, (8, 16))):
+            yield {"input_ids": row, "labels": row, "patient_id": "ü" * (index + 1)}
+
+
+def train_on_stream(job):
+    model, named_ids = create_language_model("mixtral", 0), []
+    options = {"use_cpu": True, "ddp_backend": "gloo", "max_steps": 1, "per_device_train_batch_size": 2}
+    os.environ.update(RANK=str(job.rank), LOCAL_RANK=str(job.rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2")
+    arguments = transformers.TrainingArguments(job.directory / "output", save_strategy="no", **options)
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.add_records = named_ids.extend
+        callbacks = [moefed.torch.trainer.DeadlineCallback(training_round)]
+        transformers.Trainer(model, arguments, train_dataset=NoteStream(), callbacks=callbacks).train()
+    assert named_ids == ["ü".encode() * (2 * job.rank + count) for count in (1, 2)]
+
+
+def test_trainer_gives_each_rank_the_string_identifiers_of_a_stream(start_cluster, tmp_path):
+    create_language_model("mixtral", 0).save_pretrained(tmp_path / "initial")
+    run_ranks(2, train_on_stream, start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=frozen"))

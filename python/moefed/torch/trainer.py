@@ -1,16 +1,23 @@
 """The callback for the `Trainer` of transformers, and for its subclasses, such as TRL's."""
 
+import hashlib
 import inspect
 import traceback
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
 import torch
+from accelerate.data_loader import DataLoaderDispatcher  # type: ignore[import-untyped]
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from moefed.torch.loop.framework import DEFAULT_ID_COLUMN, FrameworkRun, count_rows, has_id_column
 from moefed.torch.loop.training_round import TrainingRound
+from moefed.usage import encode_identifier
+
+PACKED_ID_LENGTH = 128
+"""The batches of a stream are concatenated, so they need one shape. A longer identifier is replaced by its hash."""
 
 
 class DeadlineCallback(TrainerCallback):
@@ -41,7 +48,9 @@ class DeadlineCallback(TrainerCallback):
         if kept_columns and self._id_column in set(columns) - set(kept_columns):
             # The Trainer has removed the unused columns of a `datasets.Dataset`. A DataLoader refuses the assignment.
             vars(loader)["dataset"] = dataset.select_columns([*kept_columns, self._id_column])
-        loader.collate_fn = _IdCollator(loader.collate_fn, self._id_column)
+        is_dispatched = isinstance(keywords["train_dataloader"], DataLoaderDispatcher)
+        self._packs_ids = is_dispatched and args.world_size > 1
+        loader.collate_fn = _IdCollator(loader.collate_fn, self._id_column, self._packs_ids)
         # An earlier callback's replacement stays if its `Trainer.train` raised an exception.
         owner = getattr(self._trainer.compute_loss, "__self__", None)
         self._original_loss: Any = (
@@ -52,6 +61,8 @@ class DeadlineCallback(TrainerCallback):
 
     def _compute_loss(self, model: torch.nn.Module, inputs: Mapping[str, Any], *arguments: Any, **keywords: Any) -> Any:
         if model.training and self._id_column in inputs:
+            if self._packs_ids and getattr(ids := inputs[self._id_column], "dtype", None) == torch.int32:
+                inputs = {**inputs, self._id_column: _unpack_ids(ids.cpu().numpy())}
             self._training_round.add_records(inputs[self._id_column])
         elif not model.training:
             inputs = {self._id_column: torch.zeros(0, dtype=torch.int64), **inputs}
@@ -127,6 +138,7 @@ class _Columns(dict[str, Any]):
 class _IdCollator:
     collate: Callable[[list[Any]], Any]
     id_column: str
+    packs_ids: bool
 
     def __call__(self, examples: list[Any]) -> Any:
         if not has_id_column(examples[0], self.id_column):
@@ -134,5 +146,23 @@ class _IdCollator:
         batch = self.collate([_Columns(example, self.id_column) for example in examples])
         ids = [example[self.id_column] for example in examples]
         is_int64 = all(isinstance(it, int) and abs(it) < 2**63 for it in ids)
+        column = batch.get(self.id_column, torch.tensor(ids) if is_int64 else ids)
         # accelerate reads the size of a stream's batch from its first value.
-        return {**batch, self.id_column: batch.get(self.id_column, torch.tensor(ids) if is_int64 else ids)}
+        return {**batch, self.id_column: _pack_ids(column) if self.packs_ids else column}
+
+
+def _pack_ids(ids: Any) -> torch.Tensor:
+    """accelerate dispatches only tensors. The result is int32 if it has each identifier's bytes, padded with -1."""
+    if isinstance(ids, torch.Tensor):
+        return ids.long() if ids.dtype == torch.int32 else ids
+    identifiers = np.array(ids, object)
+    packed = np.full((*identifiers.shape, PACKED_ID_LENGTH), -1, np.int32)
+    for index, identifier in np.ndenumerate(identifiers):
+        if len(data := encode_identifier(identifier)) > PACKED_ID_LENGTH:
+            data = hashlib.sha256(data).digest()
+        packed[index][: len(data)] = list(data)
+    return torch.from_numpy(packed)
+
+
+def _unpack_ids(packed: Any) -> Any:
+    return list(map(_unpack_ids, packed)) if packed.ndim > 1 else bytes(packed[packed >= 0].tolist())

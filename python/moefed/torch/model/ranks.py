@@ -7,9 +7,11 @@ Messages have their own gloo connections, because a wait for the next version ou
 process group, and a message through NCCL would synchronize the device.
 """
 
+import os
 import pickle
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any, TypeVar
 
@@ -29,6 +31,10 @@ UNLIMITED_TIMEOUT = timedelta(days=3650)
 LENGTH_BYTES = 8
 FIRST_TRANSFER_BYTES = 16384
 """gloo needs a transfer's size in advance. The token counts of 1,024 experts fit into one transfer of this size."""
+CLOSED_MESSAGE = b"closed"
+
+_CLOSED_CONNECTIONS: dict[tuple[int, ...], object] = {}
+"""Those of the last closed group of these ranks, with its pending sends. gloo sends only once the receiver waits."""
 
 
 class RankGroup:
@@ -42,6 +48,7 @@ class RankGroup:
         self._operations: list[Callable[..., Any]] = []
         self._connections: Any = None
         self._is_in_call = False
+        self._process_id = os.getpid()
         if distributed.is_available() and distributed.is_initialized():
             self._group: Any = process_group or distributed.group.WORLD
             if (index := distributed.get_rank(self._group)) < 0:
@@ -70,8 +77,23 @@ class RankGroup:
         return distributed.PrefixStore(f"site-{site_number}", store)
 
     def close(self) -> None:
-        """Close the connections, which ends the wait of any other rank with an error."""
-        self._connections = None
+        """End the wait or the next call of every other rank with an error.
+
+        Closing the sockets would not do that while forked processes, such as a DataLoader's workers, have them too.
+        """
+        connections, self._connections = self._connections, None
+        if connections is not None and not self._is_in_call and self._process_id == os.getpid():
+            sends = []
+            for index in [0] if self.index else self._other_indexes:
+                with suppress(RuntimeError):  # That rank has exited.
+                    sends.append(connections.send([_encode_message(CLOSED_MESSAGE)], index, 0))
+            _CLOSED_CONNECTIONS[tuple(self.global_ranks)] = connections, sends
+
+    def _create_rank_error(self) -> MoefedError:
+        return MoefedError(
+            "another rank of this site exited, closed its Site, or did not make this call within "
+            f"timeout_seconds={self._timeout.total_seconds():g}; every rank must make the same calls"
+        )
 
     def _run_transfer(self, transfer: Callable[[], object]) -> None:
         if self._connections is None:
@@ -79,16 +101,11 @@ class RankGroup:
         try:
             transfer()
         except RuntimeError as error:
-            self.close()
-            raise MoefedError(
-                "another rank of this site exited, closed its Site, or did not make this call within "
-                f"timeout_seconds={self._timeout.total_seconds():g}; every rank must make the same calls"
-            ) from error
+            self._connections = None
+            raise self._create_rank_error() from error
 
     def _send_message(self, index: int, message: object) -> None:
-        payload = pickle.dumps(message)
-        frame = (len(payload).to_bytes(LENGTH_BYTES) + payload).ljust(FIRST_TRANSFER_BYTES)
-        data = torch.frombuffer(bytearray(frame), dtype=torch.uint8)
+        data = _encode_message(message)
         self._run_transfer(
             lambda: self._connections.send([data[:FIRST_TRANSFER_BYTES]], index, 0).wait(UNLIMITED_TIMEOUT)
         )
@@ -104,7 +121,11 @@ class RankGroup:
         frame = receive_bytes(FIRST_TRANSFER_BYTES)
         if (missing_count := LENGTH_BYTES + int.from_bytes(frame[:LENGTH_BYTES]) - len(frame)) > 0:
             frame += receive_bytes(missing_count)
-        return pickle.loads(frame[LENGTH_BYTES:])
+        message = pickle.loads(frame[LENGTH_BYTES:])
+        if isinstance(message, bytes) and message == CLOSED_MESSAGE:
+            self.close()
+            raise self._create_rank_error()
+        return message
 
     def _send_to_others(self, message: object) -> None:
         for index in self._other_indexes:
@@ -134,9 +155,14 @@ class RankGroup:
         return result
 
     def _serve_call(self, name: str) -> Any:
-        self._send_message(0, name)
+        # A closed rank receives nothing, so this send is not awaited. It must stay referenced until the answer.
+        sends: list[object] = []
+        self._run_transfer(lambda: sends.append(self._connections.send([_encode_message(name)], 0, 0)))
         while True:
-            operation_index, value = _raise_if_error(self._receive_message(0))
+            self._is_in_call = True
+            message = self._receive_message(0)
+            self._is_in_call = not isinstance(message, BaseException) and message[0] is not None
+            operation_index, value = _raise_if_error(message)
             if operation_index is None:
                 return value
             self._send_message(0, self._run_operation(self._operations[operation_index], *value))
@@ -175,6 +201,12 @@ class RankGroup:
             self._run_transfer(lambda: self._connections.broadcast(data, 0).wait())
         else:
             distributed.broadcast(data, self.global_ranks[0], self._group)
+
+
+def _encode_message(message: object) -> Tensor:
+    payload = pickle.dumps(message)
+    frame = (len(payload).to_bytes(LENGTH_BYTES) + payload).ljust(FIRST_TRANSFER_BYTES)
+    return torch.frombuffer(bytearray(frame), dtype=torch.uint8)
 
 
 def _convert_error(error: BaseException, rank: int) -> BaseException:
