@@ -1,4 +1,4 @@
-# O18: run leaves torchrun workers (open)
+# O18: run leaves torchrun workers
 
 **Found by.** A model, as tester.
 
@@ -7,6 +7,7 @@
 **Cause, by reading.** the guard kills only the site's process group with SIGKILL (crates/provision/src/child_guard.rs:25); torchrun starts
 its workers in sessions of their own.
 
-**Fix.** There was no time to try one.
+**Fix.** The guard sends SIGTERM, on which torchrun ends its workers, and SIGKILL after 5 s, as Ctrl-C does. A worker in another process
+group that ignores SIGTERM still remains.
 
-**Test.** Case O18 of tests/known_bugs, expected to fail.
+**Test.** `test_sigkill_lets_a_launcher_end_its_workers_in_other_process_groups` in python/tests/test_run.py, and case O18 of tests/known_bugs.

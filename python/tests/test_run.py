@@ -111,6 +111,26 @@ def test_signal_stops_everything(signal_number, expected_status):
     verify_processes_have_ended()
 
 
+def test_sigkill_lets_a_launcher_end_its_workers_in_other_process_groups():
+    script = """
+        if index == 0:
+            fcntl.flock(lock_file := open("lock", "w"), fcntl.LOCK_EX)
+            if (worker_id := os.fork()) == 0:
+                time.sleep(120)
+                os._exit(0)
+            os.setpgid(worker_id, worker_id)
+            signal.signal(signal.SIGTERM, lambda *_: os.kill(worker_id, signal.SIGKILL))
+            pathlib.Path("started").touch()
+        time.sleep(600)
+    """
+    with subprocess.Popen(build_command(script)) as process:
+        try:
+            wait_until(Path("started").exists)
+        finally:
+            process.kill()
+    verify_processes_have_ended()
+
+
 def test_missing_program_is_bad_input():
     result = subprocess.run([*build_command("")[:-3], "./absent"], capture_output=True, text=True, timeout=240)
     assert result.returncode == 2 and 'cannot run "./absent"' in result.stderr

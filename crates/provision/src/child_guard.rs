@@ -6,23 +6,30 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 /// Dropping it sends no signal. Drop it when the child is reaped, because another process may then receive its id.
 pub struct ChildGuard(Child);
 
 impl ChildGuard {
     pub fn guard_process(child: &Child) -> io::Result<Self> {
-        Self::start_shell(child.id().into())
+        Self::start_shell(&format!("kill -s KILL {}", child.id()))
     }
 
-    /// `leader` must lead a process group.
-    pub fn guard_process_group(leader: &Child) -> io::Result<Self> {
-        Self::start_shell(-i64::from(leader.id()))
+    /// `leader` must lead a process group. It first gets SIGTERM and `timeout`, so that a launcher such as torchrun can
+    /// end the workers that it started in other groups.
+    pub fn guard_process_group(leader: &Child, timeout: Duration) -> io::Result<Self> {
+        let (id, seconds) = (leader.id(), timeout.as_secs());
+        Self::start_shell(&format!(
+            "kill -s TERM -- -{id}; count=0; \
+             while [ $((count += 1)) -le {seconds} ]; do sleep 1; kill -s 0 -- -{id} || exit; done; \
+             kill -s KILL -- -{id}"
+        ))
     }
 
-    fn start_shell(kill_target: i64) -> io::Result<Self> {
+    fn start_shell(kill_script: &str) -> io::Result<Self> {
         let mut command = Command::new("/bin/sh");
-        command.args(["-c", &format!("read line; kill -s KILL -- {kill_target}")]).process_group(0);
+        command.args(["-c", &format!("read line; {kill_script}")]).process_group(0);
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 }

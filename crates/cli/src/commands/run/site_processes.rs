@@ -71,7 +71,7 @@ impl SiteProcesses {
                 })?;
             let prefix = format!("[{}] ", config.site);
             let output_thread = std::thread::spawn(move || forward_output(reader, &prefix));
-            let _guard = ChildGuard::guard_process_group(&child)?;
+            let _guard = ChildGuard::guard_process_group(&child, TERMINATION_TIMEOUT)?;
             processes.0.push(SiteProcess { config, child, _guard, output_thread });
         }
         Ok(processes)
