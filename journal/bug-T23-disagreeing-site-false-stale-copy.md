@@ -1,4 +1,4 @@
-# T23: disagreeing site false stale copy (open)
+# T23: disagreeing site false stale copy
 
 **Found by.** A model, as tester.
 
@@ -6,6 +6,6 @@
 
 **Cause, by reading.** python/moefed/torch/model/stale_copy.py:165,241.
 
-**Fix.** There was no time to try one.
+**Fix.** That of [T10](bug-T10-revert-false-stale-copy.md).
 
-**Test.** Case T23 of tests/known_bugs, expected to fail.
+**Test.** `test_training_that_opposes_the_last_merge_is_sent` in python/tests/test_outdated_copies.py, and case T23 of tests/known_bugs.

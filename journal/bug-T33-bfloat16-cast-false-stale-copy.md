@@ -1,4 +1,4 @@
-# T33: bfloat16 cast false stale copy (open)
+# T33: bfloat16 cast false stale copy
 
 **Found by.** A model, as tester.
 
@@ -7,6 +7,6 @@
 **Cause, by reading.** python/moefed/torch/model/stale_copy.py:259-272 (`_find_idle_reversal`) lacks the exemption of
 `_select_written_slices`.
 
-**Fix.** There was no time to try one.
+**Fix.** The idle experts are compared with the loaded values as rounded to their present dtype.
 
-**Test.** Case T33 of tests/known_bugs, expected to fail.
+**Test.** `test_cast_that_rounds_idle_experts_to_an_earlier_version_is_sent` in python/tests/test_outdated_copies.py, and case T33 of tests/known_bugs.

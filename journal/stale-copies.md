@@ -93,3 +93,7 @@ A site that joined late must therefore make a deliberate write after its first s
 restored later in a round can still pass.
 
 With both changes, `calibrate.py 1` gives the counts above: no refusal among the 216 correct runs, and the same misses.
+
+## Evidence before statistics
+
+The tables above predate the fixes of T4, T10 and S10, whose journal files describe how anchors and training steps are now recognized.

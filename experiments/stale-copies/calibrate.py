@@ -53,7 +53,7 @@ def run_trial(trial):
     detector = StaleCopyDetector(lambda: dict(sorted(models[0].named_parameters())), Path(directory.name))
     for round_index in range(6):
         replaced = torch.nn.utils.parameters_to_vector(models[0].parameters())
-        with detector.record_load(round_index):
+        with detector.record_load(round_index, models[0]):
             models[0].load_state_dict(base)
         loaded = torch.nn.utils.parameters_to_vector(models[0].parameters())
         base = techniques.run_plain_round(base, models, trainers, round_index)

@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.nn import Module
 from torch.nn.modules.conv import _ConvNd
 from torch.overrides import TorchFunctionMode
+from torch.utils._device import DeviceContext
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_map
 
@@ -73,6 +74,25 @@ def pop_function_mode() -> None:
     torch._C._pop_torch_function_stack()
 
 
+def insert_outermost_function_mode(mode: TorchFunctionMode) -> None:
+    """The caller's `with` statements still pop their own modes. A default device must stay at the bottom."""
+    modes = _pop_function_modes()
+    modes.insert(sum(isinstance(it, DeviceContext) for it in modes), mode)
+    for it in modes:
+        push_function_mode(it)
+
+
+def remove_function_modes(is_removed: Callable[[object], bool]) -> None:
+    for mode in _pop_function_modes():
+        if not is_removed(mode):
+            push_function_mode(mode)
+
+
+def _pop_function_modes() -> list[Any]:
+    """Empty this thread's stack, and return its modes from the bottom up."""
+    return [torch._C._pop_torch_function_stack() for _ in range(torch._C._len_torch_function_stack())][::-1]
+
+
 def get_function_mode() -> object:
     """Return this thread's innermost `TorchFunctionMode`, or None."""
     return torch.overrides._get_current_function_mode()  # type: ignore[no-untyped-call]
@@ -96,6 +116,12 @@ def reinsert_forward_hooks(module: Module) -> None:
     """torch 2.8 compiles guards that read the hooks in their insertion order, which `prepend` does not change."""
     for key in list(module._forward_hooks):
         module._forward_hooks[key] = module._forward_hooks.pop(key)
+
+
+def get_unsaved_buffers(module: Module) -> dict[str, Tensor]:
+    """Return the module's own non-persistent buffers."""
+    names = vars(module).get("_non_persistent_buffers_set", ())
+    return {name: it for name, it in module.named_buffers(recurse=False, remove_duplicate=False) if name in names}
 
 
 def get_child(module: Module, name: str) -> Module | None:

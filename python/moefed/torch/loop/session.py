@@ -14,6 +14,8 @@ from datetime import timedelta
 from functools import partial
 from typing import Literal
 
+from torch.nn import Module
+
 from moefed._arguments import InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
@@ -131,7 +133,7 @@ class ClusterSession:
             working_set = set(self._all_experts) - select_outside_experts(
                 self.planner, snapshot, priorities, round_info
             )
-        self._load_snapshot(snapshot, working_set)
+        self._load_snapshot(snapshot, working_set, self._get_trained_model())
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
 
@@ -176,7 +178,13 @@ class ClusterSession:
         self._load_snapshot(snapshot, self._all_experts)
         return snapshot.version
 
-    def _load_snapshot(self, snapshot: Snapshot, working_set: Collection[int]) -> None:
+    def _get_trained_model(self) -> Module | None:
+        """In differential mode, the site's own loop does not train the model."""
+        return None if self.client.privacy_mode == "differential" else self.working_copy.binding.model
+
+    def _load_snapshot(
+        self, snapshot: Snapshot, working_set: Collection[int], trained_model: Module | None = None
+    ) -> None:
         def read_groups() -> Iterator[Arrays]:
             yield snapshot.read_gate()
             for expert in self._all_experts:
@@ -185,7 +193,7 @@ class ClusterSession:
         self.snapshot = None
         snapshot.fetch_experts(working_set)
         self.working_copy.reset_model(snapshot.read_frozen)
-        with self.detector.record_load(snapshot.version):
+        with self.detector.record_load(snapshot.version, trained_model):
             self.working_copy.load_groups(read_groups())
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
 
@@ -201,7 +209,7 @@ class ClusterSession:
             )
         self.detector.check_weights()
         snapshot.fetch_experts(new_experts)
-        with self.detector.record_load(snapshot.version):
+        with self.detector.record_load(snapshot.version, self._get_trained_model()):
             self.working_copy.load_groups(map(snapshot.read_expert, new_experts))
         self.working_set = self.working_set.union(new_experts)
 

@@ -1,7 +1,8 @@
 """Detects that a copy of the weights from before the last load has reached the model. See journal/stale-copies.md.
 
 Training on a site's own data also undoes part of a load, so the delta alone proves nothing. The detector keeps a sample
-of every parameter, and looks for a return to earlier values in one write, outside the step of a torch.optim optimizer.
+of every parameter. It refuses the use of an outdated copy as an anchor (`anchors`), and a return to earlier values in a
+write that is not known to be training (`write_sources`).
 It also refuses any move towards earlier values, however small, of the experts that the site has never trained.
 A site without samples of the study's first versions cannot recognize those, so it refuses any write before training.
 Sampling never synchronizes with the device.
@@ -11,6 +12,7 @@ import math
 import zipfile
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,18 +23,19 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed._state_files import replace_file
 from moefed.errors import InvalidInputError
+from moefed.torch import _compat
+from moefed.torch.model.anchors import AnchorObserver
 from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
+from moefed.torch.model.weight_copies import RELATIVE_TOLERANCE, find_outdated_copies, is_outdated
 from moefed.torch.model.weight_sampler import WeightSampler
+from moefed.torch.model.write_sources import WriteSources
 
 HISTORY_FILE_NAME = "weight-samples-1.npz"
 """The name includes the version of the file format."""
 MAX_HISTORY_LENGTH = 16
 FIRST_WRITE_COUNT = 3
 """The intervals that cover the first step, whether an optimizer writes inside its `step` or after an inner one's."""
-MIN_DISTINCT_VALUE_COUNT = 8
 MIN_REGRESSION_LENGTH = 64
-RELATIVE_TOLERANCE = 1e-5
-"""Weights that differ by less are the same, as a sole contributor's are before and after the merge."""
 MIN_REVERSED_SHARE = 0.1
 MIN_CORRELATION = 0.7
 MAX_UNRELATED_CORRELATION = 0.3
@@ -67,6 +70,8 @@ class StaleCopyDetector:
         self._is_resumed = False
         """Whether an earlier process began this round, so that a checkpoint may be of this round."""
         self._is_observing = False
+        self._anchors = AnchorObserver()
+        self._sources: WriteSources | None = None
         self._gradient_handles: list[RemovableHandle] = []
         with suppress(OSError, EOFError, ValueError, zipfile.BadZipFile), np.load(self._path) as archive:
             # Release 0.2.0 stored the samples alone.
@@ -78,6 +83,9 @@ class StaleCopyDetector:
     def stop_observing(self) -> None:
         self._is_observing = False
         remove_step_observer(self)
+        self._anchors.stop_observing()
+        if self._sources is not None:
+            self._sources.release_masters()
         self._remove_gradient_hooks()
 
     def _remove_gradient_hooks(self) -> None:
@@ -85,7 +93,8 @@ class StaleCopyDetector:
             self._gradient_handles.pop().remove()
 
     @contextmanager
-    def record_load(self, version: int) -> Iterator[None]:
+    def record_load(self, version: int, model: torch.nn.Module | None = None) -> Iterator[None]:
+        """Pass `model` if the site's own loop will train it, which may then use an anchor."""
         self.stop_observing()
         self._sampler = WeightSampler(self._get_parameters())
         replaced = self._sampler.read_sample().cpu()
@@ -116,12 +125,35 @@ class StaleCopyDetector:
         self._has_optimizer = False
         self._start_sample: Tensor | None = None
         """The sample at the round's first gradient or step."""
-        parameters: Any = (parameter for parameter in self._sampler.parameters.values() if parameter.requires_grad)
-        self._gradient_handles = [it.register_post_accumulate_grad_hook(self._observe_start) for it in parameters]
+        self._step_count = 0
+        earlier_samples = [self._initial, replaced, *self._history[:-1]]
+        self._sources = WriteSources(self._sampler, self._last_sample, [self._initial, replaced, loaded])
+        parameters: Any = self._sampler.parameters
+        self._gradient_handles = [
+            parameter.register_post_accumulate_grad_hook(partial(self._observe_gradient, name))
+            for name, parameter in parameters.items()
+            if parameter.requires_grad
+        ]
+        copies = []
+        if model is not None:
+            copies = find_outdated_copies(self._sampler, loaded, earlier_samples, list(model.parameters()))
+        self._anchors = AnchorObserver(parameters.values(), copies)
         self._is_observing = True
         add_step_observer(self)
 
-    def _observe_start(self, *_: object) -> None:
+    def _observe_gradient(self, name: str, parameter: Tensor) -> None:
+        assert self._sources is not None
+        self._observe_start()
+        self._sources.observe_gradient(name, parameter)
+
+    def _count_step(self) -> None:
+        """A proximal term may be left out of the first step, in which a current anchor makes it zero."""
+        self._step_count += 1
+        if self._step_count >= FIRST_WRITE_COUNT:
+            self._anchors.stop_observing()
+
+    def _observe_start(self) -> None:
+        self._anchors.has_gradient = True
         if self._start_sample is None:
             self._start_sample = self._sampler.read_sample()
 
@@ -133,24 +165,31 @@ class StaleCopyDetector:
 
     def observe_manual_step(self) -> None:
         """End an interval, unless optimizer steps do that."""
+        self._anchors.stop_if_copies_are_freed()
         if self._is_observing and not self._has_optimizer:
-            self._observe_weights(None)
+            self._observe_weights(is_training=False)
+            if self._start_sample is not None:
+                self._count_step()
 
     def observe_step(self, optimizer: torch.optim.Optimizer, has_stepped: bool) -> None:
+        assert self._sources is not None
         self._observe_start()
         self._remove_gradient_hooks()
-        self._observe_weights(optimizer if has_stepped else None)
+        self._observe_weights(is_training=self._sources.is_training_step(optimizer) and has_stepped)
+        if has_stepped:
+            self._has_optimizer = True
+            self._count_step()
 
-    def _observe_weights(self, optimizer: torch.optim.Optimizer | None) -> None:
-        """End an interval in which the weights may have been written. `optimizer` is given if that was its step."""
+    def _observe_weights(self, is_training: bool) -> None:
+        """End an interval in which the weights may have been written."""
+        assert self._sources is not None
         sample = self._sampler.read_sample()
         if len(sample) != len(self._last_sample):
             return
         previous_sample, self._last_sample = self._last_sample.to(sample.device), sample
-        self._has_optimizer |= optimizer is not None
-        if optimizer is not None and self._updates_in_place(optimizer):
+        if is_training:
             return
-        write = torch.stack([previous_sample, sample])
+        write = torch.stack([self._sources.exclude_master_writes(previous_sample, sample), sample])
         if len(self._first_writes) < FIRST_WRITE_COUNT:
             self._first_writes.append(write)
             return
@@ -159,11 +198,6 @@ class StaleCopyDetector:
         changes = writes[:, 1] - writes[:, 0]
         scores = torch.stack([changes.square(), changes * self._reversal_direction]).nansum(2)
         self._extreme_writes = writes.index_select(0, scores.argmax(1))
-
-    def _updates_in_place(self, optimizer: torch.optim.Optimizer) -> bool:
-        parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
-        is_builtin = type(optimizer).__module__.startswith("torch.optim.")
-        return is_builtin and any(id(parameter) in self._sampler.parameter_ids for parameter in parameters)
 
     def find_changed_parameter(self) -> str | None:
         """Return a parameter that no longer has the values of the last load."""
@@ -187,6 +221,11 @@ class StaleCopyDetector:
         # The length changes if the model was sharded during the round.
         if len(trained) != len(self._last_sample):
             return
+        if name := self._anchors.find_anchored_parameter():
+            raise InvalidInputError(
+                f"parameter {name} was trained on its difference from a copy made before this round's version was "
+                f"loaded, so its delta would undo other sites' training; nothing was sent. {REMEDY}"
+            )
         name = self._find_stale_write(trained) or self._find_initial_weights(trained)
         if name := name or self._find_idle_reversal(trained, self._sampler.select_rows(idle_rows)):
             raise InvalidInputError(
@@ -217,11 +256,18 @@ class StaleCopyDetector:
         }
 
     def _find_stale_write(self, trained: Tensor) -> str | None:
-        last_write = torch.stack([self._last_sample.cpu(), trained])
+        sources = self._sources
+        assert sources is not None
+        last_write = torch.stack([sources.exclude_master_writes(self._last_sample.cpu(), trained), trained])
+        descended = {
+            name for name, it in self._sampler.iterate_slices() if sources.has_only_descended(name, trained[it])
+        }
         for before, after in (write.cpu() for write in [*self._first_writes, *self._extreme_writes, last_write]):
             if torch.equal(before, after):
                 continue
-            slices = self._select_written_slices(before, after)
+            slices = {
+                name: it for name, it in self._select_written_slices(before, after).items() if name not in descended
+            }
             for earlier in [self._initial, *self._history[:-1]]:
                 name = self._find_restored_parameter(slices, after, earlier)
                 if name := name or self._find_reversal(slices, before, after, earlier):
@@ -230,12 +276,9 @@ class StaleCopyDetector:
 
     def _find_restored_parameter(self, slices: Mapping[str, slice], after: Tensor, earlier: Tensor) -> str | None:
         for name, elements in slices.items():
-            if torch.equal(values := after[elements], earlier[elements]):
-                is_loaded = torch.dist(values, self._history[-1][elements]) <= RELATIVE_TOLERANCE * _compute_norm(
-                    values
-                )
-                if not is_loaded and len(set(values.tolist())) >= MIN_DISTINCT_VALUE_COUNT:
-                    return name
+            values = after[elements]
+            if torch.equal(values, earlier[elements]) and is_outdated(values, self._history[-1][elements]):
+                return name
         return None
 
     def _find_reversal(self, slices: Mapping[str, slice], before: Tensor, after: Tensor, earlier: Tensor) -> str | None:
@@ -258,10 +301,13 @@ class StaleCopyDetector:
 
     def _find_idle_reversal(self, trained: Tensor, is_idle: Tensor) -> str | None:
         """Test the signs of the idle experts' deltas, apart from weight decay. No gradient of the data is in them."""
-        is_moved = is_idle & (trained != self._history[-1])
+        rounded = self._history[-1].clone()
+        for name, elements in self._sampler.iterate_slices():
+            rounded[elements] = rounded[elements].to(self._sampler.parameters[name].dtype)
+        is_moved = is_idle & (trained != rounded)
         for earlier in [self._initial, *self._history[:-1]]:
-            is_tested = is_moved & (earlier != self._history[-1])
-            loaded = self._history[-1][is_tested].double()
+            is_tested = is_moved & (earlier != rounded)
+            loaded = rounded[is_tested].double()
             delta, direction = _remove_components([it[is_tested] - loaded for it in (trained, earlier)], [loaded])
             if (
                 len(loaded) >= MIN_REGRESSION_LENGTH
@@ -272,13 +318,21 @@ class StaleCopyDetector:
         return None
 
     def _find_initial_weights(self, trained: Tensor) -> str | None:
-        """Test the delta's signs against the site's random initial weights, on which correct training never depends."""
+        """Test the delta's signs against the site's initial weights, if an outdated copy may have been used unobserved.
+
+        That is so if the round has updated the copy, as it does a weight average, or has run compiled code.
+        """
+        copies = [copy for copy in self._anchors.copies if copy.get_storage() is not None]
+        if not (copies and _compat.count_compiled_graphs()) and all(copy.compare_values() for copy in copies):
+            return None
         agreements: dict[str, float] = {}
         element_count = 0
         for name, elements in self._sampler.iterate_slices():
             initial, loaded = self._initial[elements].double(), self._history[-1][elements].double()
             centered = initial - initial.mean()
-            if abs(torch.cosine_similarity(centered, loaded - loaded.mean(), 0)) < MAX_UNRELATED_CORRELATION:
+            correlation = torch.cosine_similarity(centered, loaded - loaded.mean(), 0)
+            # Nothing correlates with a constant tensor, not even the result of training it.
+            if (loaded != loaded[:1]).any() and abs(correlation) < MAX_UNRELATED_CORRELATION:
                 signs = (centered * (trained[elements] - loaded)).sign()
                 agreements[name] = float(signs.sum())
                 element_count += int(signs.count_nonzero())

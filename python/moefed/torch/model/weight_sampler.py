@@ -28,13 +28,17 @@ class WeightSampler:
     def _create_views(self) -> None:
         tensors = self._list_local_tensors()
         self._addresses = [tensor.data_ptr() for tensor in tensors]
-        self._views = [_create_sample_view(tensor.data) for tensor in tensors]
+        self._views = [sample_tensor(tensor) for tensor in tensors]
+        self._strided_tensors = {index: it for index, it in enumerate(tensors) if not it.is_contiguous()}
+        """Their samples are no views."""
         self._device_count = len({view.device for view in self._views})
 
     def read_sample(self) -> Tensor:
         # `Module.to` and optimizers that flatten the parameters replace their memory.
         if self._addresses != [tensor.data_ptr() for tensor in self._list_local_tensors()]:
             self._create_views()
+        for index, tensor in self._strided_tensors.items():
+            self._views[index] = sample_tensor(tensor)
         views = self._views if self._device_count <= 1 else [view.to(self._views[0].device) for view in self._views]
         return torch.cat(views or [torch.zeros(0)]).float()
 
@@ -55,7 +59,7 @@ class WeightSampler:
                 mask[elements] = True
             elif rows_by_name[name]:
                 offsets = torch.arange(0, tensor.numel(), _choose_stride(tensor), device="cpu")
-                indexes = offsets // tensor.stride(0) % len(tensor)
+                indexes = offsets // math.prod(tensor.shape[1:])
                 mask[elements] = torch.isin(indexes, indexes.new_tensor(rows_by_name[name]))
         return mask
 
@@ -68,7 +72,9 @@ def _choose_stride(tensor: Tensor) -> int:
     return stride
 
 
-def _create_sample_view(tensor: Tensor) -> Tensor:
-    stride = _choose_stride(tensor)
-    # In memory order, a channels-last or transposed parameter flattens without a copy.
-    return tensor.permute(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis])).reshape(-1)[::stride]
+def sample_tensor(tensor: Tensor) -> Tensor:
+    """Return the same elements of this rank's shard in any memory format. It is a view of a contiguous tensor."""
+    stride = _choose_stride(data := get_local_shard(tensor))
+    if data.is_contiguous():
+        return data.view(-1)[::stride]
+    return data.take(torch.arange(0, data.numel(), stride, device=data.device))
