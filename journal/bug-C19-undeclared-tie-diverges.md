@@ -1,4 +1,4 @@
-# C19: undeclared tie diverges (open)
+# C19: undeclared tie diverges
 
 **Found by.** A model, as tester.
 
@@ -6,6 +6,7 @@
 
 **Cause, by reading.** `python/moefed/torch/model/binding.py:125` only warns.
 
-**Fix.** There was no time to try one.
+**Fix.** `Site` raises `ModelMismatchError` for an undeclared tie of trained tensors. A site of a running study must untie them in its
+model, which is then the published one.
 
-**Test.** Case C19 of tests/known_bugs, expected to fail.
+**Test.** `test_trained_tensors_that_only_the_model_ties_are_refused` in python/tests/test_binding.py, and case C19 of tests/known_bugs.

@@ -118,6 +118,29 @@ def test_tied_embeddings_that_are_stored_twice_are_transferred_once(start_cluste
     assert torch.equal(exported["lm_head.weight"], exported["model.embed_tokens.weight"])
 
 
+def test_trained_tensors_that_only_the_model_ties_are_refused(start_cluster):
+    model = create_plain_model(seed=0)
+    model.encoder, model.decoder = nn.Embedding(6, 4), nn.Linear(4, 6)
+    model.decoder.weight.data.copy_(model.encoder.weight)
+    cluster = start_cluster(model, "--backbone=shared")
+    model.decoder.weight = model.encoder.weight
+    with pytest.raises(moefed.ModelMismatchError, match=r"are tied in the model.*under \[tied\]"):
+        moefed.torch.Site(cluster.get_site_config(0), model)
+
+
+def test_model_from_the_meta_device_computes_the_published_function(start_cluster, tmp_path):
+    config = transformers.Qwen3MoeConfig(**SIZES, initializer_range=0.3)
+    (reference := transformers.Qwen3MoeForCausalLM(config)).save_pretrained(tmp_path / "model")
+    cluster = start_cluster(tmp_path / "model", "--preset=qwen-moe", "--backbone=frozen")
+    with torch.device("meta"):
+        model = transformers.Qwen3MoeForCausalLM(config)
+    for buffer in model.to_empty(device="cpu").buffers():
+        buffer.zero_()
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site, torch.no_grad():
+        site.load_latest()
+        assert torch.equal(model(TOKEN_IDS).logits, reference(TOKEN_IDS).logits)
+
+
 def test_another_configuration_is_refused_with_the_tensor_that_differs(start_cluster, tmp_path):
     transformers.Qwen3MoeForCausalLM(transformers.Qwen3MoeConfig(**SIZES)).save_pretrained(tmp_path / "model")
     cluster = start_cluster(tmp_path / "model", "--preset=qwen-moe", "--backbone=frozen")

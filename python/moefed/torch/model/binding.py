@@ -13,10 +13,10 @@ from torch import Tensor
 from torch.nn import Module
 
 from moefed._arguments import TensorArgument
-from moefed._state_files import LOGGER
 from moefed.errors import ModelMismatchError
 from moefed.layout import Layout, TensorPart
 from moefed.torch.model.adapters import list_saved_modules
+from moefed.torch.model.computed_buffers import restore_computed_buffers
 from moefed.torch.model.configuration import check_configuration
 from moefed.torch.model.conversion import Conversion, list_unexpected_names, plan_conversions
 from moefed.torch.model.ranks import RankGroup
@@ -91,6 +91,7 @@ class ModelBinding:
         self._check_tied_parts()
         self.tensors.bind_names(roles)
         check_configuration(self.model, layout.config)
+        restore_computed_buffers(self.model)
         self._read_cache: dict[Conversion, _SavedTensors] | None = None
         self.loaded_dtypes: dict[str, torch.dtype] = {}
         """The dtype to which each part was rounded by its last load."""
@@ -113,7 +114,10 @@ class ModelBinding:
             )
 
     def _check_tied_parts(self) -> None:
-        """Require that tensors which are one in the model, but several in the layout, are merged alike."""
+        """Require that tensors which are one in the model, but several in the layout, are never merged.
+
+        Noise, the floors and a lossy encoding treat each tensor of the layout separately.
+        """
         first_parts: dict[tuple[int, int | None], tuple[TensorPart, int]] = {}
         for index, group in enumerate((self.layout.gate, *self.layout.experts, self.layout.frozen)):
             for part in (part for part in group.parts if part.name in self.locations):
@@ -122,12 +126,13 @@ class ModelBinding:
                 if self.locations[first.name].path == location.path:
                     continue
                 problem = f"tensors {first.name} ({first.role}) and {part.name} ({part.role}) are tied in the model"
-                remedy = "list one under [tied] in the cluster's layout file"
-                if (first.role, first_index) != (part.role, index) or part.role == "router":
+                remedy = (
+                    "list one under [tied] in the cluster's layout file, or untie them in the model if the study has "
+                    "begun or its checkpoint has unrelated values for them"
+                )
+                if (first.role, first_index) != (part.role, index) or group is not self.layout.frozen:
                     raise ModelMismatchError(f"{problem}, but the cluster would give them different values; {remedy}")
                 self._tied_names.append((first.name, part.name))
-                if group is not self.layout.frozen:
-                    LOGGER.warning("%s, but are transferred separately; %s", problem, remedy)
 
     def _check_tied_values(self, arrays: Mapping[str, NDArray[Any]]) -> None:
         """Two copies of a matrix differ by their noise. Independent matrices differ by more than the norm of each."""
