@@ -9,4 +9,4 @@ needs free space or an empty data directory.
 
 **Test.** `full_disks::node_with_the_smallest_disk_keeps_space_for_its_ledger_and_recovers_after_an_unpin`.
 
-A node that 0.3.0 filled is open as D4b: `tests/known_bugs/nodes/node_filled_by_previous_release_stays_full.py`.
+A node that 0.3.0 filled was fixed later as D4b: `tests/known_bugs/nodes/node_filled_by_previous_release_stays_full.py`.

@@ -1,11 +1,10 @@
-# D4b: node filled by previous release stays full (open)
+# D4b: A node that 0.3.0 had filled stayed full
 
-**Found by.** A model, as tester.
+Found by a model, as tester. It deleted nothing after the upgrade and an unpin.
 
-**Symptom.** D4b: a node that release 0.3.0 filled to the last block never deletes released data, even after the upgrade.
+**Cause.** It had no space for the ledger entries that released its weights.
 
-**Cause, by reading.** The fix of D4 does not cover this trigger; see bug-D4-full-node-never-frees-space.md.
+**Fix.** While its ledger waits for space, a node asks a current node which of its blobs are released, through a new
+peer method, and deletes them.
 
-**Fix.** There was no time to try one.
-
-**Test.** Case D4b of tests/known_bugs, expected to fail.
+**Test.** `full_disks::node_without_space_for_its_ledger_deletes_what_the_other_nodes_have_released`.

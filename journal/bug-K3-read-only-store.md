@@ -9,4 +9,4 @@ segments read-only. A file system that hangs without an error is still not detec
 
 **Test.** `damaged_stores::node_that_cannot_write_its_store_is_replaced_until_it_can`.
 
-A file system that hangs is open as K3b: `tests/known_bugs/nodes/hung_file_system_keeps_stripes.py`.
+A file system that hangs was fixed later as K3b: `tests/known_bugs/nodes/hung_file_system_keeps_stripes.py`.

@@ -9,4 +9,4 @@ slowly feeding its reservations can still cause a release.
 
 **Test.** `full_disks::begins_without_uploads_are_evicted_and_cost_no_history`.
 
-The case of slow uploads is open as K6b: `tests/known_bugs/nodes/slow_uploads_release_history.py`.
+The case of slow uploads was fixed later as K6b: `tests/known_bugs/nodes/slow_uploads_release_history.py`.

@@ -1,11 +1,11 @@
-# K6b: slow uploads release history (open)
+# K6b: Slow uploads released old versions
 
-**Found by.** A model, as tester.
+Found by a model, as tester. One site fed four uploads slowly, and history was released on mostly free disks.
 
-**Symptom.** K6b: one site's slow uploads release old versions on mostly free disks (API-10, OPS-12).
+**Cause.** After 12 s every reservation counted as used space.
 
-**Cause, by reading.** The fix of K6 does not cover this trigger; see bug-K6-stalled-begins-release-history.md.
+**Fix.** That rule is gone. A site reserves against others for one submission, and further sites are admitted up to what
+a release would free. Cost: if the space is then really used, chunks get 507 and are sent again after the release.
 
-**Fix.** There was no time to try one.
-
-**Test.** Case K6b of tests/known_bugs, expected to fail.
+**Test.** `disk_reservations::slow_uploads_of_several_sites_cost_no_history` and
+`site_reserves_space_for_only_one_of_its_pending_submissions`.

@@ -9,4 +9,4 @@ of up to 12 s, does not count, because a site can cause it.
 
 **Test.** `full_disks::close_waits_for_a_punctual_site_while_space_is_freed`.
 
-The wait for an eviction is open as N28b: `tests/known_bugs/nodes/eviction_wait_defers_punctual_site.py`.
+The wait for an eviction was fixed later as N28b: `tests/known_bugs/nodes/eviction_wait_defers_punctual_site.py`.

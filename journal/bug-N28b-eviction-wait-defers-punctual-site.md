@@ -1,11 +1,10 @@
-# N28b: eviction wait defers punctual site (open)
+# N28b: The wait for an eviction deferred a punctual site
 
-**Found by.** A model, as tester.
+Found by a model, as tester. Stalled uploads reserved the free space shortly before the deadline.
 
-**Symptom.** N28b: the close does not wait for the eviction of stalled uploads, so a punctual site is deferred (CORE-09).
+**Cause.** The wait did not count as a delay of the cluster.
 
-**Cause, by reading.** The fix of N28 does not cover this trigger; see bug-N28-full-disks-defer-sites.md.
+**Fix.** It counts for up to 12 s if the refused site has no pending submission itself. Cost: on disks without space for
+one more submission, a stalled upload can delay the close.
 
-**Fix.** There was no time to try one.
-
-**Test.** Case N28b of tests/known_bugs, expected to fail.
+**Test.** `disk_reservations::close_waits_for_a_punctual_site_until_a_stalled_upload_is_evicted`.

@@ -1,11 +1,10 @@
-# X7: revert publishes deleted weights (open)
+# X7: A revert published deleted weights
 
-**Found by.** A model, as tester.
+Found by a model, as tester. A version's segments were deleted on every replica, and a revert to it succeeded.
 
-**Symptom.** X7: weights in a deleted segment never count as lost, so a revert publishes a version without weights (OPS-17).
+**Cause.** A missing file counted as a transient error, and the revert relied on what the scrub had found.
 
-**Cause, by reading.** store/src/reader.rs:63 and writer.rs:309 count `NotFound` as a transient I/O error.
+**Fix.** A missing file counts as a loss. Before a revert, the holders read the first and last block of each stripe's
+record, through a new peer method. Damage within a payload is still found only by a read or the scrub.
 
-**Fix.** There was no time to try one.
-
-**Test.** Case X7 of tests/known_bugs, expected to fail.
+**Test.** `damaged_stores::revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost`.

@@ -52,6 +52,8 @@ pub(crate) fn count_record_bytes(payload_lengths: impl Iterator<Item = u64>) -> 
 #[derive(Default)]
 pub(crate) struct Inventory {
     pub missing_blobs: Vec<MissingBlob>,
+    /// The disk space of the missing weights, by the first and the last version that contain them.
+    pub missing_weights_bytes: BTreeMap<(Version, Version), u64>,
     /// Submissions whose manifests are not loaded yet.
     pub unscanned_count: u64,
     /// The store's count before the scan.
@@ -79,8 +81,8 @@ pub(crate) struct Scanner {
     removed_weights_count: u64,
     /// The manifests of the submissions with missing chunks, so that each scan need not load them.
     incomplete_manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
-    /// The disk space that each pending submission will take on this node.
-    pub pending_bytes: BTreeMap<SubmissionId, u64>,
+    /// The site of each pending submission, and the disk space that the submission will take on this node.
+    pub pending_bytes: BTreeMap<SubmissionId, (Arc<str>, u64)>,
 }
 
 impl Scanner {
@@ -124,6 +126,7 @@ impl Scanner {
         let ExpectedBlobs { placement, stripe_bytes, versions, .. } = expected;
         let (&latest_version, latest_hashes) = versions.last_key_value().expect("the latest version is retained");
         let (mut missing_blobs, mut version_bytes) = (Vec::new(), 0);
+        let mut missing_weights_bytes = BTreeMap::new();
         let are_weights_complete = self.complete_versions.iter().eq(versions.keys());
         let node = replica.peers.node_id;
         for (stripe, holders) in placement.iterate_stripes().filter(|(_, stripe)| stripe.is_held_by(node)) {
@@ -136,11 +139,15 @@ impl Scanner {
                 if previous_hash.replace(blob.hash) != Some(blob.hash) && !replica.contains_blob(blob) {
                     let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
                     missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
+                    let sharing_versions =
+                        versions.range(version..).take_while(|(_, it)| it[stripe.to_usize()] == blob.hash);
+                    let range = (*version, *sharing_versions.last().map_or(version, |(version, _)| version));
+                    *missing_weights_bytes.entry(range).or_default() += get_record_bytes(length as usize) as u64;
                 }
             }
         }
         self.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();
-        Inventory { missing_blobs, latest_version, version_bytes, ..Inventory::default() }
+        Inventory { missing_blobs, missing_weights_bytes, latest_version, version_bytes, ..Inventory::default() }
     }
 
     fn update_pending_bytes(&mut self, replica: &Replica, expected: &ExpectedBlobs) {
@@ -148,11 +155,12 @@ impl Scanner {
             let chunks = expected.manifests[submission].chunks.iter();
             let chunks =
                 chunks.filter(|chunk| expected.placement.get_stripe(chunk.stripe).is_held_by(replica.peers.node_id));
-            count_record_bytes(chunks.map(|chunk| chunk.length.into()))
+            let site = expected.manifests[submission].site.as_str().into();
+            (site, count_record_bytes(chunks.map(|chunk| chunk.length.into())))
         };
         let pending_ids = expected.submissions.iter().filter(|(_, version)| version.is_none()).map(|(id, _)| id);
         self.pending_bytes = pending_ids
-            .map(|id| (*id, self.pending_bytes.get(id).copied().unwrap_or_else(|| count_held_bytes(id))))
+            .map(|id| (*id, self.pending_bytes.get(id).cloned().unwrap_or_else(|| count_held_bytes(id))))
             .collect();
     }
 

@@ -85,6 +85,8 @@ impl Repairer {
         let (report, uploads) = (self.disk_report.lock().clone(), self.pending_uploads.lock());
         DiskReport {
             write_error: self.replica.store.get_write_error().map(|error| error.to_string()),
+            has_stalled_write: self.replica.store.has_stalled_write(),
+            surplus_upload_bytes: uploads.count_surplus_upload_bytes(),
             active_upload_bytes: uploads.count_active_upload_bytes(),
             publication_deficit_bytes: required_bytes.saturating_sub(usage.get_usable_bytes()),
             ..report
@@ -185,6 +187,7 @@ impl Repairer {
             placement_epoch: scanner.placement_epoch,
             round_bytes: inventory.chunk_bytes.iter().map(|(round, bytes)| (*round, bytes.record_bytes)).collect(),
             missing_bytes: reserve.repair_bytes,
+            missing_weights_bytes: inventory.missing_weights_bytes.clone().into_iter().collect(),
             is_repair_blocked: !inventory.missing_blobs.iter().all(|missing| self.has_space_for(missing)),
             upload_bytes: reserve.upload_bytes,
             lost_blob_count: inventory.lost_blob_count,

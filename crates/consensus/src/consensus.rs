@@ -54,6 +54,12 @@ pub struct ConsensusStatus {
     /// A write of the log, the snapshot or the archive waits for free blocks or inodes.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// Such a write hangs in the file system.
+    #[serde(default)]
+    pub has_stalled_write: bool,
+    /// This process has yet to write the log up to an entry that was committed after its start.
+    #[serde(default)]
+    pub is_catching_up: bool,
 }
 
 /// One node of a replicated state machine. Its tasks run until the process ends.
@@ -222,6 +228,8 @@ impl<M: StateMachine> Consensus<M> {
             missing_archive_record_count: archive.missing_count + archive.lost_count,
             archive,
             is_disk_full: storage.is_disk_full(),
+            has_stalled_write: storage.has_stalled_write(),
+            is_catching_up: !self.has_caught_up.load(Ordering::Relaxed),
             ..ConsensusStatus::default()
         };
         let Some(raft) = local.raft.get() else { return status };

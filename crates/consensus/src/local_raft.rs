@@ -9,7 +9,7 @@ use moefed_platform::{FileSystem, process};
 use moefed_protocol::{ApiError, NodeId};
 use moefed_rpc::{Method, Recipient, Rpc};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Raft, SnapshotPolicy, StorageHelper};
+use openraft::{Raft, ServerState, SnapshotPolicy, StorageHelper};
 use tokio::time::sleep;
 
 use crate::leader_tracker::LeaderTracker;
@@ -65,6 +65,44 @@ impl<M: StateMachine> LocalRaft<M> {
         match Raft::new(self.config.node_id, self.raft_config.clone(), self.network.clone(), log, state).boxed().await {
             Ok(raft) => self.raft.get_or_init(|| raft),
             Err(error) => process::abort_process(&format!("cannot start Raft: {error}")),
+        }
+    }
+
+    /// A restarted peer needs this summary, so it must not wait for this node's disk.
+    pub async fn summarize_log(&self, raft: &RaftHandle<M>) -> Result<LogSummary, ConsensusError> {
+        let (node_id, log, is_blocked) = (self.config.node_id, self.storage.log.clone(), self.is_write_blocked());
+        let summary = raft.with_raft_state(move |state| {
+            let mut summary = LogSummary::from_raft_state(node_id, state);
+            if is_blocked && state.server_state != ServerState::Leader {
+                summary.omit_unflushed_entries(&state.membership_state, log.get_acknowledgement_bound());
+            }
+            summary
+        });
+        tokio::select! {
+            biased;
+            summary = summary => summary.map_err(ConsensusError::from_cause),
+            summary = self.summarize_blocked_log() => summary,
+        }
+    }
+
+    fn is_write_blocked(&self) -> bool {
+        self.storage.is_disk_full() || self.storage.has_stalled_write()
+    }
+
+    /// Returns only while Raft's core task cannot write a new ballot. This node then does not lead, and has sent nothing
+    /// that its storage does not reflect.
+    async fn summarize_blocked_log(&self) -> Result<LogSummary, ConsensusError> {
+        let (mut log, mut state) = (self.storage.log.clone(), self.storage.state.clone());
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            let Some(ballot) = log.get_unflushed_ballot().filter(|_| self.is_write_blocked()) else { continue };
+            let membership = StorageHelper::new(&mut log, &mut state).get_membership().boxed().await;
+            let membership = membership.map_err(ConsensusError::from_cause)?;
+            let mut summary = LogSummary::new(self.config.node_id, ballot, log.get_last_log_id(), &membership);
+            summary.omit_unflushed_entries(&membership, log.get_acknowledgement_bound());
+            if log.get_unflushed_ballot() == Some(ballot) {
+                return Ok(summary);
+            }
         }
     }
 

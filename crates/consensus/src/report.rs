@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use openraft::type_config::alias::MembershipStateOf;
 use openraft::{RaftState, ServerState};
 use serde::{Deserialize, Serialize};
 
@@ -22,20 +23,36 @@ pub(crate) struct LogSummary {
 }
 
 impl LogSummary {
-    pub fn from_raft_state(node_id: u32, state: &RaftState<Types>) -> Self {
-        let effective = state.membership_state.effective().membership();
-        let committed = state.membership_state.committed().membership();
+    /// Summarizes the log of a node that does not lead.
+    pub fn new(
+        node_id: u32,
+        ballot: Ballot,
+        last_log_id: Option<LogId>,
+        membership: &MembershipStateOf<Types>,
+    ) -> Self {
+        let (effective, committed) = (membership.effective().membership(), membership.committed().membership());
         let mut electable_nodes = list_electable_nodes(committed);
         electable_nodes.extend(list_electable_nodes(effective));
         Self {
-            ballot: state.vote_ref().leader_id,
-            last_log_id: state.log_ids.last().copied(),
-            can_lead: state.server_state == ServerState::Leader
-                || effective.voter_ids().chain(committed.voter_ids()).any(|voter_id| voter_id == node_id),
-            committed_membership_log_id: *state.membership_state.committed().log_id(),
+            ballot,
+            last_log_id,
+            can_lead: effective.voter_ids().chain(committed.voter_ids()).any(|voter_id| voter_id == node_id),
+            committed_membership_log_id: *membership.committed().log_id(),
             electable_nodes,
             voter_sets: effective.get_joint_config().clone(),
         }
+    }
+
+    pub fn from_raft_state(node_id: u32, state: &RaftState<Types>) -> Self {
+        let summary =
+            Self::new(node_id, state.vote_ref().leader_id, state.log_ids.last().copied(), &state.membership_state);
+        Self { can_lead: summary.can_lead || state.server_state == ServerState::Leader, ..summary }
+    }
+
+    /// For a node that does not lead and cannot write. It cannot be elected, so no log could reach a floor that only its
+    /// memory holds. The entries up to the latest membership stay, because the other fields describe that.
+    pub fn omit_unflushed_entries(&mut self, membership: &MembershipStateOf<Types>, flushed_log_id: Option<LogId>) {
+        self.last_log_id = self.last_log_id.min(flushed_log_id.max(*membership.effective().log_id()));
     }
 }
 

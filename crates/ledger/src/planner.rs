@@ -222,6 +222,8 @@ impl Planner {
             added_conflicts < 0 || is_balancing
         };
         let moves = stripe.replicas.iter().copied().flat_map(create_moves).filter(is_improvement);
-        moves.filter(|it| has_space(it.incoming, true)).min_by_key(get_rank)
+        moves
+            .filter(|it| has_space(it.incoming, self.count_added_zone_conflicts(stripe, *it) == 0))
+            .min_by_key(get_rank)
     }
 }

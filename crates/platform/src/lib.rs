@@ -13,6 +13,7 @@ mod os_file_system;
 pub mod process;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod stall_detector;
 pub mod transport;
 
 pub use config::{ConfigError, load_config};
@@ -20,4 +21,5 @@ pub use file_system::{File, FileSystem, OpenMode};
 pub use hedging::run_hedged_attempts;
 pub use https::{HttpsOptions, HttpsSetupError, HttpsTransport, Link, LinkShape};
 pub use os_file_system::{OsFileSystem, raise_open_file_limit};
+pub use stall_detector::StallDetector;
 pub use transport::{Lane, MaxConnectionCount, TransferProgress, Transport, TransportError};

@@ -30,7 +30,10 @@ pub(crate) struct ClusterView {
     pub slow_nodes: SlowNodes,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
-    /// Some node has recently refused a begin for lack of disk space.
+    /// The reserved space that a site without a pending submission may reserve again: other sites' surplus
+    /// reservations, and as much as a release of history would free.
+    pub overcommit_bytes: BTreeMap<NodeId, u64>,
+    /// Begins, uploads or a publication lack disk space.
     pub has_disk_shortage: bool,
     pub lost_chunks: BTreeSet<LostChunk>,
     pub digests: DigestComparison,

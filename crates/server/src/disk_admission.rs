@@ -11,9 +11,13 @@ use moefed_store::get_record_bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::cluster_view::ClusterView;
+
 /// A begin is reflected in the nodes' reports of their disk space after at most this long.
 const RESERVATION_DELAY: Duration = Duration::from_millis(600);
 const RETRY_AFTER_MS: u64 = 500;
+/// A refused begin or write counts for this long, within which every client repeats it.
+pub(crate) const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
 /// A pending submission without a chunk request for this long has stalled.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -22,6 +26,7 @@ pub(crate) type BytesByNode = BTreeMap<NodeId, u64>;
 #[derive(Clone)]
 pub(crate) struct DiskRefusal {
     pub refused_at: Instant,
+    pub site: String,
     pub required_bytes: BytesByNode,
 }
 
@@ -56,6 +61,10 @@ fn count_required_bytes(ledger: &Ledger, manifest: &Manifest) -> BytesByNode {
     required_bytes
 }
 
+pub(crate) fn has_pending_submission(ledger: &Ledger, site: &str) -> bool {
+    ledger.iterate_histories(site).any(|(_, history)| !history.pending.is_empty())
+}
+
 fn subtract_bytes(free_bytes: &mut BTreeMap<NodeId, i64>, required_bytes: &BytesByNode) {
     for (node, byte_count) in required_bytes {
         free_bytes.entry(*node).and_modify(|free| *free = free.saturating_sub_unsigned(*byte_count));
@@ -65,6 +74,16 @@ fn subtract_bytes(free_bytes: &mut BTreeMap<NodeId, i64>, required_bytes: &Bytes
 impl DiskAdmission {
     pub fn get_last_refusal(&self) -> Option<DiskRefusal> {
         self.last_refusal.lock().clone()
+    }
+
+    /// The refusal of a site with a pending submission does not hide the recent refusal of a site without one.
+    fn record_refusal(&self, ledger: &Ledger, refusal: DiskRefusal) {
+        let has_priority =
+            |it: &DiskRefusal| it.refused_at.elapsed() < REFUSAL_LIFETIME && !has_pending_submission(ledger, &it.site);
+        let mut last_refusal = self.last_refusal.lock();
+        if has_priority(&refusal) || !last_refusal.as_ref().is_some_and(has_priority) {
+            *last_refusal = Some(refusal);
+        }
     }
 
     /// Must be called at every tick, so that an old submission does not count as recent.
@@ -94,15 +113,15 @@ impl DiskAdmission {
     }
 
     /// Fails unless a majority of each stripe's replicas has disk space for its part of `manifest`, which must be valid,
-    /// and for the submissions that began too recently for `unreserved_bytes` to reflect them.
-    pub fn check_disk_space(
-        &self,
-        ledger: &Ledger,
-        unreserved_bytes: &BTreeMap<NodeId, i64>,
-        manifest: &Manifest,
-    ) -> Result<(), ApiError> {
+    /// and for the submissions that began too recently for `view` to reflect them.
+    pub fn check_disk_space(&self, ledger: &Ledger, view: &ClusterView, manifest: &Manifest) -> Result<(), ApiError> {
         self.track_pending_submissions(ledger);
-        let (mut free_bytes, required_bytes) = (unreserved_bytes.clone(), count_required_bytes(ledger, manifest));
+        let (mut free_bytes, required_bytes) = (view.unreserved_bytes.clone(), count_required_bytes(ledger, manifest));
+        if !has_pending_submission(ledger, &manifest.site) {
+            for (node, byte_count) in &view.overcommit_bytes {
+                free_bytes.entry(*node).and_modify(|free| *free = free.saturating_add_unsigned(*byte_count));
+            }
+        }
         subtract_bytes(&mut free_bytes, &required_bytes);
         for (id, PendingSubmission { first_seen_at, required_bytes: bytes, .. }) in
             &mut *self.pending_submissions.lock()
@@ -119,7 +138,10 @@ impl DiskAdmission {
         if placements.all(|placement| placement.has_majority(|node| !free_bytes.contains_key(&node))) {
             return Ok(());
         }
-        *self.last_refusal.lock() = Some(DiskRefusal { refused_at: Instant::now(), required_bytes });
+        self.record_refusal(
+            ledger,
+            DiskRefusal { refused_at: Instant::now(), site: manifest.site.clone(), required_bytes },
+        );
         let names: Vec<_> =
             free_bytes.keys().filter_map(|node| ledger.get_node(*node)).map(|spec| &*spec.name).collect();
         let message =

@@ -56,6 +56,9 @@ pub(crate) struct NodeReport {
     /// The disk space that the submission of that refusal required.
     #[serde(default)]
     pub refused_begin_bytes: BytesByNode,
+    /// The site of that submission.
+    #[serde(default)]
+    pub refused_site: String,
     /// The pending submissions of which this node has long received no chunk, while begins are refused.
     #[serde(default)]
     pub stalled_submissions: BTreeSet<SubmissionId>,
@@ -87,7 +90,13 @@ pub(crate) struct NodeReport {
 impl NodeReport {
     /// Returns whether the node can write its ledger and, as far as it has space, its store.
     pub fn can_write(&self) -> bool {
-        !self.consensus.is_disk_full && self.disk.as_ref().is_none_or(|disk| disk.write_error.is_none())
+        !self.consensus.is_disk_full
+            && self.disk.as_ref().is_none_or(|disk| disk.write_error.is_none())
+            && !self.has_stalled_write()
+    }
+
+    pub fn has_stalled_write(&self) -> bool {
+        self.consensus.has_stalled_write || self.disk.as_ref().is_some_and(|disk| disk.has_stalled_write)
     }
 
     /// Releases before 0.3.1 report only the length of their chunks.
@@ -182,12 +191,13 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         shard.completed_moves.clear();
     }
     let mut disk = context.shard.get_disk_report();
-    if consensus.is_disk_full {
+    if consensus.is_disk_full || consensus.has_stalled_write {
         // This node's ledger is stale, so it may expect blobs that the other nodes have released.
         (shard.lost_chunks, disk.lost_blob_count, disk.lost_versions) = Default::default();
     }
     NodeReport {
         space_refusal_age,
+        refused_site: refusal.as_ref().map(|refusal| refusal.site.clone()).unwrap_or_default(),
         refused_begin_bytes: refusal.map(|refusal| refusal.required_bytes).unwrap_or_default(),
         stalled_submissions: match context.view.get_current().has_disk_shortage {
             true => context.admission.disk.list_stalled_submissions(),

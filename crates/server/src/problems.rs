@@ -242,6 +242,10 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
              free inodes. Check `df` and `df -i`."
         ));
     }
+    if probe.report.has_stalled_write() {
+        problems
+            .push(format!("{name} has a write that has not completed for seconds. Check its disk and file system."));
+    }
     problems.extend(describe_archive(name, &consensus.archive, probe.has_quorum));
     let disk = probe.report.get_disk_report();
     problems.extend(disk.write_error.map(|error| format!("{name} cannot store chunks or weights: {error}.")));

@@ -104,6 +104,7 @@ impl Node {
         peer::register_handlers(&context);
         controller::spawn_tasks(&context);
         spawn_essential(divergence::monitor_digests(context.clone()));
+        spawn_essential(context.shard.clone().run_remote_release(context.ledger.clone()));
         spawn(send_notices(context.clone()));
         spawn(bootstrap_tokens.track_changes(context.clone()));
         spawn(peer::track_removed_nodes(context.clone()));

@@ -25,8 +25,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use moefed_platform::FileSystem;
 use moefed_platform::process::run_blocking;
+use moefed_platform::{FileSystem, StallDetector};
 use moefed_protocol::{Hash, SubmissionId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -119,6 +119,7 @@ struct SharedState {
     refused_record_bytes: AtomicU64,
     available_bytes: AtomicU64,
     write_error: Mutex<Option<StoreError>>,
+    stall_detector: StallDetector,
     disk_full_count: AtomicU64,
     _directory_lock: Box<dyn Send + Sync>,
 }
@@ -169,6 +170,7 @@ impl Store {
                 refused_record_bytes: AtomicU64::new(0),
                 available_bytes: AtomicU64::new(0),
                 write_error: Mutex::default(),
+                stall_detector: StallDetector::default(),
                 disk_full_count: AtomicU64::new(0),
                 _directory_lock: directory_lock,
             };
@@ -218,6 +220,11 @@ impl Store {
         self.0.verify_blob(*key).await
     }
 
+    /// Returns whether the blob's record is on the disk. Unlike [`Self::verify_blob`], it reads two blocks of an intact one.
+    pub async fn probe_blob(&self, key: &BlobKey) -> bool {
+        self.0.probe_blob(*key).await
+    }
+
     /// Their records stay on the disk until [`Self::put`] replaces them or [`Self::remove`] is called.
     pub fn list_damaged_keys(&self) -> Vec<BlobKey> {
         self.0.index.lock().list_damaged_keys()
@@ -249,6 +256,10 @@ impl Store {
     /// Returns why the store cannot write, unless the cause is a full disk.
     pub fn get_write_error(&self) -> Option<StoreError> {
         self.0.write_error.lock().clone()
+    }
+
+    pub fn has_stalled_write(&self) -> bool {
+        self.0.stall_detector.has_stalled_write()
     }
 
     pub fn contains(&self, key: &BlobKey) -> bool {

@@ -13,7 +13,7 @@ use moefed_platform::process::run_blocking;
 use crate::SharedState;
 use crate::index::Location;
 use crate::key::{BlobClass, BlobKey};
-use crate::segment::{ReadError, read_payload};
+use crate::segment::{check_record, read_payload};
 
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
@@ -34,6 +34,17 @@ impl SharedState {
     pub async fn verify_blob(self: &Arc<Self>, key: BlobKey) -> Option<usize> {
         let state = self.clone();
         run_blocking(move || state.read_current_copy(key, true).map(|(_, data)| data.len())).await
+    }
+
+    pub async fn probe_blob(self: &Arc<Self>, key: BlobKey) -> bool {
+        let state = self.clone();
+        run_blocking(move || {
+            let Some(Location { segment, extent }) = state.index.lock().get_location(&key) else { return false };
+            let file = state.file_system.open_direct(&segment.get_path(&state.directory), OpenMode::ReadOnly);
+            file.is_ok_and(|file| check_record(&*file, segment.salt, &extent).is_ok())
+                || state.read_current_copy(key, true).is_some()
+        })
+        .await
     }
 
     fn read_current_copy(&self, key: BlobKey, is_direct: bool) -> Option<(Location, Bytes)> {
@@ -60,7 +71,7 @@ impl SharedState {
             let mut index = self.index.lock();
             // Otherwise the blob was moved or removed during the read.
             if index.find_record(&key) == Some(location) {
-                if index.mark_damaged(key, matches!(error, ReadError::Io(_))) {
+                if index.mark_damaged(key, error.may_be_transient()) {
                     tracing::warn!(%error, ?key, path = %path.display(), "a blob is corrupt or unreadable");
                 }
                 return None;

@@ -3,6 +3,7 @@
 //! While space is low, the cached downloads are deleted, and then every segment with dead records is compacted. Such a
 //! segment is copied from its end and truncated after each step, so free space for one record suffices.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -105,12 +106,14 @@ impl SharedState {
     async fn delete_dead_segments(self: &Arc<Self>) {
         let state = self.clone();
         run_blocking(move || {
-            let dead_segments = state.index.lock().close_dead_segments();
-            for path in dead_segments.iter().map(|id| id.get_path(&state.directory)) {
-                if let Err(error) = state.file_system.remove_file(&path) {
-                    tracing::warn!(%error, path = %path.display(), "cannot delete a segment before the next restart");
+            let mut dead_segments = state.index.lock().close_dead_segments();
+            dead_segments.retain(|id| match state.file_system.remove_file(&id.get_path(&state.directory)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    tracing::debug!(%error, ?id, "the deletion of a segment is postponed");
+                    false
                 }
-            }
+                _ => true,
+            });
             if let Err(error) = state.measure_available_bytes() {
                 tracing::warn!(%error, "cannot measure the free disk space");
             }

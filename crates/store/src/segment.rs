@@ -68,6 +68,13 @@ pub(crate) enum ReadError {
     Record(#[from] RecordError),
 }
 
+impl ReadError {
+    /// Returns whether a later read may succeed. A deleted segment counts as it would after a restart.
+    pub fn may_be_transient(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::NotFound)
+    }
+}
+
 impl From<io::Error> for ReadError {
     fn from(error: io::Error) -> Self {
         if error.kind() == io::ErrorKind::UnexpectedEof { RecordError::Corrupt.into() } else { Self::Io(error) }
@@ -97,6 +104,13 @@ pub(crate) fn read_payload(file: &dyn File, extent: &Extent) -> Result<Bytes, Re
     let record = read_blocks(file, extent.offset, get_record_bytes(extent.payload_bytes))?;
     let payload = record.slice(HEADER_BYTES..HEADER_BYTES + extent.payload_bytes);
     if Hash::compute(&payload) == extent.hash { Ok(payload) } else { Err(RecordError::Corrupt.into()) }
+}
+
+/// Reads only the header and the last block of the record at `extent`.
+pub(crate) fn check_record(file: &dyn File, salt: u64, extent: &Extent) -> Result<(), ReadError> {
+    read_header(file, salt, extent.offset)?;
+    read_blocks(file, extent.offset + (get_record_bytes(extent.payload_bytes) - BLOCK_BYTES) as u64, BLOCK_BYTES)?;
+    Ok(())
 }
 
 pub(crate) fn read_header(file: &dyn File, salt: u64, offset: u64) -> Result<RecordHeader, ReadError> {

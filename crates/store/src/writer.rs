@@ -175,7 +175,7 @@ impl SharedState {
             };
             let state = self.clone();
             let next_commit_at = Instant::now() + CHUNK_COMMIT_INTERVAL;
-            buffer = run_blocking(move || {
+            let commit = run_blocking(move || {
                 let blobs: Vec<&Blob> = batch.iter().map(|queued| &queued.blob).collect();
                 let results = state.commit_admitted_blobs(class, &blobs, &mut buffer);
                 let mut queue = state.get_queue(class).state.lock();
@@ -186,8 +186,8 @@ impl SharedState {
                     queued.result.send_replace(Some(result));
                 }
                 buffer
-            })
-            .await;
+            });
+            buffer = self.stall_detector.monitor_write(commit).await;
             let should_wait = {
                 let queue = self.get_queue(class).state.lock();
                 queue.writer_count == 1 && !queue.is_batch_due(class)
@@ -246,7 +246,7 @@ impl SharedState {
         let (file_system, path) = (self.file_system.clone(), self.directory.join("write-test"));
         let write =
             move || file_system.write_file_atomically(&path, b"test").and_then(|()| file_system.remove_file(&path));
-        if run_blocking(write).await.is_ok() {
+        if self.stall_detector.monitor_write(run_blocking(write)).await.is_ok() {
             *self.write_error.lock() = None;
         }
     }
@@ -306,7 +306,7 @@ impl SharedState {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let mut index = self.index.lock();
                 for (key, _) in index.list_live_records(segment) {
-                    index.mark_damaged(key, true);
+                    index.mark_damaged(key, false);
                 }
                 Err(StoreError::from_io(path, error))
             }

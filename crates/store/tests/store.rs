@@ -187,3 +187,18 @@ async fn downloads_beyond_the_write_queue_are_discarded() {
     // With their headers, 15 records fit in 64 MiB.
     assert_eq!(store.list_keys(), keys.take(15).collect::<Vec<_>>());
 }
+
+#[tokio::test]
+async fn failed_deletion_of_a_segment_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = create_store(directory.path(), 1).await;
+    let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension().is_some_and(|extension| extension == "chunks")).unwrap();
+    // A directory cannot be unlinked, even by root.
+    std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+    store.remove(&build_key(0));
+    store.reclaim().await;
+    std::fs::remove_dir(&path).and_then(|()| std::fs::write(&path, b"segment")).unwrap();
+    store.reclaim().await;
+    assert!(!path.exists());
+}

@@ -262,10 +262,7 @@ impl<M: StateMachine> Recovery<M> {
     async fn build_report(&self) -> Result<Report, ConsensusError> {
         let node_id = self.local.config.node_id;
         let log = match self.local.raft.get() {
-            Some(raft) => {
-                let log = raft.with_raft_state(move |state| LogSummary::from_raft_state(node_id, state));
-                log.await.map_err(ConsensusError::from_cause)?
-            }
+            Some(raft) => self.local.summarize_log(raft).await?,
             None => self.stored_log.clone(),
         };
         Ok(Report {

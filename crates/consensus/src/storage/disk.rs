@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_platform::{File, FileSystem, OpenMode, process};
+use moefed_platform::{File, FileSystem, OpenMode, StallDetector, process};
 use moefed_record::RecordError;
 
 use crate::ConsensusError;
@@ -20,12 +20,13 @@ pub(super) struct Directory {
     path: PathBuf,
     /// The writes that wait for space, in the root directory and all its subdirectories.
     blocked_write_count: Arc<AtomicU32>,
+    pub stall_detector: Arc<StallDetector>,
 }
 
 impl Directory {
     /// Creates `path` if it is missing, and makes the entries that a crashed process left in it durable.
     pub fn open(file_system: Arc<dyn FileSystem>, path: PathBuf) -> Result<Self, ConsensusError> {
-        let directory = Self { file_system, path, blocked_write_count: Arc::default() };
+        let directory = Self { file_system, path, blocked_write_count: Arc::default(), stall_detector: Arc::default() };
         let result = directory.file_system.create_directory(&directory.path).and_then(|()| directory.sync());
         result.map_err(|source| directory.describe_io_error("", source))?;
         Ok(directory)
@@ -33,7 +34,7 @@ impl Directory {
 
     pub fn open_subdirectory(&self, name: &str) -> Result<Self, ConsensusError> {
         let directory = Self::open(self.file_system.clone(), self.path.join(name))?;
-        Ok(Self { blocked_write_count: self.blocked_write_count.clone(), ..directory })
+        Ok(Self { path: directory.path, ..self.clone() })
     }
 
     pub fn has_blocked_write(&self) -> bool {
@@ -91,7 +92,7 @@ impl Directory {
         let mut is_blocked = false;
         loop {
             let attempt = write.clone();
-            match process::run_blocking(move || attempt()).await {
+            match self.stall_detector.monitor_write(process::run_blocking(move || attempt())).await {
                 Ok(output) => {
                     self.blocked_write_count.fetch_sub(is_blocked.into(), Ordering::Relaxed);
                     return output;

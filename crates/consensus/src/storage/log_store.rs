@@ -39,6 +39,8 @@ struct Shared {
     ballot_saved_at: Option<Instant>,
     /// The value of `is_complete` in the hard state on the disk.
     is_durably_complete: bool,
+    /// The end of the log on the disk.
+    flushed_log_id: Option<LogId>,
     queued_changes: Vec<Change>,
     flush_callbacks: Vec<Box<dyn FnOnce() + Send>>,
     appended_bytes: u64,
@@ -56,8 +58,9 @@ impl Shared {
 impl LogStore {
     pub(super) fn start(state: LogState, writer: SegmentWriter) -> Self {
         let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
-        let is_durably_complete = state.hard_state.is_complete;
-        let shared = Shared { state, file_bytes, ballot_saved_at, is_durably_complete, ..Shared::default() };
+        let (is_durably_complete, flushed_log_id) = (state.hard_state.is_complete, state.get_last_log_id());
+        let shared =
+            Shared { state, file_bytes, ballot_saved_at, is_durably_complete, flushed_log_id, ..Shared::default() };
         let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
         process::spawn_essential(store.clone().run_writer(writer));
         store
@@ -67,17 +70,24 @@ impl LogStore {
         let mut durable_hard_state = self.shared.lock().state.hard_state.clone();
         loop {
             let _ = timeout(IDLE_FLUSH_INTERVAL, self.flush_request.notified()).await;
-            let (hard_state, changes, callbacks, appended_bytes) = {
+            let (hard_state, changes, callbacks, appended_bytes, last_log_id) = {
                 let mut shared = self.shared.lock();
                 let changes = std::mem::take(&mut shared.queued_changes);
                 let callbacks = std::mem::take(&mut shared.flush_callbacks);
-                (shared.state.hard_state.clone(), changes, callbacks, shared.appended_bytes)
+                (
+                    shared.state.hard_state.clone(),
+                    changes,
+                    callbacks,
+                    shared.appended_bytes,
+                    shared.state.get_last_log_id(),
+                )
             };
             if !changes.is_empty() || hard_state != durable_hard_state {
                 writer.write_frame(hard_state.clone(), changes).await;
                 durable_hard_state = hard_state;
                 let mut shared = self.shared.lock();
                 shared.flushed_bytes = appended_bytes;
+                shared.flushed_log_id = last_log_id;
                 shared.file_bytes = writer.get_file_bytes();
             }
             callbacks.into_iter().for_each(|callback| callback());
@@ -165,6 +175,18 @@ impl LogStore {
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.shared.lock().state.get_last_log_id()
+    }
+
+    /// Returns an id that covers every entry and snapshot that this node has acknowledged.
+    pub fn get_acknowledgement_bound(&self) -> Option<LogId> {
+        let shared = self.shared.lock();
+        shared.flushed_log_id.max(shared.state.hard_state.purged)
+    }
+
+    /// Returns the ballot for whose write Raft's core task waits.
+    pub fn get_unflushed_ballot(&self) -> Option<Ballot> {
+        let shared = self.shared.lock();
+        shared.state.hard_state.ballot.filter(|_| shared.ballot_saved_at.is_none())
     }
 
     pub fn get_file_bytes(&self) -> u64 {

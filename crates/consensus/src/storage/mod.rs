@@ -61,6 +61,10 @@ impl<M: StateMachine> Storage<M> {
     pub fn is_disk_full(&self) -> bool {
         self.archive.directory.has_blocked_write()
     }
+
+    pub fn has_stalled_write(&self) -> bool {
+        self.archive.directory.stall_detector.has_stalled_write()
+    }
 }
 
 struct LoadedDirectory<M> {

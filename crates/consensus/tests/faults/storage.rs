@@ -238,3 +238,28 @@ fn a_corrupt_archive_record_is_fetched_again_and_never_reads_as_absent() {
         cluster.check_running_nodes().await;
     });
 }
+
+#[test]
+fn voters_restart_in_turn_beside_a_voter_with_a_full_disk() {
+    run_seeds(100, async |simulation| {
+        let cluster = Cluster::new(simulation.clone(), 3).create(3).await;
+        let choose_below = |limit: u64| simulation.generate_random_u64() % limit;
+        let full_id = choose_below(3) as usize;
+        cluster.disks[full_id].set_capacity_bytes(Some(0));
+        for offset in [1, 2, 1, 2] {
+            let delay = Duration::from_millis(choose_below(1500));
+            let add_values = async {
+                loop {
+                    cluster.try_add_value((full_id + offset) % 3).await;
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let _ = tokio::time::timeout(delay, add_values).await;
+            cluster.start_node((full_id + offset) % 3).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.try_add_value((full_id + 1) % 3).await);
+        cluster.disks[full_id].set_capacity_bytes(None);
+        cluster.check_running_nodes().await;
+    });
+}

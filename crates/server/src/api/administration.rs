@@ -118,9 +118,14 @@ pub(super) async fn execute_action(
         check_configured_nodes(&context)?;
     }
     if let AdminAction::RevertModel { version } = request.action
-        && NodeProbes::probe_nodes(&context).await.list_lost_versions().contains(&version)
+        && context.ledger.read(|ledger| ledger.find_action_result(&caller.name, &request)).is_none()
+        && (NodeProbes::probe_nodes(&context).await.list_lost_versions().contains(&version)
+            || context.shard.has_missing_weights(version).await)
     {
-        let message = format!("some weights of version {version} are damaged on every replica: choose another version");
+        let message = format!(
+            "some weights of version {version} are missing or damaged on every replica that is up: start any node \
+             that is down, or choose another version"
+        );
         return Err(ApiError::new(ErrorCode::Conflict, message).into());
     }
     if let AdminAction::UpdateSettings { settings } = &request.action {

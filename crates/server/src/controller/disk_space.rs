@@ -2,6 +2,7 @@
 //!
 //! A shortage is a refused begin or write for which the nodes' measurements still show no majority with space. Their
 //! caches and dead records count as free. History is released only if the shortage lasts, and only if that ends it.
+//! Space that is only reserved costs no history: the nodes admit as much again as a release would free.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use super::release_plan::{Deficits, ReleasePlanner};
-use crate::disk_admission::{BytesByNode, STALL_TIMEOUT};
+use crate::disk_admission::{BytesByNode, REFUSAL_LIFETIME, STALL_TIMEOUT, has_pending_submission};
 use crate::failure_detector::TICK_INTERVAL;
 use crate::probes::NodeReport;
 
@@ -24,12 +25,10 @@ use crate::probes::NodeReport;
 const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(1);
 /// Old versions would otherwise stay for weeks, so they are released only for a longer shortage.
 pub(super) const MIN_VERSION_SHORTAGE_DURATION: Duration = Duration::from_secs(3);
-/// After a shortage this long, the stalled uploads have been evicted, and every remaining reservation counts.
-const RESERVATION_SHORTAGE_DURATION: Duration = STALL_TIMEOUT.saturating_add(Duration::from_secs(2));
+/// After a shortage this long, the stalled uploads have been evicted.
+const MAX_EVICTION_DELAY: Duration = STALL_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// The nodes' reports reflect a release or a publication within this time.
 const DELETION_DELAY: Duration = Duration::from_millis(1500);
-/// A refused begin or write counts for this long, within which every client repeats it.
-pub(super) const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
 /// Pending submissions whose writes fail are evicted after no node has stored anything for this long.
 const FAILED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Those that only reserve space are evicted after one `round_duration` within these bounds.
@@ -44,8 +43,8 @@ struct DiskSample {
     stored_bytes: u64,
     disk_full_count: u64,
     refused_record_bytes: u64,
-    /// The age of the latest refused begin, and the space that it required.
-    refused_begin: Option<(Duration, BytesByNode)>,
+    /// The age of the latest refused begin, its site, and the space that it required.
+    refused_begin: Option<(Duration, String, BytesByNode)>,
     stalled_submissions: BTreeSet<SubmissionId>,
     applied_index: u64,
 }
@@ -59,7 +58,9 @@ impl DiskSample {
             stored_bytes: report.shard.stored_bytes,
             disk_full_count: report.disk_full_count,
             refused_record_bytes: report.refused_record_bytes,
-            refused_begin: report.space_refusal_age.map(|age| (age, report.refused_begin_bytes.clone())),
+            refused_begin: report
+                .space_refusal_age
+                .map(|age| (age, report.refused_site.clone(), report.refused_begin_bytes.clone())),
             stalled_submissions: report.stalled_submissions.clone(),
             applied_index: report.consensus.applied_index,
         })
@@ -77,6 +78,8 @@ struct Shortage {
     alternatives: Vec<Deficits>,
     /// How long nothing must be stored before pending submissions are evicted.
     upload_timeout: Duration,
+    /// A site is refused only because of idle uploads of other sites, which may yet be evicted as stalled.
+    is_awaiting_eviction: bool,
 }
 
 /// The nodes' reports, and when they last changed.
@@ -137,21 +140,28 @@ impl DiskMonitor {
         } else {
             FAILED_UPLOAD_TIMEOUT
         };
-        let mut is_blocked = !alternatives.is_empty();
+        let (mut is_blocked, mut is_awaiting_eviction) = (!alternatives.is_empty(), false);
         let refusals = self.samples.values().filter_map(|sample| sample.refused_begin.as_ref());
-        for (_, required_bytes) in refusals.filter(|(age, _)| is_recent(*age)) {
+        for (_, site, required_bytes) in refusals.filter(|(age, ..)| is_recent(*age)) {
             let compute_deficits = |get_reserved_bytes: fn(&DiskReport) -> u64| {
                 self.compute_deficits(|node, sample| {
                     sample.compute_deficit(required_bytes.get(&node).unwrap_or(&0) + get_reserved_bytes(&sample.report))
                 })
             };
-            let reserved_deficits = Some(compute_deficits(|report| report.upload_bytes)).filter(is_blocking);
-            is_blocked |= reserved_deficits.is_some();
-            alternatives
-                .extend(reserved_deficits.filter(|_| self.shortage_since.elapsed() >= RESERVATION_SHORTAGE_DURATION));
-            alternatives.extend(Some(compute_deficits(|report| report.active_upload_bytes)).filter(is_blocking));
+            if !is_blocking(&compute_deficits(|report| report.upload_bytes)) {
+                continue;
+            }
+            is_blocked = true;
+            // The site has been admitted since, or wants more than its share.
+            if has_pending_submission(ledger, site) {
+                continue;
+            }
+            match Some(compute_deficits(|report| report.active_upload_bytes)).filter(is_blocking) {
+                Some(deficits) => alternatives.push(deficits),
+                None => is_awaiting_eviction = self.shortage_since.elapsed() < MAX_EVICTION_DELAY,
+            }
         }
-        is_blocked.then_some(Shortage { alternatives, upload_timeout })
+        is_blocked.then_some(Shortage { alternatives, upload_timeout, is_awaiting_eviction })
     }
 
     fn list_stalled_submissions(&self, ledger: &Ledger) -> Vec<SubmissionId> {
@@ -176,6 +186,7 @@ impl Controller {
         loop {
             self.wait_until_leader().await;
             self.monitor_disks().await;
+            self.releasable_bytes.lock().clear();
             self.is_freeing_space.store(false, Ordering::Relaxed);
         }
     }
@@ -187,7 +198,7 @@ impl Controller {
         let get_retention = |ledger: &Ledger| {
             (ledger.get_latest_version(), ledger.get_oldest_round(), ledger.iterate_versions().count())
         };
-        let (mut retention, mut next_step_at) = (ledger.read(get_retention), now);
+        let (mut retention, mut next_step_at, mut next_count_at) = (ledger.read(get_retention), now, now);
         let mut monitor = DiskMonitor {
             samples: BTreeMap::new(),
             write_failed_at: None,
@@ -204,7 +215,17 @@ impl Controller {
                 monitor.freed_at = get_position();
                 monitor.evicted_ids.retain(|id| ledger.read(|ledger| ledger.get_submission(id).is_some()));
             }
-            if ledger.read(|ledger| monitor.find_shortage(ledger, REFUSAL_LIFETIME)).is_none() {
+            let has_shortage = ledger.read(|ledger| monitor.find_shortage(ledger, REFUSAL_LIFETIME)).is_some();
+            let is_overcommitted = |sample: &DiskSample| sample.unreserved_bytes < 0 && sample.report.upload_bytes > 0;
+            if !has_shortage && !monitor.samples.values().any(is_overcommitted) {
+                self.releasable_bytes.lock().clear();
+            } else if Instant::now() >= next_count_at {
+                let planner = self.create_release_planner();
+                let releasable_bytes = run_compute(move || planner.count_releasable_bytes()).await;
+                *self.releasable_bytes.lock() = releasable_bytes;
+                next_count_at = Instant::now() + MIN_SHORTAGE_DURATION;
+            }
+            if !has_shortage {
                 (monitor.shortage_since, next_step_at) = (Instant::now(), Instant::now());
                 self.is_freeing_space.store(false, Ordering::Relaxed);
                 continue;
@@ -239,20 +260,22 @@ impl Controller {
                 })
             };
             let releases = run_compute(plan).await;
-            self.is_freeing_space.store(releases.is_some(), Ordering::Relaxed);
+            self.is_freeing_space.store(releases.is_some() || shortage.is_awaiting_eviction, Ordering::Relaxed);
             if let Some(releases) = releases {
                 return releases;
             }
             if monitor.stored_at.max(monitor.shortage_since).elapsed() >= shortage.upload_timeout {
                 ids = ledger.read(choose_evictions);
             }
+        } else if shortage.is_awaiting_eviction {
+            self.is_freeing_space.store(true, Ordering::Relaxed);
         }
         Vec::from_iter((!ids.is_empty()).then_some(Operation::EvictSubmissions(ids)))
     }
 
     pub(super) fn create_release_planner(&self) -> ReleasePlanner {
-        let round_bytes = self.map_reports(|report| report.get_disk_report().round_bytes);
-        ReleasePlanner { ledger: self.context.ledger.read(Ledger::clone), round_bytes }
+        let reports = self.map_reports(NodeReport::get_disk_report);
+        ReleasePlanner { ledger: self.context.ledger.read(Ledger::clone), reports }
     }
 
     pub(super) async fn free_space(&self, operations: Vec<Operation>) {

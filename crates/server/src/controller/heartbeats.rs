@@ -10,9 +10,9 @@ use moefed_rpc::CallError;
 use tokio::time::sleep;
 
 use super::Controller;
-use super::disk_space::REFUSAL_LIFETIME;
 use super::node_health::NodeHealth;
 use crate::cluster_view::ClusterView;
+use crate::disk_admission::REFUSAL_LIFETIME;
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::{HEARTBEAT, HeartbeatRequest};
 
@@ -41,6 +41,7 @@ impl Controller {
             leader: Some(self.context.config.node_id),
             term: self.context.ledger.consensus.get_status().term,
             publication_delay: self.publication_delay.lock().clone(),
+            has_disk_shortage: !self.releasable_bytes.lock().is_empty(),
             ..ClusterView::default()
         };
         let mut recipients = Vec::new();
@@ -50,7 +51,7 @@ impl Controller {
             let was_down = previous_view.down_nodes.contains(&node.id);
             let detector = FailureDetector::new(was_down);
             let health = health_by_node.entry(node.id).or_insert(NodeHealth { detector, ..NodeHealth::default() });
-            health.detector.record_tick();
+            health.record_tick();
             if health.detector.is_down() {
                 view.down_nodes.insert(node.id);
             }
@@ -60,6 +61,11 @@ impl Controller {
             if let Some(report) = health.get_current_report() {
                 view.has_disk_shortage |= report.space_refusal_age.is_some_and(|age| age < REFUSAL_LIFETIME);
                 view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
+                if let Some(disk) = &report.disk {
+                    let releasable_bytes = self.releasable_bytes.lock().get(&node.id).copied().unwrap_or(0);
+                    let overcommit_bytes = disk.upload_bytes.min(disk.surplus_upload_bytes + releasable_bytes);
+                    view.overcommit_bytes.insert(node.id, overcommit_bytes);
+                }
                 view.lost_chunks
                     .extend(report.shard.lost_chunks.iter().take(MAX_LOST_CHUNK_COUNT - view.lost_chunks.len()));
             }

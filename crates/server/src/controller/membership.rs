@@ -125,9 +125,10 @@ impl Controller {
             let Some(health) = health_by_node.get(&node.spec.id) else { continue };
             let delay = ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY);
             let is_failed = if node.is_failed {
-                health.get_current_report().is_none() || health.write_blocked_since.is_some()
+                health.get_current_report().is_none_or(|report| report.consensus.is_catching_up)
+                    || health.write_blocked_since.is_some()
             } else {
-                (health.detector.is_down() && TICK_INTERVAL * health.detector.silent_tick_count >= delay)
+                (health.detector.is_down() && TICK_INTERVAL * health.unavailable_tick_count >= delay)
                     || health.write_blocked_since.is_some_and(|time| time.elapsed() >= delay)
             };
             if is_failed != node.is_failed {

@@ -26,6 +26,7 @@ use moefed_protocol::NodeId;
 use parking_lot::Mutex;
 
 use self::node_health::NodeHealth;
+use crate::disk_admission::BytesByNode;
 use crate::node::NodeContext;
 use crate::probes::NodeReport;
 
@@ -34,8 +35,10 @@ struct Controller {
     /// Empty while this node does not lead.
     health: Mutex<BTreeMap<NodeId, NodeHealth>>,
     publication_delay: Mutex<Option<String>>,
-    /// Sites are refused for a lack of disk space that a release is about to end.
+    /// Sites are refused for a lack of disk space that a release or an eviction is about to end.
     is_freeing_space: AtomicBool,
+    /// The space that old history takes on each node. Empty unless there is a shortage, or reservations exceed the free space.
+    releasable_bytes: Mutex<BytesByNode>,
 }
 
 pub(crate) fn spawn_tasks(context: &NodeContext) {
@@ -44,6 +47,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
         is_freeing_space: AtomicBool::default(),
+        releasable_bytes: Mutex::default(),
     });
     spawn_essential(controller.clone().run_manifest_archival());
     spawn_essential(controller.clone().run_archive_indexing());

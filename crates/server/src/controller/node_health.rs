@@ -11,6 +11,8 @@ pub(super) struct NodeHealth {
     /// Absent until the node answers this leader.
     pub report: Option<NodeReport>,
     pub is_heartbeat_in_flight: bool,
+    /// The ticks since the last answer of a process that had caught up. A crash loop does not reset it.
+    pub unavailable_tick_count: u32,
     /// Since when the node cannot write its ledger or its store.
     pub write_blocked_since: Option<Instant>,
     /// The placement epoch in which the node lacks disk space for its stripes, and since when.
@@ -20,8 +22,17 @@ pub(super) struct NodeHealth {
 }
 
 impl NodeHealth {
+    pub fn record_tick(&mut self) {
+        self.detector.record_tick();
+        self.unavailable_tick_count =
+            self.unavailable_tick_count.saturating_add(1).max(self.detector.silent_tick_count);
+    }
+
     pub fn record_report(&mut self, report: NodeReport) {
         self.detector.record_answer();
+        if !report.consensus.is_catching_up {
+            self.unavailable_tick_count = 0;
+        }
         let now = Instant::now();
         self.write_blocked_since = (!report.can_write()).then(|| self.write_blocked_since.unwrap_or(now));
         self.report = Some(report);

@@ -12,9 +12,10 @@ use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
 use super::Controller;
-use super::disk_space::{MIN_VERSION_SHORTAGE_DURATION, REFUSAL_LIFETIME};
+use super::disk_space::MIN_VERSION_SHORTAGE_DURATION;
 use super::node_health::NodeHealth;
 use super::release_plan::count_stripe_weights_bytes;
+use crate::disk_admission::REFUSAL_LIFETIME;
 
 /// A node gives stripes away after it has lacked space for them this long, and gets none for as long after an abort.
 const FULL_NODE_DELAY: Duration = Duration::from_secs(10);

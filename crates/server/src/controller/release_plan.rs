@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use moefed_blobs::DiskReport;
 use moefed_ledger::{Command, Ledger, Operation};
 use moefed_protocol::{NodeId, StripeIndex, Version};
 use moefed_store::get_record_bytes;
@@ -49,8 +50,7 @@ fn apply_release(ledger: &mut Ledger, operation: &Operation) -> Option<()> {
 
 pub(super) struct ReleasePlanner {
     pub ledger: Ledger,
-    /// The disk space of each round's chunks on each node.
-    pub round_bytes: BTreeMap<NodeId, Vec<(Version, u64)>>,
+    pub reports: BTreeMap<NodeId, DiskReport>,
 }
 
 impl ReleasePlanner {
@@ -59,7 +59,7 @@ impl ReleasePlanner {
         let initial_bytes = self.count_retained_bytes(&self.ledger);
         let is_sufficient = |ledger: &Ledger| {
             let retained_bytes = self.count_retained_bytes(ledger);
-            is_enough(&|node| initial_bytes.get(&node).map_or(0, |bytes| bytes - retained_bytes[&node]))
+            is_enough(&|node| initial_bytes.get(&node).map_or(0, |bytes| bytes.saturating_sub(retained_bytes[&node])))
         };
         let (mut ledger, mut operations) = (self.ledger.clone(), Vec::new());
         while !is_sufficient(&ledger) {
@@ -80,14 +80,33 @@ impl ReleasePlanner {
         Some(operations)
     }
 
+    /// Omits the chunks of the latest round, which the first acknowledgement of the open round makes unreleasable.
+    pub fn count_releasable_bytes(&self) -> BytesByNode {
+        let (mut ledger, latest_round) = (self.ledger.clone(), self.ledger.get_latest_version());
+        while let Some(operation) = choose_next_release(&ledger)
+            && !matches!(operation, Operation::ReleaseRound { round } if round == latest_round)
+            && apply_release(&mut ledger, &operation).is_some()
+        {}
+        let retained_bytes = self.count_retained_bytes(&ledger);
+        let initial_bytes = self.count_retained_bytes(&self.ledger).into_iter();
+        initial_bytes.map(|(node, byte_count)| (node, byte_count.saturating_sub(retained_bytes[&node]))).collect()
+    }
+
     fn count_retained_bytes(&self, ledger: &Ledger) -> BytesByNode {
         let count_chunk_bytes = |rounds: &[(Version, u64)]| {
             rounds.iter().filter(|(round, _)| ledger.get_round(*round).is_some()).map(|(_, bytes)| bytes).sum()
         };
         let mut retained_bytes: BytesByNode =
-            self.round_bytes.iter().map(|(node, rounds)| (*node, count_chunk_bytes(rounds))).collect();
+            self.reports.iter().map(|(node, report)| (*node, count_chunk_bytes(&report.round_bytes))).collect();
         for (stripe, byte_count) in ledger.get_placement().stripes.iter().zip(count_stripe_weights_bytes(ledger)) {
             stripe.iterate_holders().for_each(|node| *retained_bytes.entry(node).or_default() += byte_count);
+        }
+        for (node, report) in &self.reports {
+            for ((first, last), byte_count) in &report.missing_weights_bytes {
+                if ledger.iterate_versions().any(|(version, _)| (*first..=*last).contains(&version)) {
+                    retained_bytes.entry(*node).and_modify(|bytes| *bytes = bytes.saturating_sub(*byte_count));
+                }
+            }
         }
         retained_bytes
     }

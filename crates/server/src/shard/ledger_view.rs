@@ -124,7 +124,7 @@ pub(super) fn create_released_error(submission: SubmissionId) -> ApiError {
     ApiError::new(ErrorCode::Released, format!("the chunks of submission {submission} have been released"))
 }
 
-fn is_expected(ledger: &Ledger, closing_weights: &ClosingWeights, node: NodeId, key: &BlobKey) -> bool {
+pub(super) fn is_expected(ledger: &Ledger, closing_weights: &ClosingWeights, node: NodeId, key: &BlobKey) -> bool {
     let is_held = |stripe: StripeIndex| {
         ledger.get_placement().stripes.get(stripe.to_usize()).is_some_and(|it| it.is_held_by(node))
     };

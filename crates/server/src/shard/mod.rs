@@ -7,8 +7,10 @@ mod downloads;
 mod durability;
 mod ledger_view;
 mod prepared_downloads;
+mod remote_release;
 mod rounds;
 mod uploads;
+mod version_check;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -35,8 +37,10 @@ use self::durability::{CONFIRM_CHUNKS, DurabilityChecker, REPORT_CHUNKS};
 use self::ledger_view::LedgerReader;
 pub use self::ledger_view::LedgerView;
 use self::prepared_downloads::prepare_downloads;
+use self::remote_release::{LIST_RELEASED_KEYS, list_released_keys};
 use self::rounds::RoundDriver;
 use self::uploads::Uploads;
+use self::version_check::{PROBE_BLOBS, probe_blobs};
 
 #[derive(Clone)]
 pub struct Shard {
@@ -94,6 +98,8 @@ impl Shard {
     async fn run_background_tasks(self) {
         let scrubber = self.scrubber.clone();
         spawn_essential(async move { scrubber.run_scrubs().await });
+        let store = self.replica.store.clone();
+        spawn_essential(async move { store.run_reclaim().await });
         // A restarted node's ledger may lack entries that its store already reflects.
         self.rounds.ledger.wait_until_current().await;
         let (replica, sums) = (self.replica.clone(), self.rounds.sums.clone());
@@ -103,8 +109,6 @@ impl Shard {
         };
         spawn_essential(self.rounds.clone().follow_rounds());
         spawn_essential(async move { run_release(&replica, prepare_removal).await });
-        let store = self.replica.store.clone();
-        spawn_essential(async move { store.run_reclaim().await });
         self.repairer.run_repair(&*self.rounds).await;
     }
 
@@ -139,6 +143,10 @@ impl Shard {
         });
         rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
             replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
+        });
+        rpc.register_handler(PROBE_BLOBS, replica, async |replica, blobs, _| Ok(probe_blobs(&replica, blobs).await));
+        rpc.register_handler(LIST_RELEASED_KEYS, &rounds.ledger, async |ledger, (node, keys), _| {
+            list_released_keys(&ledger, node, keys).await
         });
         rpc.register_handler(CONFIRM_CHUNKS, durability, async |checker, request, _| {
             Ok(checker.report_chunks(request).await?.stripes)

@@ -238,3 +238,54 @@ fn data_directory_of_another_node_stays_unchanged() {
         assert_eq!(owner.disk.count_used_bytes(), expected_bytes);
     });
 }
+
+#[test]
+fn revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost() {
+    for deleted_count in [2, 3] {
+        run_with_cluster(create_options(3), async |cluster| {
+            seal_segments(&cluster).await;
+            let segments = Vec::from_iter(list_nodes(&cluster).iter().map(|node| list_segments(node, "weights")));
+            for _ in 0..4 {
+                publish_round(&cluster, &ALL_EXPERTS).await;
+            }
+            for (node, paths) in list_nodes(&cluster).iter().zip(segments).take(deleted_count) {
+                paths.iter().for_each(|path| node.disk.remove_file(path).unwrap());
+            }
+            let result = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await;
+            if deleted_count == 3 {
+                assert_eq!(result.unwrap_err().get_api_code(), Some(ErrorCode::Conflict));
+                cluster.wait_for_problem("cannot be downloaded or reverted to: 0.").await;
+            } else {
+                result.unwrap();
+            }
+            cluster.run_round().await;
+        });
+    }
+}
+
+#[test]
+fn node_whose_writes_hang_is_replaced() {
+    run_with_cluster(create_options(4), async |cluster| {
+        let index = (cluster.find_leader().await + 1) % 3;
+        cluster.get_node(index).process.set_max_blocking_delay(Duration::from_secs(1_000_000));
+        cluster.execute_action(AdminAction::ResumeRounds).await;
+        cluster.wait_for_status("the replacement", |status| status.nodes[index as usize].stripe_count == 0).await;
+        cluster.crash_node(3);
+        RawSubmission::new(&cluster, 0, 0, &ALL_EXPERTS).submit(&cluster.get_node((index + 2) % 3)).await.unwrap();
+    });
+}
+
+#[test]
+fn node_that_restarts_without_completing_a_write_is_replaced() {
+    run_with_cluster(create_options(4), async |cluster| {
+        let index = (cluster.find_leader().await + 1) % 3;
+        for _ in 0..10 {
+            cluster.start_node(index).await;
+            cluster.get_node(index).process.set_max_blocking_delay(Duration::from_secs(1_000_000));
+            sleep(Duration::from_secs(1)).await;
+            cluster.crash_node(index as usize);
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(cluster.admin.get_status().await.unwrap().nodes[index as usize].stripe_count, 0);
+    });
+}

@@ -35,7 +35,7 @@ pub fn set_free_bytes(cluster: &TestCluster, node_indexes: impl IntoIterator<Ite
 }
 
 /// Leaves `chunk_bytes` for chunks on every disk, and waits until the nodes have measured that.
-async fn limit_chunk_bytes(cluster: &TestCluster, chunk_bytes: u64) {
+pub async fn limit_chunk_bytes(cluster: &TestCluster, chunk_bytes: u64) {
     set_free_bytes(cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + chunk_bytes);
     sleep(Duration::from_secs(7)).await;
 }
@@ -204,7 +204,7 @@ fn released_versions_are_deleted_while_a_round_is_closing() {
 }
 
 /// Runs `disturb` after four rounds, and checks that it costs no version and no retained round.
-fn assert_history_is_kept(disturb: impl AsyncFnOnce(&TestCluster)) {
+pub fn assert_history_is_kept(disturb: impl AsyncFnOnce(&TestCluster)) {
     run_with_cluster(create_options(), async |cluster| {
         for _ in 0..4 {
             publish_round(&cluster, &ALL_EXPERTS).await;
@@ -404,4 +404,53 @@ fn blocked_publication_may_use_half_of_the_space_of_the_ledger() {
             }
         });
     }
+}
+
+#[test]
+fn node_without_space_for_its_ledger_deletes_what_the_other_nodes_have_released() {
+    run_with_cluster(create_options(), async |cluster| {
+        publish_pinned_versions(&cluster, 10).await;
+        // Less than it uses, because a start frees a few blocks.
+        let disk = cluster.get_node(2).disk;
+        disk.set_capacity_bytes(Some(disk.count_used_bytes() - 2 * MODEL_BYTES));
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        unpin_versions(&cluster, 8).await;
+        cluster.disable_version_history().await;
+        let report = cluster.wait_until_ready().await.nodes[2].shard.clone().unwrap();
+        assert_eq!(report.repaired_blob_count, 0);
+    });
+}
+
+#[test]
+fn versions_are_not_released_for_a_full_node_that_lacks_them() {
+    run_with_cluster(create_options(), async |cluster| {
+        set_free_bytes(&cluster, [2], RESERVED_BYTES / 4);
+        for _ in 0..24 {
+            publish_round(&cluster, &ALL_EXPERTS).await;
+        }
+        let expected_versions = list_versions(&cluster).await;
+        cluster.crash_node(1);
+        assert!(timeout(Duration::from_secs(20), cluster.submit_accepted(0)).await.is_err());
+        assert_eq!(list_versions(&cluster).await, expected_versions);
+    });
+}
+
+#[test]
+fn abandoned_upload_yields_to_a_publication_before_old_versions() {
+    run_with_cluster(create_options(), async |cluster| {
+        publish_pinned_versions(&cluster, 6).await;
+        unpin_versions(&cluster, 6).await;
+        let (node, abandoned) = (cluster.get_node(0), RawSubmission::new(&cluster, 1, 8, &ALL_EXPERTS));
+        abandoned.begin(&node).await.unwrap();
+        for index in 0..9 {
+            abandoned.upload_chunk(&node, index).await.unwrap();
+        }
+        RawSubmission::new(&cluster, 0, 8, &[0]).submit(&node).await.unwrap();
+        sleep(Duration::from_secs(12)).await;
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES / 4);
+        cluster.admin.close_round().await.unwrap();
+        assert_error(abandoned.commit(&node).await, ErrorCode::NotFound, "no pending or recorded submission");
+    });
 }

@@ -10,6 +10,7 @@ mod buffer_memory;
 mod close_delay;
 mod damaged_stores;
 mod disk_placement;
+mod disk_reservations;
 mod early_chunks;
 mod evaluations;
 mod expert_advice;
