@@ -6,4 +6,4 @@ Found by a model, as tester. One zone kept two replicas of some stripes.
 
 **Fix.** It needs no headroom. No history is released for it, and the status does not name a remaining conflict.
 
-**Test.** `tests/known_bugs/nodes/returned_zone_lacks_stripes.py`.
+**Test.** `placement::move_that_separates_zones_needs_no_headroom`.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, NodeId, StripePlacement};
@@ -265,4 +266,19 @@ fn node_that_is_down_changes_no_share_although_its_capacity_is_unknown() {
     harness.capacity_percents = UNEVEN_PERCENTS.into();
     harness.settle_placement(&[]);
     assert!((0..12).all(|node| harness.plan_moves(&[node]).changes.is_empty()));
+}
+
+#[test]
+fn move_that_separates_zones_needs_no_headroom() {
+    let mut harness = create_harness(4, 3);
+    set_failed(&mut harness, &[2], true);
+    harness.settle_placement(&[2]);
+    set_failed(&mut harness, &[2], false);
+    let placement = harness.ledger.get_placement();
+    let stripe_count = placement.stripes.len();
+    let (spare_bytes, placement_epoch) = (1000 * stripe_count as i64, placement.epoch);
+    let node_space = NodeSpace { spare_bytes, placement_epoch, unmet_demand_bytes: None, is_excluded: false };
+    let mut space = DiskSpace::new(placement, &[(NodeId(2), node_space)].into(), vec![1000; stripe_count], 0);
+    let planner = Planner::new(&harness.ledger, (0..4).map(|id| (NodeId(id), Default::default())).collect()).unwrap();
+    assert_eq!(planner.plan_moves_within(&mut space).changes.len(), stripe_count);
 }
