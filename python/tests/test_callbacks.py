@@ -158,3 +158,20 @@ def test_each_run_continues_the_previous_one_and_validates_only_in_time(
     assert outcomes == [(96, 3, 0), (96, 6, 0), (128, 10, 0), (320, 20, 1), (320, 30, 1)]
     assert sorted(module.rows[:320]) == sorted(module.rows[320:640]) == list(range(320))
     assert len(set(module.random_numbers)) == len(module.random_numbers)
+
+
+@pytest.mark.parametrize(("limits", "expected_step_count"), [({}, 10), ({"max_epochs": 1000}, 25)])
+def test_lightning_keeps_explicit_epochs_and_validates_after_a_slow_first_batch(
+    start_cluster, tmp_path, monkeypatch, limits, expected_step_count
+):
+    cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
+    monkeypatch.setattr("moefed.torch.loop.framework.time", module.clock)
+    module.on_train_batch_start = lambda *_: setattr(module.clock, "seconds", max(module.clock.seconds, 60))
+    with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.has_time_left = lambda background, extra_seconds=0: len(module.rows) < 800 and extra_seconds < 1
+        callbacks = [moefed.torch.lightning.DeadlineCallback(training_round)]
+        options = {"accelerator": "cpu", "num_sanity_val_steps": 0, "logger": False} | limits
+        trainer = lightning.Trainer(default_root_dir=tmp_path, callbacks=callbacks, **options)
+        trainer.fit(module, torch.utils.data.DataLoader(ROWS, 32), torch.utils.data.DataLoader(ROWS[:4], 4))
+    assert (trainer.global_step, module.clock.seconds // 100) == (expected_step_count, expected_step_count // 10)

@@ -15,9 +15,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::error::{CheckpointError, Result};
+use crate::reader::Checkpoint;
 use crate::text_file::read_text;
 use crate::writer::{create_temporary_file, persist_file, sync_directory};
 
+/// The entry of an export's safetensors metadata that names its cluster.
+pub const CLUSTER_ID_KEY: &str = "moefed.cluster_id";
 const FILE_NAME_PATTERN: &str = r"(?x)(^|/)(
     (generation_|tokenizer_|audio_tokenizer_|sentence_bert_|(video_)?(pre)?processor_)?config\.json
     | (tokenizer|tekken|special_tokens_map|added_tokens|normalizer|chat_template|byte_maps|emoji)\.json
@@ -167,11 +170,20 @@ impl ExportedFiles {
 
     /// Fails if `directory` holds another model with files that this export would not replace, because transformers
     /// would load them with these weights. Files that were added to an export of the same model may stay.
-    pub fn check_directory(&self, directory: &Path) -> Result<()> {
+    pub fn check_directory(&self, directory: &Path, cluster_id: &str) -> Result<()> {
         let is_present = |(path, bytes): (&String, &Vec<u8>)| {
             std::fs::read(directory.join(path)).is_ok_and(|present_bytes| present_bytes == *bytes)
         };
-        if !directory.join("config.json").exists() || self.contents.iter().all(is_present) {
+        let is_same_model = if self.contents.is_empty() {
+            // Without files to compare, only the weights show whose configuration it is.
+            let weights_path = directory.join("model.safetensors");
+            let is_from_cluster =
+                |weights: Checkpoint| weights.metadata.get(CLUSTER_ID_KEY).is_some_and(|id| id == cluster_id);
+            !weights_path.exists() || Checkpoint::open(weights_path).is_ok_and(is_from_cluster)
+        } else {
+            self.contents.iter().all(is_present)
+        };
+        if !directory.join("config.json").exists() || is_same_model {
             return Ok(());
         }
         let (file_pattern, mut paths) = (compile_pattern(FILE_NAME_PATTERN), list_paths(directory)?);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use moefed_checkpoint::{
-    Checkpoint, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions, read_model_files,
+    CLUSTER_ID_KEY, Checkpoint, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions,
+    read_model_files,
 };
 use moefed_client::{Admin, StripeSink, StripeSource};
 use moefed_protocol::layout::LayoutSpec;
@@ -78,13 +79,13 @@ pub async fn export_version(admin: &Admin, version: Version, output: &Path, dtyp
     let (_, files) = tokio::try_join!(admin.get_stripe_hashes(version), admin.fetch_model_files())?;
     let mut spec = layout.get_spec().clone();
     spec.metadata.entry("format".into()).or_insert("pt".into());
-    spec.metadata.insert("moefed.cluster_id".into(), admin.get_cluster_id().into());
+    spec.metadata.insert(CLUSTER_ID_KEY.into(), admin.get_cluster_id().into());
     spec.metadata.insert("moefed.version".into(), version.to_string());
     if files.is_empty() {
         tracing::warn!("the model was imported without a config.json, so only model.safetensors is written");
     }
     let files = ExportedFiles::from_stored_files(files)?;
-    files.check_directory(output)?;
+    files.check_directory(output, admin.get_cluster_id())?;
     std::fs::create_dir_all(output).with_context(|| format!("cannot create {}", output.display()))?;
     write_model(&output.join("model.safetensors"), &spec.try_into()?, options, export_weights).await?;
     files.write_files(output)?;

@@ -58,6 +58,10 @@ pub struct ClusterInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Liveness {
     pub down_nodes: BTreeSet<NodeId>,
+    /// The time since this node last received part of a slowly arriving request body from the caller's account. A client
+    /// behind a buffering proxy cannot observe that progress itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upload_idle_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -56,6 +56,8 @@ pub(crate) struct Admission {
     /// Pages of receipts, each of which reads hundreds of archive records.
     pub receipt_requests: RateLimiter,
     pub disk: DiskAdmission,
+    /// When part of a slowly arriving request body was last received from each account.
+    pub body_received_at: Mutex<BTreeMap<Arc<str>, Instant>>,
 }
 
 pub(crate) fn validate_budgets(resources: &NodeResources) -> Result<(), String> {
@@ -85,6 +87,7 @@ impl Admission {
             metadata_requests: RateLimiter::new("metadata", 100, 300),
             receipt_requests: RateLimiter::new("receipt", 2, 10),
             disk: DiskAdmission::default(),
+            body_received_at: Mutex::default(),
         }
     }
 }

@@ -3,12 +3,15 @@
 from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
+from lightning.pytorch.loops.utilities import _parse_loop_limits
 
 from moefed.torch.loop.framework import DEFAULT_ID_COLUMN, FrameworkRun, has_id_column
 from moefed.torch.loop.training_round import TrainingRound
 
-DEFAULT_MAX_EPOCHS = 1000
-"""What Lightning sets, before any hook, if the caller limits neither epochs nor steps."""
+
+def _has_default_max_epochs(trainer: Trainer) -> bool:
+    """Lightning sets 1000 before any hook if the caller sets no limit. Only its identity differs from a caller's."""
+    return trainer.max_epochs == 1000 and any(trainer.max_epochs is it for it in _parse_loop_limits.__code__.co_consts)
 
 
 class DeadlineCallback(Callback):
@@ -26,7 +29,7 @@ class DeadlineCallback(Callback):
         self._has_limited_epochs = False
 
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
-        if stage == "fit" and trainer.max_epochs == DEFAULT_MAX_EPOCHS:
+        if stage == "fit" and _has_default_max_epochs(trainer):
             trainer.fit_loop.max_epochs = max(trainer.current_epoch + 1, trainer.min_epochs or 0)
             self._has_limited_epochs = True
 
@@ -36,6 +39,7 @@ class DeadlineCallback(Callback):
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_count, self._validation_limit = trainer.global_step, trainer.limit_val_batches
+        self._has_validation = trainer.enable_validation
         fetcher: Any = trainer.fit_loop._data_fetcher
         loaders = fetcher.combined_loader.flattened
         self._run = FrameworkRun(self._training_round, self._background, loaders, trainer.optimizers)
@@ -52,12 +56,13 @@ class DeadlineCallback(Callback):
         if trainer.global_step > self._step_count:
             self._step_count = trainer.global_step
             trainer.should_stop |= not self._run.has_time_for_step()
-            if trainer.enable_validation and not self._run.has_time_for_validation(sum(trainer.num_val_batches)):
-                trainer.limit_val_batches = 0
+            if self._has_validation:
+                has_time = self._run.has_time_for_validation(sum(trainer.num_val_batches))
+                trainer.limit_val_batches = self._validation_limit if has_time else 0
                 # These would raise an error for the metric that the validation logs.
                 monitors: list[Any] = [*trainer.early_stopping_callbacks, *trainer.lr_scheduler_configs]
                 for monitor in monitors:
-                    monitor.strict = False
+                    monitor.strict = monitor.strict and has_time
 
     def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         if trainer.state.fn == "fit" and not trainer.sanity_checking:

@@ -1,7 +1,10 @@
 //! Import followed by export.
 
-use moefed_checkpoint::{Backbone, CheckpointWriter, ExportDtype, ExportOptions, LayoutOptions, Preset};
+use moefed_checkpoint::{
+    Backbone, CLUSTER_ID_KEY, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions, Preset,
+};
 use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex};
+use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensors};
 
 use crate::fixtures::*;
@@ -127,4 +130,18 @@ fn export_to_a_symbolic_link_replaces_its_target() {
     finish_with_zeros(CheckpointWriter::create(&link_path, &layout, ExportOptions::default()).unwrap());
     assert!(link_path.is_symlink());
     assert_ne!(std::fs::read(target_path).unwrap(), b"previous");
+}
+
+#[test]
+fn model_without_files_is_exported_beside_a_configuration_only_if_no_other_model_owns_it() {
+    let (directory, files) = (TestDirectory::new(), ExportedFiles::from_stored_files(Default::default()).unwrap());
+    let check_directory = || files.check_directory(&directory.get_path(""), "study");
+    directory.write_file("config.json", "{}");
+    check_directory().unwrap();
+    for (cluster_id, is_accepted) in [(Some("study"), true), (Some("other"), false), (None, false)] {
+        let metadata = cluster_id.map(|id| [(CLUSTER_ID_KEY.to_owned(), id.to_owned())].into());
+        let weight = TensorView::new(Dtype::F32, vec![1], &[0; 4]).unwrap();
+        directory.write_file("model.safetensors", safetensors::serialize([("weight", weight)], metadata).unwrap());
+        assert_eq!(check_directory().is_ok(), is_accepted, "{cluster_id:?}");
+    }
 }

@@ -46,6 +46,8 @@ struct Endpoint {
     bulk_used_at: Option<Instant>,
     /// When a transfer last succeeded here.
     delivered_at: Option<Instant>,
+    /// When the node, by its own report, last received part of an upload.
+    upload_received_at: Option<Instant>,
     is_probing: bool,
     probed_at: Option<Instant>,
 }
@@ -67,6 +69,8 @@ pub(super) struct Endpoints {
     reported_down: Option<(Instant, BTreeSet<NodeId>)>,
     slow_nodes: BTreeSet<NodeId>,
     min_latency: Option<Duration>,
+    /// When a probe was last answered much later than the round trip explains.
+    pub probe_delayed_at: Option<Instant>,
 }
 
 fn is_older_than(time: Option<Instant>, age: Duration) -> bool {
@@ -95,6 +99,7 @@ impl Endpoints {
             reported_down: None,
             slow_nodes: BTreeSet::new(),
             min_latency: None,
+            probe_delayed_at: None,
         })
     }
 
@@ -261,6 +266,15 @@ impl Endpoints {
 
     pub fn has_answered_since(&self, index: EndpointIndex, time: Instant) -> bool {
         self.entries[index].answered_at >= Some(time)
+    }
+
+    pub fn record_upload_progress(&mut self, index: EndpointIndex, received_at: Option<Instant>) {
+        let entry = &mut self.entries[index];
+        entry.upload_received_at = entry.upload_received_at.max(received_at);
+    }
+
+    pub fn get_upload_progress_time(&self, index: EndpointIndex) -> Option<Instant> {
+        self.entries[index].upload_received_at
     }
 
     pub fn record_delivery(&mut self, index: EndpointIndex) {

@@ -9,6 +9,8 @@ mod endpoints;
 mod probe;
 mod request;
 mod retry;
+#[cfg(test)]
+mod slow_uplink_tests;
 mod transfers;
 
 use std::collections::BTreeMap;

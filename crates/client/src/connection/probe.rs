@@ -2,6 +2,7 @@
 //!
 //! A fixed timeout cannot: a chunk may take 20 s on a slow link, while a paused node must be left within a second. So
 //! a silent node and a reference node get the same small request, and the silent one is judged by the other's latency.
+//! A saturated uplink drops probes at random, so there only the cluster's own view of its nodes counts.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,6 +26,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time, plus a round trip, more references are asked.
 const ESCALATION_DELAY: Duration = Duration::from_millis(250);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The uplink can be saturated if the uploads in flight may take at least this long.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(10);
+/// It then counts as saturated for this long after a delayed probe.
+const SATURATION_LIFETIME: Duration = Duration::from_secs(30);
 
 impl Connection {
     /// Returns `None` if the endpoint gives no valid answer within [`PROBE_TIMEOUT`].
@@ -35,7 +40,31 @@ impl Connection {
     }
 
     async fn request_liveness(&self, endpoint: EndpointIndex, lane: Lane) -> Option<Liveness> {
-        self.request_once(endpoint, &Request { lane, ..Request::get("/v1/liveness".into()) }).await
+        let (started_at, request) = (Instant::now(), Request { lane, ..Request::get("/v1/liveness".into()) });
+        let liveness: Liveness = self.request_once(endpoint, &request).await?;
+        let mut endpoints = self.endpoints.lock();
+        let idle_duration = liveness.upload_idle_ms.map(Duration::from_millis);
+        endpoints.record_upload_progress(endpoint, idle_duration.and_then(|duration| started_at.checked_sub(duration)));
+        let round_trip = endpoints.get_round_trip();
+        if started_at.elapsed() > round_trip + compute_probe_grace(round_trip) {
+            endpoints.probe_delayed_at = Some(Instant::now());
+        }
+        Some(liveness)
+    }
+
+    /// Returns whether this site's uploads delay its probes. Unless that is known, it measures the latency of `reference`
+    /// again, because the queue may have filled since its answer.
+    async fn is_uplink_saturated(&self, reference: EndpointIndex) -> bool {
+        let has_backlog = || {
+            let uplink = self.uplink.lock();
+            uplink.estimate_duration(uplink.in_flight_bytes) >= MIN_BACKLOG_DURATION
+        };
+        let has_delayed_probe =
+            || self.endpoints.lock().probe_delayed_at.is_some_and(|time| time.elapsed() < SATURATION_LIFETIME);
+        has_backlog()
+            && (has_delayed_probe()
+                || self.request_liveness(reference, Lane::Control).await.is_none()
+                || has_delayed_probe())
     }
 
     /// Yields the valid answers of all endpoints as they arrive. Nothing is sent before the stream is polled.
@@ -77,26 +106,35 @@ impl Connection {
     async fn compare_endpoints(&self, suspect: EndpointIndex, references: &[EndpointIndex]) {
         let started_at = Instant::now();
         let escalation_delay = ESCALATION_DELAY + self.endpoints.lock().get_round_trip();
-        let ask_reference = |endpoint| self.request_liveness(endpoint, Lane::Control).map(|answer| answer.ok_or(()));
+        let ask_reference = |endpoint| {
+            self.request_liveness(endpoint, Lane::Control).map(move |answer| Ok::<_, ()>((endpoint, answer.ok_or(())?)))
+        };
         let mut asked_count = 0;
         let groups = [1, references.len()].into_iter().map(|end_index| {
             let group = &references[std::mem::replace(&mut asked_count, end_index)..end_index];
             group.iter().copied().map(ask_reference).collect()
         });
         // Without any answer, the link may be down as well as the nodes.
-        let Ok((liveness, latency, other_requests)) = run_hedged_attempts(groups, escalation_delay).await else {
+        let Ok(((reference, liveness), latency, other_requests)) = run_hedged_attempts(groups, escalation_delay).await
+        else {
             return;
         };
         self.endpoints.lock().set_reported_down(&liveness.down_nodes);
         let grace_duration = compute_probe_grace(latency);
         // The other requests keep running meanwhile, so that their answers are recorded.
         _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, other_requests));
-        let mut endpoints = self.endpoints.lock();
-        for endpoint in references[..asked_count].iter().chain([&suspect]) {
-            if !endpoints.has_answered_since(*endpoint, started_at) {
-                tracing::debug!(address = %endpoints.get_address(*endpoint), "node does not answer probes");
-                endpoints.mark_unreachable(*endpoint);
-            }
+        let list_silent = || {
+            let (endpoints, asked) =
+                (self.endpoints.lock(), references[..asked_count].iter().copied().chain([suspect]));
+            Vec::from_iter(asked.filter(|endpoint| !endpoints.has_answered_since(*endpoint, started_at)))
+        };
+        if list_silent().is_empty() || self.is_uplink_saturated(reference).await {
+            return;
+        }
+        for endpoint in list_silent() {
+            let mut endpoints = self.endpoints.lock();
+            tracing::debug!(address = %endpoints.get_address(endpoint), "node does not answer probes");
+            endpoints.mark_unreachable(endpoint);
         }
     }
 

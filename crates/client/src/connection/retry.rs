@@ -284,6 +284,17 @@ impl RequestDriver<'_> {
                     *self.connection.transferred_at.lock() = Some(now);
                 }
             }
+            // A proxy accepts a whole body at once, so only the node sees it progress.
+            if self.request.get_direction() == Some(Direction::Upload)
+                && let Some(received_at) = endpoints.get_upload_progress_time(attempt.endpoint)
+            {
+                attempt.progressed_at = attempt.progressed_at.max(received_at);
+                // A request that keeps failing must still time out.
+                if (self.failure_count as usize) < MAX_TRIED_ENDPOINTS && self.hedge_count == 0 {
+                    let mut transferred_at = self.connection.transferred_at.lock();
+                    *transferred_at = transferred_at.max(Some(received_at));
+                }
+            }
             let is_down = attempt.was_up
                 && max_silence.is_none_or(|duration| !endpoints.has_answered_since(attempt.endpoint, now - duration))
                 && !endpoints.is_up(attempt.endpoint)

@@ -300,6 +300,18 @@ impl Submitter {
         self.upload_during_backfill(&draft.encoder, draft.writer, submission, early_upload).await
     }
 
+    /// Refuses an input beyond the cluster's limit before it is logged or replaces another one. If the cluster does not
+    /// confirm the limit, the upload checks it.
+    async fn check_new_delta(&self, layout: &ModelLayout, largest_delta: &LargestDelta) -> Result<()> {
+        if self.rounds.get_known_delta_limit().is_some_and(|limit| largest_delta.check_limit(layout, limit).is_ok()) {
+            return Ok(());
+        }
+        match self.rounds.try_refresh_round().await {
+            Ok(Some(round)) => largest_delta.check_limit(layout, round.settings.max_abs_delta),
+            Ok(None) | Err(_) => Ok(()),
+        }
+    }
+
     async fn build_entry(&self, draft: &Draft, summaries: &[StripeSummary], offsets: Vec<u64>) -> Result<SpoolEntry> {
         let input = &draft.encoder.input;
         let manifest = Manifest {
@@ -320,6 +332,10 @@ impl Submitter {
         let largest_deltas = summaries.iter().map(|summary| summary.largest_delta);
         let largest_delta = largest_deltas.max_by_key(LargestDelta::get_magnitude).expect("the gate has a stripe");
         let key = build_input_key(input, &summaries.iter().map(|summary| summary.raw_hash).collect::<Vec<_>>());
+        // An earlier submission of the input may have been committed under a higher limit.
+        if draft.previous.is_none() && draft.noise.is_none() {
+            self.check_new_delta(&draft.encoder.layout, &largest_delta).await?;
+        }
         self.log_draft(draft, Some(submission_id)).await?;
         self.record_latest_input(key).await?;
         Ok(SpoolEntry {

@@ -54,20 +54,19 @@ impl Site {
             let (spool, submission) = (self.submitter.spool.clone(), submission.clone());
             run_blocking(move || spool.persist_submission(&submission)).await?;
         }
-        self.log_private_step(input.base_version, input.tokens, Withheld::default(), Some(max_epsilon)).await?;
+        let entry =
+            PrivacyLogEntry::new(&self.config.privacy, input.base_version, input.tokens, None, Withheld::default());
+        let (max_epsilon, submission_id) = (Some(max_epsilon), Some(prepared.get_id()));
+        self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, submission_id, ..entry }).await?;
         self.commit_charge(charge, Release::Submission(prepared.get_id())).await.map(|()| prepared)
     }
 
     /// Logs a round without a step. It commits `charge`, whose noisy sums decided that.
     pub async fn skip_private_step(&self, base_version: Version, cause: String, charge: Option<Charge>) -> Result<()> {
         let withheld = Withheld { tensors: [("all tensors".into(), cause)].into(), ..Withheld::default() };
-        self.log_private_step(
-            base_version,
-            TokenCounts::default(),
-            withheld,
-            charge.as_ref().map(Charge::compute_max_epsilon),
-        )
-        .await?;
+        let entry = PrivacyLogEntry::new(&self.config.privacy, base_version, TokenCounts::default(), None, withheld);
+        let max_epsilon = charge.as_ref().map(Charge::compute_max_epsilon);
+        self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, ..entry }).await?;
         let Some(charge) = charge else { return Ok(()) };
         self.charge_absence(charge).await
     }
@@ -75,17 +74,6 @@ impl Site {
     /// Commits `charge`, of whose noisy sums the cluster sees only that the site sends nothing.
     pub async fn charge_absence(&self, charge: Charge) -> Result<()> {
         self.commit_charge(charge, Release::Absence).await
-    }
-
-    async fn log_private_step(
-        &self,
-        base: Version,
-        tokens: TokenCounts,
-        withheld: Withheld,
-        max_epsilon: Option<f64>,
-    ) -> Result<()> {
-        let entry = PrivacyLogEntry::new(&self.config.privacy, base, tokens, None, withheld);
-        self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, ..entry }).await
     }
 
     /// Commits `charge` for `reports` of one version, which must follow from its noisy sums. It sends no request.

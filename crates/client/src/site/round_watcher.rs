@@ -267,6 +267,11 @@ impl RoundWatcher {
         }
     }
 
+    /// Returns the `max_abs_delta` that this site has seen last. It sends no request.
+    pub fn get_known_delta_limit(&self) -> Option<f32> {
+        self.encoding_limits.lock().map(|limits| limits.max_abs_delta)
+    }
+
     pub fn get_first_version(&self) -> Version {
         self.origin.lock().unwrap_or_default().first_version
     }

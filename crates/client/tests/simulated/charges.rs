@@ -1,6 +1,6 @@
 //! A private step is charged exactly once, before any of it leaves the site.
 
-use moefed_client::{BoundedSum, Charge, ChargeKind, ChargeTerms, Result, Site, read_max_epsilon};
+use moefed_client::{BoundedSum, Charge, ChargeKind, ChargeTerms, Result, Site, read_max_epsilon, read_privacy_log};
 use moefed_platform::FileSystem;
 use moefed_protocol::privacy::PrivacyConfig;
 use moefed_protocol::{Verdict, Version};
@@ -57,6 +57,9 @@ async fn crash_round(cluster: &TestCluster, step_count: u64, loses_power: bool) 
     let receipts = site.list_receipts().await.unwrap();
     let outcomes = Vec::from_iter(receipts.iter().map(|receipt| (receipt.status, receipt.max_epsilon)));
     assert_eq!(outcomes, [(Verdict::Accepted, Some(FIRST_EPSILON))], "step {step_count}");
+    let entries = read_privacy_log(&north.config, &*north.disk).unwrap().entries;
+    let sent_entries = entries.iter().filter(|entry| entry.submission_id == Some(receipts[0].submission_id));
+    assert_eq!(sent_entries.count(), 1, "step {step_count}");
     let status = cluster.admin.get_status().await.unwrap();
     assert_eq!((read_epsilon(), status.site_privacy["north"].charge_count), (FIRST_EPSILON, 1), "step {step_count}");
     assert!(cluster.admin.get_round_record(Version(1)).await.unwrap().refusals.is_empty(), "step {step_count}");

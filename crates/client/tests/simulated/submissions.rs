@@ -241,6 +241,27 @@ fn invalid_delta_in_the_last_stripe_is_named_and_nothing_is_uploaded_or_kept() {
 }
 
 #[test]
+fn input_beyond_the_delta_limit_is_not_begun_and_does_not_replace_a_spooled_one() {
+    run_with_cluster(async |cluster| {
+        let settings = Settings { max_abs_delta: 0.5, ..cluster.admin.get_round().await.unwrap().settings };
+        cluster.admin.execute(AdminAction::UpdateSettings { settings }).await.unwrap();
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        drop(site.prepare(create_input(0, [3], 1)).await.unwrap());
+        let deltas = |_: StripeIndex, output: &mut [f32]| {
+            output.fill(0.75);
+            Ok(())
+        };
+        let input = SubmissionInput { deltas: Arc::new(deltas), ..create_input(0, [3], 1) };
+        assert!(matches!(site.submit(input).await, Err(ClientError::InvalidInput(_))));
+        assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
+        let receipts = site.resume_submissions().await.unwrap();
+        assert_eq!(receipts.len(), 1);
+        cluster.close_and_verify_round(&receipts).await;
+    });
+}
+
+#[test]
 fn state_directory_admits_one_process_and_one_site() {
     run_with_cluster(async |cluster| {
         let north = cluster.create_site("north");

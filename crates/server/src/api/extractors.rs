@@ -16,7 +16,7 @@ use moefed_platform::process::run_compute;
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, MAX_STRIPE_BYTES};
 use moefed_protocol::{ApiError, ErrorCode, StripeIndex};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::error::HttpError;
 use crate::admission::Reservation;
@@ -24,6 +24,8 @@ use crate::node::NodeContext;
 
 /// A body may take any time in total, as long as some of it arrives within each such period.
 const BODY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// The progress of a body is recorded once it has taken this long.
+const SLOW_BODY_DURATION: Duration = Duration::from_secs(1);
 /// A request's task, headers and HTTP/2 stream.
 const REQUEST_BYTES: usize = 12 << 10;
 /// An upload has a task for each replica too.
@@ -108,12 +110,16 @@ pub(super) async fn read_body(
     let capacity_bytes = declared_bytes.map_or(max_bytes, |declared_bytes| declared_bytes as usize);
     let reservation = reserve_body_bytes(context, account, capacity_bytes)?;
     let (mut frames, mut data) = (body.into_data_stream(), Vec::with_capacity(capacity_bytes));
+    let started_at = Instant::now();
     loop {
         let cause = match timeout(BODY_PROGRESS_TIMEOUT, frames.next()).await {
             Ok(None) => return Ok((data.into(), reservation)),
             Ok(Some(Ok(frame))) if data.len() + frame.len() > capacity_bytes => return Err(create_size_error()),
             Ok(Some(Ok(frame))) => {
                 data.extend_from_slice(&frame);
+                if started_at.elapsed() >= SLOW_BODY_DURATION {
+                    context.admission.body_received_at.lock().insert(account.clone(), Instant::now());
+                }
                 continue;
             }
             Ok(Some(Err(error))) => error.to_string(),

@@ -61,11 +61,13 @@ pub(super) async fn get_cluster(caller: Caller<AnyRole>, State(context): State<N
 /// Get the answering node's view of which nodes are down
 #[utoipa::path(get, path = "/v1/liveness", tag = "any role", responses((status = 200, body = Liveness)))]
 pub(super) async fn get_liveness(
-    _: Caller<WithoutQuorum<AnyRole>>,
+    caller: Caller<WithoutQuorum<AnyRole>>,
     State(context): State<NodeContext>,
 ) -> Json<Liveness> {
     let view = context.view.get_current();
-    Json(Liveness { down_nodes: view.down_nodes.clone() })
+    let received_at = context.admission.body_received_at.lock().get(&caller.name).copied();
+    let upload_idle_ms = received_at.map(|time| time.elapsed().as_millis() as u64);
+    Json(Liveness { down_nodes: view.down_nodes.clone(), upload_idle_ms })
 }
 
 /// Get the model's tensors and striping

@@ -109,6 +109,9 @@ class FrameworkRun:
         torch.manual_seed(seed)
 
     def count_batch(self) -> None:
+        if self._batch_count == 1:
+            # The first batch includes the start of the loader and any compilation, so it counts only while it is alone.
+            self._started_at = self._batch_ended_at
         self._batch_count, self._batch_ended_at = self._batch_count + 1, time.monotonic()
         for sampler in self._samplers:
             sampler.count_batch()
@@ -120,7 +123,7 @@ class FrameworkRun:
     def has_time_for_validation(self, batch_count: float) -> bool:
         """Until one has been measured, each of a validation's batches is assumed to take as long as a training's."""
         if (seconds := self._training_round.rank.validation_seconds) is None:
-            batch_seconds = (self._batch_ended_at - self._started_at) / max(1, self._batch_count)
+            batch_seconds = (self._batch_ended_at - self._started_at) / max(1, self._batch_count - 1)
             seconds = batch_count * batch_seconds if math.isfinite(batch_count) else 0
         return self._has_time_left and self._training_round.has_time_left(
             background=self._background, extra_seconds=seconds

@@ -89,7 +89,8 @@ impl RunCommand {
         );
         let admin = cluster.connect_admin()?;
         if let Some(output) = self.output.as_deref().filter(|output| output.is_dir()) {
-            ExportedFiles::from_stored_files(admin.fetch_model_files().await?)?.check_directory(output)?;
+            ExportedFiles::from_stored_files(admin.fetch_model_files().await?)?
+                .check_directory(output, admin.get_cluster_id())?;
         }
         let version = tokio::select! {
             result = self.run_sites(&directory, &admin) => result,

@@ -78,9 +78,10 @@ fn describe_noise(max_epsilon: f64) -> String {
 fn describe_entry(entry: &PrivacyLogEntry, receipts: &[Receipt]) -> String {
     let later_receipts = &receipts[receipts.partition_point(|receipt| receipt.base_version < entry.base_version)..];
     let own_receipts = later_receipts.iter().take_while(|receipt| receipt.base_version == entry.base_version);
-    // Only the entry of a private step or of a release before 0.3.1 lacks a nonce.
+    // An entry of a release before 0.3.1 does not identify its submission.
+    let is_unidentified = entry.nonce.is_none() && entry.submission_id.is_none();
     let own_receipts =
-        own_receipts.filter(|receipt| entry.nonce.is_none() || entry.submission_id == Some(receipt.submission_id));
+        own_receipts.filter(|receipt| is_unidentified || entry.submission_id == Some(receipt.submission_id));
     let statuses: Vec<_> = own_receipts.map(|receipt| format_variant(receipt.status)).collect();
     let outcome = match (entry.tokens.0.is_empty(), statuses.is_empty()) {
         (true, _) => "nothing was sent".into(),
