@@ -13,6 +13,7 @@ use moefed_client::Admin;
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::evaluation::EvaluationQuery;
+use moefed_protocol::privacy::PrivacyMode;
 use moefed_provision::LocalCluster;
 use moefed_provision::local_cluster::list_site_config_paths;
 use serde_json::json;
@@ -47,7 +48,7 @@ pub struct RunCommand {
     /// Keep the cluster and its dashboard running after the last round, until Ctrl-C
     #[arg(long)]
     keep_running: bool,
-    /// How long the sites may run after the last round, as for a final evaluation
+    /// How long the sites may run after the last round, as for a final evaluation. Differential sites get one more round
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
     exit_timeout: Duration,
     /// Fail if no version is published for this long [default: three round durations and at least 5m, or 20s after
@@ -135,7 +136,29 @@ impl RunCommand {
         let sites = SiteProcesses::start(&self.command, &config_paths, &environment)?;
         follow_rounds(admin, &sites, last_version, self.round_timeout).await?;
         admin.execute(AdminAction::PauseRounds).await?;
-        wait_for_sites(admin, &sites, self.exit_timeout).await?;
+        self.wait_for_evaluations(admin, &sites).await?;
         Ok(admin.get_round().await?.version)
+    }
+
+    /// A differential site holds each evaluation's charged metrics for half a round. It therefore gets a round beyond
+    /// `exit_timeout`, which starts again at each charge.
+    async fn wait_for_evaluations(&self, admin: &Admin, sites: &SiteProcesses) -> Result<()> {
+        loop {
+            let status = admin.get_status().await?;
+            if status.site_privacy.values().all(|privacy| privacy.mode != PrivacyMode::Differential) {
+                return wait_for_sites(admin, sites, self.exit_timeout).await;
+            }
+            let timeout = self.exit_timeout.saturating_add(status.settings.round_duration);
+            let wait_for_charge = async {
+                while admin.get_status().await?.site_privacy == status.site_privacy {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                anyhow::Ok(())
+            };
+            tokio::select! {
+                result = wait_for_sites(admin, sites, timeout) => return result,
+                result = wait_for_charge => result?,
+            }
+        }
     }
 }
