@@ -1,4 +1,4 @@
-# R12: next round duration applied early (open)
+# R12: next round duration applied early
 
 **Found by.** A model, as tester.
 
@@ -8,6 +8,7 @@
 `crates/client/src/budget.rs:88` pass the next round's setting to `python/moefed/torch/loop/session.py:101`. By reading, a shorter setting
 cuts the open round's upload plan (`training_round.py:175`).
 
-**Fix.** There was no time to try one.
+**Fix.** `GET /v1/round` has a new optional field, `duration_ms`, which the clients and `moefed run` use. With an older node they use the
+setting, as before.
 
-**Test.** Case R12 of tests/known_bugs, expected to fail.
+**Test.** `test_new_round_duration_applies_from_the_next_round` in python/tests/test_long_study.py, and case R12 of tests/known_bugs.

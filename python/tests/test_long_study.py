@@ -97,6 +97,17 @@ def test_paused_round_ends_after_one_period(cluster, model, monkeypatch):
     assert 800 < clock.seconds < 900
 
 
+def test_new_round_duration_applies_from_the_next_round(cluster, model):
+    cluster.run_command("settings", "set", "--round-duration=2h")
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert site.client.get_round().duration_seconds == 900
+        training_round = next(site.iterate_rounds())
+        run_training_step(model, [0])
+        training_round.submit()
+        cluster.close_round()
+        assert site.client.get_round().duration_seconds == 7200
+
+
 def test_site_that_sent_nothing_idles_until_the_pause_ends(monkeypatch):
     monkeypatch.setattr("moefed.torch.loop.deadline.time", Mock())
     first, *later = (

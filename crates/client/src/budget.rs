@@ -85,7 +85,7 @@ pub struct RoundTerms {
 impl From<&RoundInfo> for RoundTerms {
     fn from(round: &RoundInfo) -> Self {
         Self {
-            duration_seconds: round.settings.round_duration.as_secs_f64(),
+            duration_seconds: round.get_duration().as_secs_f64(),
             feature_level: round.get_feature_level().into(),
             schedule: round.schedule.unwrap_or_default(),
             reserved_experts: round.reserved_experts.clone(),

@@ -16,6 +16,7 @@
 //! | `POST /v1/link-test?response_bytes=N` with any bytes | `N` random bytes, at most 1 MiB |
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -80,6 +81,9 @@ pub struct RoundInfo {
     pub is_read_only: bool,
     /// Time until the open round's deadline; absent while rounds are paused.
     pub remaining_ms: Option<u64>,
+    /// That of the open round's current period, whereas `settings` has that of the next. From release 0.3.1 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duration_ms: Option<u64>,
     pub server_time_ms: u64,
     /// Submissions acknowledged into the open round.
     #[serde(default)]
@@ -124,6 +128,10 @@ pub struct RoundInfo {
 }
 
 impl RoundInfo {
+    pub fn get_duration(&self) -> Duration {
+        self.duration_ms.map_or(self.settings.round_duration, Duration::from_millis)
+    }
+
     pub fn get_feature_level(&self) -> FeatureLevel {
         FeatureLevel::negotiate_level(self.feature_level.unwrap_or_default())
     }

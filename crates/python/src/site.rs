@@ -199,7 +199,7 @@ impl Site {
         let query = |site: moefed_client::Site| async move {
             let round = site.wait_for_version(Version(min_version)).await?;
             let mut fields = serde_json::json!(round);
-            fields["duration_seconds"] = round.settings.round_duration.as_secs_f64().into();
+            fields["duration_seconds"] = round.get_duration().as_secs_f64().into();
             Ok(fields.to_string())
         };
         Ok(Task { call: this.get().start_call(query)?, _site: this })

@@ -123,6 +123,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         is_read_only: ledger.is_read_only(),
         open_round: ledger.get_open_round(),
         remaining_ms: ledger.get_remaining_ms(server_time_ms),
+        duration_ms: Some(round.duration_ms).filter(|duration_ms| *duration_ms > 0),
         server_time_ms,
         acknowledged_count: ledger.get_acknowledged_count(),
         pending_count: ledger.get_pending_count(),

@@ -87,7 +87,7 @@ pub async fn follow_rounds(
                 print_new_problems(admin, &mut printed_problems).await?;
             }
         }
-        let default_timeout = MIN_ROUND_TIMEOUT.max(ROUND_TIMEOUT_PERIOD_COUNT * round.settings.round_duration);
+        let default_timeout = MIN_ROUND_TIMEOUT.max(ROUND_TIMEOUT_PERIOD_COUNT * round.get_duration());
         let timeout = round_timeout.unwrap_or(default_timeout);
         if round_started_at.elapsed() >= timeout {
             bail!("no version was published within --round-timeout {timeout:?}. {}", describe_round());
@@ -125,7 +125,7 @@ pub async fn wait_for_sites(admin: &Admin, sites: &SiteProcesses, timeout: Durat
 /// An empty round begins another period, in which the sites that withheld train again.
 fn compute_period_start_ms(round: &RoundInfo) -> u64 {
     let due_at_ms = round.remaining_ms.map_or(0, |remaining_ms| round.server_time_ms + remaining_ms);
-    due_at_ms.saturating_sub(round.settings.round_duration.as_millis() as u64)
+    due_at_ms.saturating_sub(round.get_duration().as_millis() as u64)
 }
 
 /// Returns the sites that have no verdict on the round's base version, and have not withheld it since `since_ms`.
