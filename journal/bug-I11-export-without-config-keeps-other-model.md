@@ -1,11 +1,11 @@
-# I11: export without config keeps other model (open)
+# I11: export without config keeps other model
 
 **Found by.** A model, as tester.
 
-**Symptom.** An export of a model without files is accepted into a directory with another model's configuration and tokenizer.
+**Symptom.** An export of a model without files was accepted into a directory with another model's configuration and tokenizer.
 
-**Cause, by reading.** `all` of an empty map at model_files.rs:174.
+**Cause.** All of an empty set of files matched the directory, so it counted as the same model's.
 
-**Fix.** There was no time to try one.
+**Fix.** Without files to compare, weights in the directory must be an export of the same cluster.
 
-**Test.** Case I11 of tests/known_bugs, expected to fail.
+**Test.** `model_without_files_is_exported_beside_a_configuration_only_if_no_other_model_owns_it`, and case I11.

@@ -21,7 +21,7 @@ use super::downloader::check_quantization_support;
 use super::early_upload::{EarlyUpload, split_early_stripes};
 use super::encoder::{StripeEncoder, StripeSummary, find_unchanged_tensors};
 use super::largest_delta::LargestDelta;
-use super::repetition::InputLookup;
+use super::repetition::{InputLookup, is_base_usable};
 use super::spool::{ChunkWriter, SpoolEntry, SpooledSubmission, assign_offsets};
 use super::state_directory::Durability;
 use super::submissions::{InputKey, InputRecord};
@@ -302,13 +302,17 @@ impl Submitter {
 
     /// Refuses an input beyond the cluster's limit before it is logged or replaces another one. If the cluster does not
     /// confirm the limit, the upload checks it.
-    async fn check_new_delta(&self, layout: &ModelLayout, largest_delta: &LargestDelta) -> Result<()> {
+    async fn check_new_delta(&self, encoder: &StripeEncoder, largest_delta: &LargestDelta) -> Result<()> {
+        let (layout, base_version) = (&encoder.layout, encoder.input.base_version);
         if self.rounds.get_known_delta_limit().is_some_and(|limit| largest_delta.check_limit(layout, limit).is_ok()) {
             return Ok(());
         }
         match self.rounds.try_refresh_round().await {
-            Ok(Some(round)) => largest_delta.check_limit(layout, round.settings.max_abs_delta),
-            Ok(None) | Err(_) => Ok(()),
+            // For any other base, the cluster's refusal is the answer.
+            Ok(Some(round)) if base_version <= round.version && is_base_usable(base_version, &round) => {
+                largest_delta.check_limit(layout, round.settings.max_abs_delta)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -334,7 +338,7 @@ impl Submitter {
         let key = build_input_key(input, &summaries.iter().map(|summary| summary.raw_hash).collect::<Vec<_>>());
         // An earlier submission of the input may have been committed under a higher limit.
         if draft.previous.is_none() && draft.noise.is_none() {
-            self.check_new_delta(&draft.encoder.layout, &largest_delta).await?;
+            self.check_new_delta(&draft.encoder, &largest_delta).await?;
         }
         self.log_draft(draft, Some(submission_id)).await?;
         self.record_latest_input(key).await?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::{RoundInfo, SubmissionState};
 use moefed_protocol::magnitude::OutlierMeasure;
-use moefed_protocol::{Encoding, Receipt, RefusalReason};
+use moefed_protocol::{Encoding, Receipt, RefusalReason, Version};
 
 use super::SubmissionInput;
 use super::prepare::Prepared;
@@ -30,13 +30,16 @@ pub(super) fn warn_of_other_encoding(receipt: &Receipt, requested: Encoding) {
     }
 }
 
+pub(super) fn is_base_usable(base_version: Version, round: &RoundInfo) -> bool {
+    round.final_version.is_none()
+        && base_version >= round.republished_version.max(round.first_version)
+        && round.version.0.saturating_sub(base_version.0) <= round.settings.max_staleness
+}
+
 /// Returns whether the cluster could now accept `input`, which it has refused with `refusal`.
 fn has_refusal_cause_ended(refusal: &Receipt, input: &SubmissionInput, round: &RoundInfo) -> bool {
-    let (base_version, settings) = (input.base_version, &round.settings);
-    let is_base_usable = round.final_version.is_none()
-        && base_version >= round.republished_version.max(round.first_version)
-        && round.version.0.saturating_sub(base_version.0) <= settings.max_staleness;
-    is_base_usable
+    let settings = &round.settings;
+    is_base_usable(input.base_version, round)
         && match refusal.reason {
             Some(RefusalReason::StudyFinished) => true,
             Some(RefusalReason::ReservedExpert) => {
