@@ -64,6 +64,9 @@ class AnchorObserver(TorchFunctionMode):
     def __torch_function__(
         self, function: Callable[..., Any], types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
+        if torch.compiler.is_compiling() and getattr(function, "__module__", None) == "torch._tensor":
+            # torch 2.8 compiles an unbound method of `Tensor` into a call of a function that does not exist.
+            return getattr(arguments[0], function.__name__)(*arguments[1:], **(keywords or {}))
         result = function(*arguments, **(keywords or {}))
         if not torch.compiler.is_compiling() and self._is_observing:
             _observe_call(self, function, arguments, keywords or {}, result)
