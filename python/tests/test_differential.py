@@ -146,6 +146,27 @@ def test_checkpoint_from_before_a_restart_is_refused_and_the_round_can_be_repeat
     run_process(0)
 
 
+def test_checkpoint_of_the_same_round_has_its_tokens_after_a_restart(cluster):
+    def run_process(batches, checkpoint=None):
+        model = create_model(seed=3)
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            training_round = next(site.iterate_rounds())
+            if checkpoint is not None:
+                model.load_state_dict(checkpoint)
+            techniques.run_steps(model, torch.optim.SGD(model.parameters(), lr=0.1), batches)
+            token_counts = training_round.get_token_counts()
+        with (site.client.state_directory / "step-tokens-1.bin").open("ab") as file:
+            file.write(b"incomplete entry")
+        return model.state_dict(), token_counts
+
+    batches = [list(create_batches(0, index)) for index in range(3)]
+    checkpoint, first_counts = run_process(batches[0])
+    assert run_process(batches[0])[1] == first_counts
+    run_process(batches[2], checkpoint)
+    checkpoint, _ = run_process(batches[1], checkpoint)
+    assert run_process(batches[2], checkpoint)[1] == run_process([*batches[0], *batches[1], *batches[2]])[1]
+
+
 @pytest.mark.parametrize("dtypes", [(torch.float32, torch.bfloat16), (torch.bfloat16, torch.float32)])
 def test_conversion_of_the_dtype_inside_the_round_is_neither_a_delta_nor_an_outdated_copy(start_cluster, dtypes):
     model = create_model(seed=0).bfloat16().float()

@@ -97,7 +97,7 @@ def compute_distance(model, anchor):
 @pytest.mark.parametrize(
     ("use", "is_refused"),
     [(use, True) for use in ("loss", "flat_loss", "gradient")]
-    + [(use, False) for use in ("refreshed", "zero_weight", "logged", "teacher", "compiled_teacher")],
+    + [(use, False) for use in ("refreshed", "zero_weight", "logged", "teacher", "compiled_teacher", "personal")],
 )
 def test_outdated_copy_is_refused_only_as_an_anchor(run_round, use, is_refused):
     model = create_model(0).bfloat16().float()
@@ -115,6 +115,8 @@ def test_outdated_copy_is_refused_only_as_an_anchor(run_round, use, is_refused):
             loss, distance = compute_loss(*batch), compute_distance(model, anchor)
             if use in ("loss", "flat_loss", "refreshed", "zero_weight") and index > 0:
                 loss = loss + (use != "zero_weight") * 1e-3 * distance
+            elif use == "personal":
+                compute_distance(anchor, model).backward()
             elif use.endswith("teacher"):
                 loss = loss + (checkpoint(anchor, *batch, use_reentrant=False).detach() - loss).square()
             loss.backward()
@@ -122,3 +124,14 @@ def test_outdated_copy_is_refused_only_as_an_anchor(run_round, use, is_refused):
                 for weight, anchored in zip(model.parameters(), anchor.parameters(), strict=True):
                     weight.grad += 1e-3 * (weight.data - anchored.data)
             optimizer.step()
+
+
+def test_difference_between_two_versions_is_no_anchor(run_round):
+    previous = copy.deepcopy((model := create_model(0).bfloat16().float()).state_dict())
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    with run_round(model):
+        current = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+        model(*BATCHES[0]).backward()
+        for name, parameter in model.named_parameters():
+            parameter.grad.add_(previous[name] - current[name], alpha=0.5)
+        optimizer.step()

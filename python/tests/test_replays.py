@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+from torch.fx.immutable_collections import immutable_dict
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
 import moefed
@@ -30,6 +31,11 @@ def route_previous_batch(model, features):
     return model.route(nn.functional.dropout(previous_features))
 
 
+def route_queued_batch(model, features):
+    model.queue = [*getattr(model, "queue", [features] * 3)[-3:], 0.9 * features]
+    return model.route(nn.functional.dropout(model.queue[0]))
+
+
 def route_array(transform):
     return lambda model, it: model.route(nn.functional.dropout(torch.from_numpy(transform(it.numpy()))))
 
@@ -39,6 +45,7 @@ MOVED_ROWS = {
     "sorted": route_array(lambda it: 0.9 * it[it[:, 0].argsort()]),
     "mixed": route_array(lambda it: 0.7 * it + 0.3 * np.roll(it, 1, 0)),
     "delayed": route_previous_batch,
+    "queued": route_queued_batch,
 }
 ORDERED_ROWS = {
     "elementwise": route_array(np.tanh),
@@ -60,6 +67,19 @@ def test_rows_that_move_outside_of_autograd_are_refused(observe_model, name):
 def test_rows_that_keep_their_order_outside_of_autograd_count(observe_model, name):
     model = Network(ORDERED_ROWS[name])
     assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+def test_features_in_an_attribute_count_if_forward_receives_only_labels(observe_model):
+    def route_attribute(model, labels):
+        model.labels, model.scale = labels, getattr(model, "scale", 1) + 0.01
+        return model.route(nn.functional.dropout(model.scale * model.features)) - labels
+
+    def create_labels():
+        model.features = torch.randn(ROW_COUNT, WIDTH)
+        return create_rows()
+
+    model = Network(route_attribute)
+    assert train_steps(model, observe_model(model, 99), create_labels) == {0: 21, 1: 1}
 
 
 @pytest.fixture(autouse=True)
@@ -141,8 +161,16 @@ def test_data_parallel_is_refused_only_for_an_observed_model(observe_model):
     assert model._replicate_for_data_parallel()._is_replica
 
 
-def test_further_step_has_the_records_of_a_held_batch_only_with_its_inputs(observe_model):
+def test_immutable_dict_in_a_nested_attribute_does_not_prevent_a_replay(observe_model):
+    model = Network(ORDERED_ROWS["elementwise"])
+    model.settings = SimpleNamespace(data=SimpleNamespace(names=immutable_dict({0: "healthy", 1: ["ill"]})))
+    assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+@pytest.mark.parametrize("is_one_hot", [False, True])
+def test_further_step_has_the_records_of_a_held_batch_only_with_its_inputs(observe_model, is_one_hot):
     counter, [features] = observe_model(model := Network(Network.route), 99), create_rows()
+    features = torch.eye(WIDTH)[ROWS % WIDTH] if is_one_hot else features
     with counter.hold_records(lambda: counter.add_records(ROWS)):
         for _ in range(3):
             model(features.clone()).sum().backward()

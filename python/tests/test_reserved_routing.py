@@ -62,3 +62,17 @@ def test_router_loss_trains_the_reserved_rows_of_an_adapter():
     routing.check_routers()
     assert logits.topk(2).indices.unique().tolist() == [2, 3]
     assert model.gate.lora_B["default"].weight.grad.any(1).nonzero().flatten().tolist() == [2, 3]
+
+
+def test_reservation_does_not_change_the_update_of_a_balancing_bias():
+    class UpdatingRouter(BiasedRouter):
+        def forward(self, tokens):
+            output = super().forward(tokens)
+            self.balancing_bias += torch.ones(EXPERT_COUNT)
+            return output
+
+    model = SparseModel(torch.zeros(EXPERT_COUNT))
+    model.gate.__class__ = UpdatingRouter
+    ReservedRouting(model, ModelBinding(model, create_layout(model)), HookSet()).set_experts({2, 3})
+    model.gate(torch.randn(32, WIDTH))
+    assert model.gate.balancing_bias.tolist() == [1] * EXPERT_COUNT

@@ -42,6 +42,7 @@ class DistributedCounter:
 
     def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
         self.add_records, self.hold_records = counter.add_records, counter.hold_records
+        self.select_step_log = counter.select_step_log  # Only the first rank has the state directory.
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)
         self._read_usages = self._register_reader(ranks, counter, counter.read_usage)

@@ -76,6 +76,13 @@ class _ReservedRouter(TorchFunctionMode):
             self._is_entered = self._is_pending = False
             _compat.pop_function_mode()
 
+    def _has_scores(self, operand: Any) -> bool:
+        """A sum with the router's own state, as in the update of its bias, must not change."""
+        if not isinstance(operand, Tensor) or isinstance(operand, torch.nn.Parameter):
+            return False
+        is_buffer = any(operand is buffer for buffer in self.location.module.buffers())
+        return not is_buffer and (operand.requires_grad or operand.numel() > len(self.experts))
+
     def _lower_excluded_biases(self, bias: Any) -> Any:
         """A balancing bias is added to scores between 0 and 1, so it could select an expert whatever its logit is."""
         shapes = (len(self.experts),), (1, len(self.experts))
@@ -84,7 +91,7 @@ class _ReservedRouter(TorchFunctionMode):
         return torch.where(self.target.to(bias.device, non_blocking=True) > 0, bias, bias.min() - 1)
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if function in SUMS and len(arguments) == 2 and not self._is_pending:
+        if function in SUMS and len(arguments) == 2 and not self._is_pending and self._has_scores(arguments[0]):
             arguments = [arguments[0], self._lower_excluded_biases(arguments[1])]
         output = function(*arguments, **(keywords or {}))
         if not (self._is_pending and self.target is not None and function in PRODUCTS):

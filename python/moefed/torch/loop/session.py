@@ -195,6 +195,8 @@ class ClusterSession:
         self.working_copy.reset_model(snapshot.read_frozen)
         with self.detector.record_load(snapshot.version, trained_model):
             self.working_copy.load_groups(read_groups())
+        base_version = None if trained_model is None else snapshot.version
+        self.working_copy.counter.select_step_log(self.client.state_directory, base_version)
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
 
     def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:

@@ -115,9 +115,15 @@ class AnchorObserver(TorchFunctionMode):
                 return None
         parameter = next((it.parameter for it in origins if it.parameter is not None), None)
         copy = next((it.copy for it in origins if it.copy), None)
+        if parameter is not None and copy is None and not self.has_gradient:
+            storages = [get_storage(it) for it in (parameter, parameter.grad) if it is not None]
+            if not any(it.requires_grad or get_storage(it) in storages for it in outputs):
+                return None  # A copy of the loaded version does not follow the training.
         if parameter is None or copy is None or all(it.parameter is not None for it in origins):
             return _Origin(parameter, copy) if origins else None
-        tracked_outputs: list[Any] = [output for output in outputs if output.grad_fn is not None]
+        # A difference from a detached parameter trains only the copy, as in a personal model.
+        is_tracked = any(it.requires_grad and (origin := self._get_origin(it)) and not origin.copy for it in inputs)
+        tracked_outputs: list[Any] = [output for output in outputs if is_tracked and output.grad_fn is not None]
         if name not in DIFFERENCE_FUNCTIONS or not (tracked_outputs or self.has_gradient):
             return None
         for output in tracked_outputs:

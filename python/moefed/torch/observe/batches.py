@@ -156,7 +156,7 @@ class BatchTracker:
         self._holder: object = None
         """Identifies the open `hold_records` context that supplied the identifiers."""
         self._held_inputs: dict[str, tuple[Keys, list[Tensor]]] = {}
-        """For each outermost module, the identifiers and the input sums of its first call in that context."""
+        """For each outermost module, the identifiers and a copy of the inputs of its first call in that context."""
         self._pending_keys: deque[tuple[int, Keys]] = deque(maxlen=MAX_PENDING_BATCH_COUNT)
         """The identifiers of this step, each with the sequence number of the first autograd node after them."""
 
@@ -181,13 +181,14 @@ class BatchTracker:
         """Restore the identifiers of an iterator's batch for a further step, if that step has the same inputs."""
         if self._holder is None or (self._record_keys is None) != (path in self._held_inputs):
             return
-        inputs = (it.detach() for it in tensors.values() if it.layout == torch.strided and not is_transformed(it))
-        sums = [tensor[..., None].flatten(1).float().nansum(1) for tensor in inputs if not tensor.is_complex()]
-        if self._record_keys is not None:
-            self._held_inputs[path] = self._record_keys, sums
+        inputs = list(tensors.values())
+        if not inputs or any(it.layout != torch.strided or it.is_nested or is_transformed(it) for it in inputs):
             return
-        keys, first_sums = self._held_inputs[path]
-        if sums and len(sums) == len(first_sums) and all(map(torch.equal, sums, first_sums)):
+        if self._record_keys is not None:
+            self._held_inputs[path] = self._record_keys, [tensor.detach().clone() for tensor in inputs]
+            return
+        keys, first_inputs = self._held_inputs[path]
+        if len(inputs) == len(first_inputs) and all(map(_has_equal_values, inputs, first_inputs)):
             self._record_keys = keys
 
     def _find_record_keys(self) -> Keys | None:
@@ -405,3 +406,9 @@ def list_ancestors(path: str) -> list[str]:
     """Return the paths of the modules that enclose `path`, starting with the root's, which is empty."""
     names = path.split(".")
     return [".".join(names[:length]) for length in range(len(names))]
+
+
+def _has_equal_values(tensor: Tensor, other: Tensor) -> bool:
+    if (tensor.shape, tensor.device) != (other.shape, other.device):
+        return False
+    return bool(((tensor == other) | (tensor.isnan() & other.isnan())).all())

@@ -98,7 +98,8 @@ class Examiner:
             with replay_batch(
                 copy, row_axis, self._batches, self._probed, self._random, self._offloads_tensors, measures_values=True
             ):
-                projection = next((claim.projection for claim in self.claims if claim.origin == origin), None)
+                claims = self.claims[::-1] if saved_call.warm_up_count else self.claims
+                projection = next((claim.projection for claim in claims if claim.origin == origin), None)
             if projection is None or projection.numel() % row_count:
                 return None
             values = projection.numpy(force=True)

@@ -1,7 +1,8 @@
 """Restores a round's counts when the model returns to the weights of an earlier step, as from a checkpoint.
 
 A step's weights are known by the hash of a sample. Token counts are kept for every step. Records are kept only for
-steps at growing intervals, so a rollback may restore too few of them, but never too many.
+steps at growing intervals, so a rollback may restore too few of them, but never too many. A round that starts from
+an earlier process's checkpoint has that step's tokens, and none of its records.
 
 The steps that a rollback undoes are a trial. Their counts return if the weights are later averaged with its last ones.
 """
@@ -22,6 +23,7 @@ from torch.optim import Optimizer
 
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
+from moefed.torch.observe.step_log import StepLog
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.usage import ExpertGroup, Indexes, Subject, Usage
 
@@ -47,6 +49,7 @@ class _Trial:
 class RollbackDetector:
     def __init__(self, model: Module, updates: UpdateTracker, meters: Sequence[tuple[Subject, UsageMeter]]) -> None:
         self._model, self._updates, self._meters = model, updates, meters
+        self.step_log: StepLog | None = None
         self.reset_round()
 
     def reset_round(self) -> None:
@@ -93,11 +96,20 @@ class RollbackDetector:
         else:
             if is_assigned and self._trials:
                 self._add_averaged_trials(sample)
+            self._synchronize_step_log(sample_hash)
             if self._step_count >= SNAPSHOT_STEP_RATIO * self._snapshot_step:
                 self._snapshot, self._snapshot_step = self._copy_usages(), self._step_count
             self._step_count += 1
             self._counts_by_hash[sample_hash] = self._snapshot, self._read_token_counts()
         self._last_hash, self._last_sample = sample_hash, sample
+
+    def _synchronize_step_log(self, sample_hash: bytes) -> None:
+        if self.step_log is None:
+            return
+        if (token_counts := self._read_token_counts()).any():
+            self.step_log.append_counts(sample_hash, token_counts)
+        elif not self._last_hash and (stored_counts := self.step_log.find_counts(sample_hash)) is not None:
+            self._set_token_counts(stored_counts)
 
     def _add_averaged_trials(self, sample: NDArray[np.float32]) -> None:
         samples = [*(it.end_sample for it in self._trials), *(it.start_sample for it in self._trials)]
@@ -138,8 +150,12 @@ class RollbackDetector:
         return np.concatenate([meter.get_token_counts() for meter in meters])
 
     def _restore_counts(self, usages: list[Usage], token_counts: Indexes) -> None:
-        remaining_counts = iter(token_counts)
-        for (subject, meter), usage in zip(self._meters, usages, strict=True):
+        for (_, meter), usage in zip(self._meters, usages, strict=True):
             meter.restore_usage(usage)
+        self._set_token_counts(token_counts)
+
+    def _set_token_counts(self, token_counts: Indexes) -> None:
+        remaining_counts = iter(token_counts)
+        for subject, meter in self._meters:
             if isinstance(subject, ExpertGroup):
                 meter.get_token_counts()[:] = [next(remaining_counts) for _ in subject.experts]

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -38,6 +39,7 @@ from moefed.torch.observe.replicas import propose_replica_ranks
 from moefed.torch.observe.rollbacks import RollbackDetector
 from moefed.torch.observe.row_contents import RowOwners
 from moefed.torch.observe.row_matching import RowSources
+from moefed.torch.observe.step_log import StepLog
 from moefed.torch.observe.tensor_records import TensorRecords
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.torch.observe.verification import Verifier
@@ -132,6 +134,11 @@ class TokenCounter:
                 meter.retain_accumulated_tokens()
             else:
                 meter.reset_usage()
+
+    def select_step_log(self, state_directory: Path, base_version: int | None) -> None:
+        """`base_version` is None outside a round of the site's own loop, where no step is stored."""
+        length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))
+        self._rollbacks.step_log = None if base_version is None else StepLog(state_directory, base_version, length)
 
     def get_description(self) -> ModelDescription:
         """Return the description, with what the passes so far have shown."""

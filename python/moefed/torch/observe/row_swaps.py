@@ -1,7 +1,8 @@
 """Checks the order of tokens that autograd cannot connect to an input, as after NumPy or a buffer of earlier batches.
 
 The pass is repeated with half of its rows permuted, which preserves the statistics of the batch. The tokens of those
-rows must change, and no others.
+rows must change, and no others. Tokens that no argument affects, even in later passes, are in an attribute that the
+caller has set, and `add_records` describes their order.
 """
 
 import copy
@@ -18,8 +19,11 @@ from moefed.torch.observe.shadow import IMMUTABLE_TYPES, SavedCall, ValueCopier
 from moefed.usage import Indexes
 
 MIN_ROW_COUNT = 3
+MAX_DELAY = 8
+"""The number of later passes in which the rows of an argument are searched for."""
 MAX_OUTSIDE_SHARE = 1 / 20
 """The largest mean change of the other rows, relative to that of the permuted rows. It allows for rounding."""
+ROUNDING_SHARE = 1e-5
 MAX_NOISE_FACTOR = 8
 """A change is inconclusive below this multiple of the difference between two replays of one call."""
 MIN_NOISE_SHARE = 1 / 2
@@ -33,6 +37,11 @@ class _RowPermuter(ValueCopier):
         self.has_rows = False
         self.has_unknown_rows = False
         """Whether an argument may have rows that were not permuted, as a ragged tensor or an opaque object may."""
+
+    def copy_call(self, saved_call: SavedCall) -> SavedCall:
+        duplicate, call = copy.copy(saved_call), saved_call.call
+        duplicate.call = Call(call.names, tuple(map(self.copy_value, call.arguments)), self.copy_value(call.keywords))
+        return duplicate
 
     def _create_copy(self, value: Any, depth: int) -> Any:
         row_count = len(self._order)
@@ -69,17 +78,28 @@ def contradicts_row_order(
     order = np.arange(len(baseline))
     rows, other_rows = np.array_split(random.permutation(order), 2)
     order[rows] = np.roll(rows, 1)
-    permuter, permuted_call = _RowPermuter(order, row_axis, has_row_list), copy.copy(saved_call)
-    call = saved_call.call
-    permuted_call.call = Call(
-        call.names, tuple(map(permuter.copy_value, call.arguments)), permuter.copy_value(call.keywords)
-    )
+    permuter = _RowPermuter(order, row_axis, has_row_list)
+    permuted_call = permuter.copy_call(saved_call)
     if not permuter.has_rows or permuter.has_unknown_rows or np.allclose(baseline[order], baseline, atol=1e-5):
         return False
     if (changes := measure_changes(permuted_call)) is None:
         return False
     if changes[other_rows].mean() < MAX_OUTSIDE_SHARE * changes[rows].mean():
         return False
+    if changes.max() <= ROUNDING_SHARE * np.abs(baseline).max():
+        # A sort undoes any permutation, so this call repeats its first row.
+        uniform_call = _RowPermuter(np.zeros_like(order), row_axis, has_row_list).copy_call(saved_call)
+        repeated_calls = [copy.copy(saved_call), uniform_call]
+        for repeated_call in repeated_calls:
+            repeated_call.warm_up_count = MAX_DELAY
+        values, uniform_values = map(measure_rows, repeated_calls)
+        if (
+            values is not None
+            and uniform_values is not None
+            and values.shape == uniform_values.shape
+            and np.abs(values - uniform_values).max() <= ROUNDING_SHARE * np.abs(values).max()
+        ):
+            return False
     noise = measure_changes(saved_call)  # A generator outside of the model does not repeat its values.
     if noise is None or changes[other_rows].mean() < MAX_NOISE_FACTOR * noise.mean():
         return False

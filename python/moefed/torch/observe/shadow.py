@@ -13,7 +13,7 @@ import warnings
 from argparse import Namespace
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from types import CellType, FunctionType, MethodType, SimpleNamespace
@@ -69,9 +69,14 @@ class ValueCopier:
         if isinstance(value, Tensor):
             return value.detach().clone()
         if isinstance(value, dict | list | deque):
-            duplicate = self._remember_copy(value, copy.copy(value))
+            try:
+                duplicate = self._remember_copy(value, copy.copy(value))
+            except Exception:  # An immutable subclass may raise an error of any type, here or in an assignment.
+                return value
             for key, item in value.items() if isinstance(value, dict) else enumerate(value):
-                duplicate[key] = self.copy_value(item, depth)
+                if (item_copy := self.copy_value(item, depth)) is not item:
+                    with suppress(Exception):
+                        duplicate[key] = item_copy
             return duplicate
         if isinstance(value, tuple):
             items = [self.copy_value(item, depth) for item in value]
@@ -263,6 +268,8 @@ class SavedCall:
 
     def __init__(self, module: Module, call: Call) -> None:
         self.module = module
+        self.warm_up_count = 0
+        """How often the shadow receives the call, without gradients, before the pass whose output is returned."""
         self.call = Call(call.names, *ValueCopier().copy_value((call.arguments, call.keywords)))
         devices = {tensor.device for tensor in (*call.list_named_tensors().values(), *_take_parameter(module))}
         self._devices = [device for device in devices if device.type != "cpu"]
@@ -313,6 +320,10 @@ class SavedCall:
         with ExitStack() as stack:
             for kind, (dtype, is_enabled) in self._autocasts.items():
                 stack.enter_context(torch.autocast(kind, dtype, is_enabled, cache_enabled=False))
+            for _ in range(self.warm_up_count):
+                with torch.no_grad():
+                    arguments, keywords = ValueCopier().copy_value((self.call.arguments, self.call.keywords))
+                    shadow.module(*arguments, **keywords)
             return shadow.module(*call.arguments, **call.keywords)
 
 

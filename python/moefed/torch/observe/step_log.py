@@ -1,0 +1,56 @@
+"""Stores the token counts after each step of a round, so that a restarted process finds those of its checkpoint.
+
+The file has a header with the base version and the number of counts. Each entry is the hash of a sample of the weights,
+followed by the counts.
+"""
+
+import os
+import struct
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from moefed._state_files import LOGGER
+from moefed.usage import Indexes
+
+FILE_NAME = "step-tokens-1.bin"
+"""The name includes the version of the file format."""
+HASH_SIZE = 32
+COUNT_DTYPE = np.dtype("<i8")
+
+
+class StepLog:
+    def __init__(self, state_directory: Path, base_version: int, count_length: int) -> None:
+        self._path, self._header = state_directory / FILE_NAME, struct.pack("<QQ", base_version, count_length)
+        self._entry_size = HASH_SIZE + count_length * COUNT_DTYPE.itemsize
+        self._end_offset = 0
+        """The end of the last complete entry, or 0 if the file is of another version."""
+        self._has_warned = False
+        with suppress(OSError), self._path.open("rb") as file:
+            if file.read(len(self._header)) == self._header:
+                size = file.seek(0, os.SEEK_END)
+                self._end_offset = size - (size - len(self._header)) % self._entry_size
+
+    def find_counts(self, sample_hash: bytes) -> Indexes | None:
+        counts = None
+        with suppress(OSError), self._path.open("rb") as file:
+            for _ in range(file.seek(len(self._header)), self._end_offset, self._entry_size):
+                if (entry := file.read(self._entry_size)).startswith(sample_hash):
+                    counts = np.frombuffer(entry, COUNT_DTYPE, offset=HASH_SIZE)
+        return counts
+
+    def append_counts(self, sample_hash: bytes, counts: Indexes) -> None:
+        """A failed write does not interrupt the training."""
+        data = (b"" if self._end_offset else self._header) + sample_hash + counts.astype(COUNT_DTYPE).tobytes()
+        try:
+            with open(self._path, "ab", opener=partial(os.open, mode=0o600)) as file:
+                if file.tell() != self._end_offset:
+                    file.truncate(self._end_offset)
+                file.write(data)
+            self._end_offset += len(data)
+        except OSError as error:
+            if not self._has_warned:
+                LOGGER.warning("cannot write %s, so a restart would lose a checkpoint's tokens: %s", self._path, error)
+            self._has_warned = True
