@@ -135,3 +135,13 @@ def test_difference_between_two_versions_is_no_anchor(run_round):
         for name, parameter in model.named_parameters():
             parameter.grad.add_(previous[name] - current[name], alpha=0.5)
         optimizer.step()
+
+
+def test_anchor_of_random_initial_weights_is_refused_without_an_observed_difference(run_round):
+    anchor = copy.deepcopy(model := create_model(1)).bfloat16()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    with pytest.raises(moefed.InvalidInputError, match="moved back"), run_round(model):
+        model(*BATCHES[0]).backward()
+        for weight, anchored in zip(model.parameters(), anchor.parameters(), strict=True):
+            weight.grad.add_(weight.data, alpha=0.3).sub_(anchored.data, alpha=0.3)
+        optimizer.step()

@@ -23,7 +23,6 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed._state_files import replace_file
 from moefed.errors import InvalidInputError
-from moefed.torch import _compat
 from moefed.torch.model.anchors import AnchorObserver
 from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
 from moefed.torch.model.weight_copies import RELATIVE_TOLERANCE, find_outdated_copies, is_outdated
@@ -318,13 +317,7 @@ class StaleCopyDetector:
         return None
 
     def _find_initial_weights(self, trained: Tensor) -> str | None:
-        """Test the delta's signs against the site's initial weights, if an outdated copy may have been used unobserved.
-
-        That is so if the round has updated the copy, as it does a weight average, or has run compiled code.
-        """
-        copies = [copy for copy in self._anchors.copies if copy.get_storage() is not None]
-        if not (copies and _compat.count_compiled_graphs()) and all(copy.compare_values() for copy in copies):
-            return None
+        """Test the delta's signs against the site's random initial weights, on which correct training never depends."""
         agreements: dict[str, float] = {}
         element_count = 0
         for name, elements in self._sampler.iterate_slices():
