@@ -105,17 +105,43 @@ def test_downloads_do_not_follow_the_experts_that_the_caller_names(cluster, mode
         assert next(site.iterate_rounds()).working_set == {0, 1, 2, 3}
 
 
-@pytest.mark.parametrize("valid_count", [0, 1])
-def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, model, valid_count, caplog):
-    patients = dict.fromkeys(range(2)) | create_patients(valid_count)
+@pytest.mark.parametrize("patient_count", [2, 100])
+def test_error_of_every_pass_is_raised_without_a_charge_at_each_restart(cluster, model, patient_count):
+    patients = dict.fromkeys(range(patient_count))
+    for _ in range(5):
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            training_round = next(site.iterate_rounds())
+            with pytest.raises(TypeError):
+                training_round.train_patients(patients, model.compute_loss)
+            with pytest.raises(TypeError):
+                training_round.evaluate_patients(patients, lambda it: {"loss": it + 1}, {"loss": (0, 1)})
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        assert take_step(site, patients, model.compute_loss).status == "accepted"
-    assert ("every patient's pass failed" in caplog.text) == (valid_count == 0)
+        assert take_step(site, create_patients(5), model.compute_loss).max_epsilon == 1.2426
 
 
-@pytest.mark.parametrize("valid_count", [0, 1])
-def test_faulty_callback_is_a_charged_error_whether_or_not_one_pass_succeeds(cluster, model, valid_count):
-    patients = dict.fromkeys(range(100)) | create_patients(valid_count)
+def test_third_failure_blocks_the_site_until_its_record_is_deleted(cluster, model):
+    for failure_count in range(1, 4):
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            training_round = next(site.iterate_rounds())
+            with pytest.raises(TypeError):
+                training_round.train_patients(dict.fromkeys(range(5)), model.compute_loss)
+            if failure_count == 3:
+                with pytest.raises(moefed.InvalidInputError, match=r"delete .*failed-passes\.json"):
+                    training_round.train_patients(create_patients(5), lambda _: pytest.fail("a patient was read"))
+                (site.client.state_directory / "failed-passes.json").unlink()
+            training_round.train_patients(create_patients(5), model.compute_loss)
+            assert training_round.submit().status == "accepted"
+        cluster.close_round()
+
+
+def test_restarts_repeat_a_charged_error_at_most_three_times(cluster, model):
+    for error_type in TypeError, TypeError, TypeError, moefed.InvalidInputError:
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site, pytest.raises(error_type):
+            take_step(site, dict.fromkeys(range(100)) | create_patients(1), model.compute_loss)
+
+
+def test_error_of_all_passes_but_one_is_raised_and_charged(cluster, model):
+    patients = dict.fromkeys(range(100)) | create_patients(1)
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
         with pytest.raises(TypeError):

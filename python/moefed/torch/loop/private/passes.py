@@ -48,10 +48,10 @@ MIN_FAILURE_DEVIATIONS, MAX_SUCCESS_DEVIATIONS = 5.5, 4.0
 
 
 class FailedPassesError(Exception):
-    """The noisy counts show that nearly every pass failed. The caller charges them before it raises `error`."""
+    """Every pass failed or, with `is_noisy`, noisy counts show that nearly all did. The caller raises `error`."""
 
-    def __init__(self, error: Exception) -> None:
-        self.error = error
+    def __init__(self, error: Exception, *, is_noisy: bool) -> None:
+        self.error, self.is_noisy = error, is_noisy
 
 
 class SumSpec(NamedTuple):
@@ -224,10 +224,8 @@ class PatientPasses:
         errors = [error for _, rank_errors in rank_results for error in rank_errors]
         if errors and len(errors) == sum(map(len, costs.values())):
             error = self._first_error or InvalidInputError(f"every patient's pass failed, the first with {errors[0]}")
-            if not failure_names:
-                raise error
-            LOGGER.error("every patient's pass failed, so the charge buys only noise; stop the site", exc_info=error)
-        elif errors:
+            raise FailedPassesError(error, is_noisy=False) if failure_names else error
+        if errors:
             LOGGER.warning("%d patients add nothing: their passes failed, the first with %s", len(errors), errors[0])
         for exported_sums, _ in rank_results:
             for name, values in exported_sums.items():
@@ -242,11 +240,11 @@ class PatientPasses:
             has_successes = counts.max() > min(failure_count, MAX_SUCCESS_DEVIATIONS * count_deviation)
             if failure_count > max(0.5, MIN_FAILURE_DEVIATIONS * deviation) and not has_successes:
                 message = f"by a noisy count, most patients' passes failed; the first errors are {errors[:1]}"
-                raise FailedPassesError(self._first_error or InvalidInputError(message))
+                raise FailedPassesError(self._first_error or InvalidInputError(message), is_noisy=True)
         return sums
 
     def _list_failure_sums(self, specs: Mapping[str, SumSpec]) -> frozenset[str]:
-        """In differential mode, an error must not follow from the exact number of failed passes."""
+        """In differential mode, a few successes among many failures must not decide whether the site takes part."""
         return FAILURE_SUM_NAMES.intersection(specs if self.outside_passes else ())
 
     def _run_own_passes(

@@ -10,6 +10,8 @@ import json
 import math
 import time
 from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -26,6 +28,7 @@ from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
 from moefed.torch.loop.private.evaluation import Bounds as Bounds
 from moefed.torch.loop.private.evaluation import EvaluationInputs, check_bounds, measure_means
+from moefed.torch.loop.private.failure_record import FailureRecord
 from moefed.torch.loop.private.gradient_space import GradientSpace
 from moefed.torch.loop.private.passes import FailedPassesError, GradientMeasurement, PatientPasses, SumSpec
 from moefed.torch.loop.private.release import OverrunTracker
@@ -135,14 +138,30 @@ class PrivateRound:
             )
         expert_count = len(self._session.client.layout.experts)
         census = Census(self._passes, charge, ranks, expert_count, experts, self._round_info.reserved_experts)
-        try:
-            self._compute_step(charge, census, ranks, settings)
-        except FailedPassesError as failure:
+
+        def charge_failure() -> None:
             # A first census's counts and routing cost less than an evaluation, which leaves the campaign its census.
             is_first_pass = charge.step_number == 1 and not census.has_run
             evaluation_charge = self._plan_charge("evaluation", ranks, settings) if is_first_pass else None
             self._client.charge_absence(evaluation_charge or charge)
+
+        with self._handle_failures("train_patients", charge_failure):
+            self._compute_step(charge, census, ranks, settings)
+
+    @contextmanager
+    def _handle_failures(self, call_name: str, charge_failure: Callable[[], None]) -> Iterator[None]:
+        """Raise the first exception of failed passes, after `charge_failure` if noisy counts decided that."""
+        record = FailureRecord(self._session.client.state_directory, call_name)
+        if self._session.client.privacy_mode == "differential":
+            record.check_limit()
+        try:
+            yield
+        except FailedPassesError as failure:
+            if failure.is_noisy:
+                charge_failure()
+            record.record_failure(is_charged=failure.is_noisy)
             raise failure.error from failure.error.__cause__
+        record.record_success()
 
     def _compute_step(
         self, charge: _native.Charge, census: Census, ranks: dict[bytes, int], settings: StepSettings
@@ -321,11 +340,9 @@ class PrivateRound:
                 return None
             if (charge := self._plan_charge("evaluation", ranks, settings)) is None:
                 return None
-            try:
+            charge_failure = functools.partial(self._client.charge_absence, charge)
+            with self._handle_failures(f"evaluate_patients for {sorted(bounds)}", charge_failure):
                 groups = measure_means(self._passes, charge, ranks, bounds)
-            except FailedPassesError as failure:
-                self._client.charge_absence(charge)
-                raise failure.error from failure.error.__cause__
             means = {name: mean for group in groups.values() for name, mean in group.items()}
             if means:
                 inputs.record_result(means)
