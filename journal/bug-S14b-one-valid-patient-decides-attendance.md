@@ -6,13 +6,16 @@
 
 **Cause.** The first exception was raised if exactly all passes failed.
 
-**Fix.** In differential mode, a failed pass adds 1 to a further element of a sum that it otherwise leaves empty. The error follows from
-that noisy count and the noisy count of patients, and is charged.
+**Attempt.** Charged noisy counts alone decided the error. A faulty callback then cost 1/42 of a campaign at each restart, and a site
+below about 40 patients spent its campaign on noise. That loss is permanent and takes only plain use, so it was worse than the leak.
 
-**Test.** `test_small_site_takes_part_whether_or_not_any_pass_succeeds` and
-`test_faulty_callback_is_a_charged_error_whether_or_not_one_pass_succeeds` in python/tests/test_private_release.py.
+**Given up.** The error is uncharged again if exactly all passes fail. One success still decides a small site's attendance, and whether
+a larger site's error is charged. No private rule can stop a site of a few patients reliably when all fail, and never when all succeed.
 
-**Cost.** A faulty callback costs 1/42 of a campaign. At a site below about 40 patients it raises nothing, and spends each step on noise
-while it logs an error.
+**Mitigation and cost.** Noisy counts still stop a site at which nearly all passes fail. After three failures, a call is refused until
+the user deletes `failed-passes.json`, so restarts repeat neither the leak nor the charge indefinitely.
+
+**Test.** `test_error_of_every_pass_is_raised_without_a_charge_at_each_restart` and the three tests after it in
+python/tests/test_private_release.py.
 
 **Given up: a patient who kills the process.** Only a process for each patient would contain that, and a forked process cannot use CUDA.

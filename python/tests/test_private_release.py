@@ -151,3 +151,11 @@ def test_error_of_all_passes_but_one_is_raised_and_charged(cluster, model):
         training_round.train_patients(create_patients(5), model.compute_loss)
         # Each error costs 1/84 of the budget, and the campaign's first step 3/84 of the remainder.
         assert training_round.submit().max_epsilon == 1.6266
+
+
+@pytest.mark.xfail(raises=TypeError, strict=True, reason="one successful pass decides whether a small site takes part")
+def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, model):
+    for valid_count in 1, 0:
+        patients = dict.fromkeys(range(2)) | create_patients(valid_count)
+        with moefed.torch.Site(cluster.get_site_config(valid_count), model) as site:
+            assert take_step(site, patients, model.compute_loss).status == "accepted"
