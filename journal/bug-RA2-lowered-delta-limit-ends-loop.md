@@ -1,0 +1,15 @@
+# RA2: lowered delta limit ends loop (open)
+
+**Found by.** A model, as tester.
+
+**Symptom.** The operator lowers `max_abs_delta` while a site trains in its own PyTorch loop. If a delta exceeds the new limit, `submit` raises
+`InvalidInputError`, which ends the script. The same change before the round gives `skipped`.
+
+**Broken promise.** PY-08: an excessive delta gives `skipped`, and local tensors and adapters return to the round's start.
+
+**Cause, by reading.** `ClusterSession._load_next_version` in python/moefed/torch/loop/session.py reads the limit once a round, but the nodes and the
+native client apply a new one at once. `TrainingRound._start_upload` and `submit` skip a round only for `DivergenceError`.
+
+**Test.** tests/known_bugs/review/lowered_delta_limit_ends_loop.py.
+
+Open: not yet attempted.
