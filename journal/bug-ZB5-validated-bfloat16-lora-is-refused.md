@@ -1,12 +1,11 @@
-# ZB5: validated bfloat16 lora is refused (open)
+# ZB5: a validated bfloat16 model with LoRA was refused
 
 **Found by.** A model, as tester.
 
-**Symptom.** After one read-only validation, the private step of a bfloat16 model with LoRA is refused as already trained.
+**Symptom.** After one read-only validation, the private step of a bfloat16 model with LoRA was refused as already trained.
 
-**Cause, by reading.** round.py:86,103 now compares all weights exactly in the dtype of `read_parts`, which merges the float32 adapters into
-a base weight that was rounded to bfloat16.
+**Cause.** A weight with an adapter is read in float32. It was compared with the published values, which the load had rounded to bfloat16.
 
-**Fix.** There was no time to try one.
+**Fix.** The published values are first rounded to the dtype of their load.
 
-**Test.** Case ZB5 of tests/known_bugs, expected to fail.
+**Test.** `test_validation_of_a_half_precision_model_with_adapters_changes_no_weight` in python/tests/test_outside_passes.py, and case ZB5.

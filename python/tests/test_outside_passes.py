@@ -4,6 +4,7 @@ import copy
 import pickle
 from types import SimpleNamespace
 
+import peft
 import pytest
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -128,6 +129,16 @@ def test_parameter_of_which_a_validation_changed_one_element_is_refused(start_cl
         model(torch.ones(1, 512))
         with pytest.raises(moefed.ModelMismatchError, match="differs from version 0"):
             training_round.train_patients({0: "a patient was read"}, pytest.fail)
+
+
+def test_validation_of_a_half_precision_model_with_adapters_changes_no_weight(start_cluster):
+    cluster = start_cluster(model := ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
+    model = peft.get_peft_model(model.bfloat16(), peft.LoraConfig(r=2, target_modules=r"experts\.\d\.0"))
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        with torch.no_grad():
+            model.stem(RECORDS.bfloat16())
+        assert read_private_state(training_round, lambda: True)
 
 
 def test_compiled_validation_is_hidden():

@@ -103,7 +103,8 @@ class PrivateRound:
                     continue
                 base = snapshot.read_expert(key) if isinstance(key, int) else getattr(snapshot, f"read_{key}")()
                 for name, values in binding.read_parts(names).items():
-                    changed_names += [] if values.equal(torch.from_numpy(base[name]).to(values)) else [f"tensor {name}"]
+                    loaded = torch.from_numpy(base[name]).to(binding.loaded_dtypes.get(name, values.dtype))
+                    changed_names += [] if values.equal(loaded.to(values)) else [f"tensor {name}"]
             if changed_names:
                 raise ModelMismatchError(
                     f"{changed_names[0]} differs from version {snapshot.version}, as after an optimizer's step, a pass "
