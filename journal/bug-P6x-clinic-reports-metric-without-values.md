@@ -13,3 +13,8 @@ calculation, the clinic's 60 patients are then 8 deviations instead of 2.2, at t
 
 **Limit.** A count with the whole default charge has a deviation of 6, so four deviations need 24 patients. With m metrics they need up to
 24 * sqrt(m).
+
+**Second fix.** Noise alone still reported the metric at 5 of 100,000 sites, so the case failed in 2 of 10,000 runs: the count passed four
+deviations, or the marks fell below them. With the counts of [ZB4](bug-ZB4-clinic-withholds-common-metric.md), both errors need at least
+4.4 deviations, which is about 1 of 100,000 sites. A lower threshold for the marks would withhold small sites' complete metrics instead.
+The test is `test_noise_of_over_four_deviations_does_not_report_a_metric_without_values`.

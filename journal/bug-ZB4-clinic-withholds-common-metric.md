@@ -1,12 +1,18 @@
-# ZB4: clinic withholds common metric (open)
+# ZB4: a clinic withheld a metric that most of its patients have
 
 **Found by.** A model, as tester.
 
-**Symptom.** A clinic of 150 patients withholds metrics that 90 of them have, although it is charged for them.
+**Symptom.** A clinic of 150 patients withheld metrics that 90 of them have, although it was charged for them.
 
-**Cause, by reading.** evaluation.py:62: `is_sparse` now needs only about 30 missing values, but a sparse metric still needs 54 *
-sqrt(metric count) present ones.
+**Cause.** Detecting a sparse metric among m needed only about 30 missing values, but reporting it needed 54 * sqrt(m) present ones.
 
-**Fix.** There was no time to try one.
+**Fix.** A patient without a missing value marks that with the norm that the values leave. Those marks, and the excess of another
+metric's marks, are lower bounds of a metric's count. The counts are encoded as signs, which lowers their noise by a factor of
+2 * sqrt(m) / (1 + sqrt(m)). In simulation the clinic reports all such metrics, and a third before. The charge is the same.
 
-**Test.** Case ZB4 of tests/known_bugs, expected to fail.
+**Test.** `test_clinic_reports_the_metrics_that_most_of_its_patients_have` in python/tests/test_private_evaluation.py, and case ZB4.
+
+**Cost.** A single sparse metric whose values are at its bounds needs 60 patients instead of 54.
+
+**Limit.** If every patient lacks different metrics, only the count is evidence, and it needs 30 * (1 + sqrt(m)) patients. If each of 16
+metrics is missing at random for 40% of 150 patients, about half are still withheld. Their counts are below three deviations of the noise.

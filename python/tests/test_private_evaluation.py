@@ -2,12 +2,14 @@
 
 import math
 
+import numpy as np
 import pytest
 import torch
 
 import moefed.torch
+from moefed.torch.loop.private.passes import MetricMeasurement
 from private_sites import create_patients, remove_noise
-from seeded_noise import seed_noise  # noqa: F401
+from seeded_noise import SeededCharge, seed_noise  # noqa: F401
 from test_private_step import cluster, model, set_training_config  # noqa: F401
 
 # ruff: noqa: F811
@@ -119,6 +121,31 @@ def test_clinic_withholds_the_metric_that_none_of_its_patients_has(site):
     metrics = {"loss": 0.3, "accuracy": 0.8, "specificity": 0.8, "recall": math.nan}
     site.evaluate_patients(create_values("clinic", metrics, 60), dict, dict.fromkeys(metrics, (0, 1)))
     assert site.client.list_metrics()[0].values.keys() == {"loss", "accuracy", "specificity"}
+
+
+@pytest.mark.parametrize("hides_marks", [False, True])
+def test_noise_of_over_four_deviations_does_not_report_a_metric_without_values(site, monkeypatch, hides_marks):
+    metrics = {"loss": 0.3, "accuracy": 0.8, "specificity": 0.8, "recall": math.nan}
+
+    def draw_noise(_, length):
+        """Lower the marks of the missing recall, or raise the count of its values."""
+        if length > 2 * len(metrics):
+            return -4.7 * hides_marks * np.eye(length)[2 * len(metrics) - 1]
+        direction = np.array([MetricMeasurement(metrics).decode_counts(it)[0, -1] for it in np.eye(length)])
+        return 4.3 * (not hides_marks) * direction
+
+    monkeypatch.setattr(SeededCharge, "draw_noise", draw_noise)
+    means = site.evaluate_patients(create_values("clinic", metrics, 60), dict, dict.fromkeys(metrics, (0, 1)))
+    assert [name for name, mean in means.items() if math.isnan(mean)] == ["recall"]
+
+
+@pytest.mark.parametrize("absent_names", [[], ["metric_15"]])
+def test_clinic_reports_the_metrics_that_most_of_its_patients_have(site, absent_names):
+    values = {f"metric_{index}": 0.6 for index in range(16)} | dict.fromkeys(absent_names, math.nan)
+    patients = create_values("labelled", values, 90)
+    patients |= create_values("unlabelled", values | dict.fromkeys(list(values)[:4], math.nan), 60)
+    means = site.evaluate_patients(patients, dict, dict.fromkeys(values, (0, 1)))
+    assert [name for name, mean in means.items() if math.isnan(mean)] == absent_names
 
 
 @pytest.mark.parametrize("is_training_mode", [True, False])

@@ -12,6 +12,7 @@ from moefed import _native
 from moefed._state_files import read_record, write_record
 from moefed.errors import InvalidInputError
 from moefed.site import Site
+from moefed.torch.loop.private.estimates import NoisySum
 from moefed.torch.loop.private.passes import MetricMeasurement, PatientPasses, SumSpec
 
 Bounds: TypeAlias = Mapping[str, tuple[float, float]]
@@ -23,6 +24,10 @@ COST_LEVELS = 0.99 * 0.5 ** np.arange(12)
 MIN_COST_SHARE = 0.02
 """A patient with a lower share of the greatest cost counts as exhausted."""
 MIN_COUNT_DEVIATIONS = 4.0
+MIN_VALUE_DEVIATIONS = 4.5
+"""A metric with this much evidence of values is reported, however many patients lack it."""
+ABSENCE_MARGIN_DEVIATIONS = 1.5
+"""Any other is withheld if the evidence of missing values is significant, and exceeds that of values by this margin."""
 INPUTS_FORMAT_VERSION = 1
 
 
@@ -44,25 +49,40 @@ def measure_means(
     have_equal_costs = min_cost >= COST_LEVELS[0] * max_cost
     common_cost, share = (max_cost, 1.0) if have_equal_costs else (_find_common_cost(charge), 1 - COST_HISTOGRAM_SHARE)
     specs = {
-        "patients": SumSpec(2 * len(bounds), share * COUNT_SHARE),
-        "metrics": SumSpec(2 * len(bounds), share * (1 - COUNT_SHARE)),
+        "patients": SumSpec(len(bounds) + 1, share * COUNT_SHARE),
+        "metrics": SumSpec(2 * len(bounds) + 1, share * (1 - COUNT_SHARE)),
     }
     sums = passes.compute_noisy_sums(charge, ranks, MetricMeasurement(bounds), specs, common_cost)
-    threshold = MIN_COUNT_DEVIATIONS * sums["patients"].deviation
-    patient_weight = math.sqrt(common_cost / max_cost / len(bounds))
     have_budgets = charge.is_first_campaign and min_cost >= MIN_COST_SHARE * max_cost
-    counts, nan_counts = sums["patients"].values.reshape(2, -1)
-    totals, nan_marks = sums["metrics"].values.reshape(2, -1)
-    have_budgets |= bool(counts.sum() / math.sqrt(len(bounds)) > threshold)
-    nan_scores = math.sqrt(COUNT_SHARE) * nan_counts / sums["patients"].deviation
-    nan_scores += math.sqrt(1 - COUNT_SHARE) * nan_marks / sums["metrics"].deviation
+    return compute_means(sums, bounds, math.sqrt(common_cost / max_cost), have_budgets=have_budgets)
+
+
+def compute_means(
+    sums: Mapping[str, NoisySum], bounds: Bounds, patient_weight: float, *, have_budgets: bool
+) -> dict[int, dict[str, float]]:
+    """A patient's vectors have at most the norm `patient_weight`. With `have_budgets`, no patient is exhausted."""
+    measurement, (count_values, count_deviation) = MetricMeasurement(bounds), sums["patients"]
+    complete_vector = measurement.encode_counts(np.zeros(len(bounds), bool))
+    have_budgets |= bool(count_values @ complete_vector > MIN_COUNT_DEVIATIONS * count_deviation)
+    count_scores, nan_count_scores = measurement.decode_counts(count_values) / count_deviation
+    counts = count_scores * count_deviation / measurement.count_weight
+    values, deviation = sums["metrics"]
+    totals, nan_marks, complete_mark = values[: len(bounds)], values[len(bounds) : -1], values[-1]
+    # Scores are in deviations of the noise. Only patients who have a metric add to `complete_mark`, or raise another
+    # metric's marks above its own.
+    nan_scores = math.sqrt(COUNT_SHARE) * nan_count_scores + math.sqrt(1 - COUNT_SHARE) * nan_marks / deviation
+    min_counts = np.maximum(complete_mark, (nan_marks.max() - nan_marks) / math.sqrt(2))
+    value_scores = np.maximum(count_scores, min_counts / deviation)
     means: dict[int, dict[str, float]] = {}
-    for name, total, count, is_sparse in zip(bounds, totals, counts, nan_scores > MIN_COUNT_DEVIATIONS, strict=True):
+    for index, name in enumerate(bounds):
         # A low count of patients who all have a budget and a value is that of a small site.
-        if count > threshold or (have_budgets and not is_sparse):
+        is_sparse = nan_scores[index] > MIN_COUNT_DEVIATIONS
+        is_absent = is_sparse and nan_scores[index] > value_scores[index] + ABSENCE_MARGIN_DEVIATIONS
+        if value_scores[index] > MIN_VALUE_DEVIATIONS or (have_budgets and not is_absent):
+            count = max(counts[index], min_counts[index]) if is_sparse else counts[index]
             patient_count = max(1, round(float(count if is_sparse else counts.max()) / patient_weight))
-            mean = float(np.interp(total / max(count, patient_weight), (-1, 1), bounds[name]))
-            means.setdefault(patient_count, {})[name] = mean
+            centered_mean = totals[index] * math.sqrt(len(bounds)) / max(count, patient_weight)
+            means.setdefault(patient_count, {})[name] = float(np.interp(centered_mean, (-1, 1), bounds[name]))
     return means
 
 

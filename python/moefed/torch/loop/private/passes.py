@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import Module
 
@@ -64,6 +65,9 @@ class SumSpec(NamedTuple):
 class Measurement(Protocol):
     def observe_model(self, binding: ModelBinding, counter: TokenCounter, stack: ExitStack) -> MeasurePatient:
         """Return the function that runs one patient's callback and converts its result. `stack` ends with the pass."""
+
+    def decode_counts(self, values: Floats) -> Floats:
+        """Convert the sum "patients" to counts of successful passes, with the same deviation of the noise."""
 
 
 @dataclass(frozen=True)
@@ -121,6 +125,9 @@ class GradientMeasurement:
         stack.push(log_tallies)
         return measure_loss
 
+    def decode_counts(self, values: Floats) -> Floats:
+        return values
+
 
 @dataclass(frozen=True)
 class MetricMeasurement:
@@ -142,11 +149,11 @@ class MetricMeasurement:
             values = np.array([metrics[name] for name in self.bounds]).clip(lows, highs)
             centered_values = np.nan_to_num(2 * (values - lows) / (highs - lows) - 1) / np.sqrt(len(values))
             nan_counts[:] += (is_nan := np.isnan(values))
-            counts = np.concatenate([~is_nan, is_nan]).astype(np.float32)
-            # The marks of the missing values take all of the norm that the other values leave.
-            nan_marks = is_nan * math.sqrt(max(0, 1 - centered_values @ centered_values) / max(1, is_nan.sum()))
-            vector = np.concatenate([centered_values, nan_marks]).astype(np.float32)
-            return {"patients": [(0, counts)], "metrics": [(0, vector)]}
+            # One mark for each missing value, or one for a complete patient, takes the norm that the values leave.
+            is_marked = np.append(is_nan, not is_nan.any())
+            marks = is_marked * math.sqrt(max(0, 1 - centered_values @ centered_values) / is_marked.sum())
+            vector = np.concatenate([centered_values, marks]).astype(np.float32)
+            return {"patients": [(0, self.encode_counts(is_nan))], "metrics": [(0, vector)]}
 
         @stack.callback
         def log_nan_counts() -> None:
@@ -155,6 +162,22 @@ class MetricMeasurement:
                     LOGGER.warning("metric %r is NaN for %d patients, whom its mean leaves out", name, count)
 
         return measure_metrics
+
+    @property
+    def count_weight(self) -> float:
+        """What a patient adds to one of the results of `decode_counts`."""
+        return 2 / (1 + math.sqrt(len(self.bounds)))
+
+    def encode_counts(self, is_nan: NDArray[np.bool_]) -> Floats:
+        """Return a unit vector: a sign for each metric, and a constant. Their ratio minimizes the counts' noise."""
+        signs = np.where(is_nan, -1, 1) * len(self.bounds) ** -0.25
+        return np.array([*signs, 1], np.float32) * np.float32(math.sqrt(self.count_weight / 2))
+
+    def decode_counts(self, values: Floats) -> Floats:
+        """Return two rows: for each metric, the patients with a value and those without."""
+        differences = values[:-1] * len(self.bounds) ** 0.25
+        counts: Floats = (values[-1] + np.stack([differences, -differences])) * math.sqrt(self.count_weight / 2)
+        return counts
 
 
 class PatientPasses:
@@ -237,7 +260,8 @@ class PatientPasses:
         for name in failure_names:
             (totals, deviation), (counts, count_deviation) = sums[name], sums["patients"]
             failure_count, sums[name] = totals[-1], NoisySum(totals[:-1], deviation)
-            has_successes = counts.max() > min(failure_count, MAX_SUCCESS_DEVIATIONS * count_deviation)
+            success_count = measurement.decode_counts(counts).max()
+            has_successes = success_count > min(failure_count, MAX_SUCCESS_DEVIATIONS * count_deviation)
             if failure_count > max(0.5, MIN_FAILURE_DEVIATIONS * deviation) and not has_successes:
                 message = f"by a noisy count, most patients' passes failed; the first errors are {errors[:1]}"
                 raise FailedPassesError(self._first_error or InvalidInputError(message), is_noisy=True)
