@@ -1,0 +1,16 @@
+# RA6: byte limit outlasts longer rounds (open)
+
+**Found by.** A model, as tester.
+
+**Symptom.** An overloaded cluster gives its sites a byte limit, and the operator lengthens the rounds until everything fits. The limit stays for many
+rounds, and sites discard the experts beyond it. With rounds of 20 s instead of 3 s, sites could send 6, 6, 8 and 8 of their 20 experts, while the status
+reported a capacity above the offered bytes. A cluster that starts with 20 s has no limit.
+
+**Broken promise.** CORE-09: an overload ends with its cause. CORE-31 and docs/load.md: the limit follows the capacity, and ends when no site needs it.
+
+**Cause, by reading.** `RoundLoad::measure` in crates/server/src/load/plan.rs plans the next round with the closing round's duration. `compute_next` then
+raises the limit by only 5% after any round that was saturated for 1% of its period, as a burst before the deadline is, however large the capacity.
+
+**Test.** tests/known_bugs/nodes/byte_limit_outlasts_longer_rounds.py.
+
+Open: not yet attempted.
