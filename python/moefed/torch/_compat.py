@@ -82,10 +82,13 @@ def insert_outermost_function_mode(mode: TorchFunctionMode) -> None:
         push_function_mode(it)
 
 
-def remove_function_modes(is_removed: Callable[[object], bool]) -> None:
-    for mode in _pop_function_modes():
+def remove_function_modes(is_removed: Callable[[object], bool]) -> list[Any]:
+    """Return the removed modes."""
+    modes = _pop_function_modes()
+    for mode in modes:
         if not is_removed(mode):
             push_function_mode(mode)
+    return list(filter(is_removed, modes))
 
 
 def _pop_function_modes() -> list[Any]:

@@ -44,8 +44,8 @@ def take_step(fills_disk):
 
 
 patients, model = dict(enumerate(torch.randn(1200, 1, 8))), DenseMixture()
-cluster = harness.Cluster({name: it.numpy() for name, it in model.state_dict().items()}, privacy="differential")
-cluster.run_command("settings", "set", "--round-duration", "15s", check=True)
+weights = {name: it.numpy() for name, it in model.state_dict().items()}
+cluster = harness.Cluster(weights, description='[settings]\nround_duration = "15s"', privacy="differential")
 cluster.run_command("round", "pause", check=True)
 (state := cluster.get_state_directory(0)).mkdir()
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", state], check=True)

@@ -29,6 +29,7 @@ from moefed.torch.loop.private.update import UpdateRule
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import Arrays, WorkingCopy
 from moefed.torch.loop.working_set import RoutingHistory, select_outside_experts
+from moefed.torch.model.anchors import suspend_anchor_observers
 from moefed.torch.model.stale_copy import StaleCopyDetector
 from moefed.upload import Upload
 
@@ -101,6 +102,7 @@ class ClusterSession:
             return Counter()
         return Counter({key: count for key, count in self.carry.get_token_counts().items() if isinstance(key, int)})
 
+    @suspend_anchor_observers()
     def load_next_version(self) -> Snapshot:
         """Wait for a round that the site can take part in, and load its version."""
         return _retry_released_version(self._load_next_version)

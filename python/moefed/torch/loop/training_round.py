@@ -28,6 +28,7 @@ from moefed.torch.loop.session import ClusterSession
 from moefed.torch.loop.submission import SubmissionBuilder
 from moefed.torch.loop.upload_planner import Selection, UploadPlan
 from moefed.torch.loop.withholding import SHARED_KEY, Withholding, count_missing_tokens
+from moefed.torch.model.anchors import suspend_anchor_observers
 from moefed.upload import Upload
 
 STEP_TIME_DECAY = 0.9
@@ -104,7 +105,7 @@ class TrainingRound(BatchSource):
         self._check_is_current()
         if self.upload is not None:
             raise InvalidInputError(f"the training on version {self.base_version} is already submitted")
-        with self._patient_passes.provide_patients(patients, compute_loss):
+        with suspend_anchor_observers(), self._patient_passes.provide_patients(patients, compute_loss):
             self._private.take_step(self._skip_cause)
         self._selection = selection = self._private.selection
         assert selection is not None
@@ -124,7 +125,7 @@ class TrainingRound(BatchSource):
         self._check_is_current()
         if self._skip_cause is not None:
             return None
-        with self._patient_passes.provide_patients(patients, compute_metrics):
+        with suspend_anchor_observers(), self._patient_passes.provide_patients(patients, compute_metrics):
             return self._private.evaluate_version(bounds)
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:

@@ -3,7 +3,8 @@
 A copy that is only applied to data, as a teacher is, or whose difference is only logged, is no anchor.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -132,6 +133,18 @@ class AnchorObserver(TorchFunctionMode):
 
 
 _observe_call: Any = torch.compiler.disable(AnchorObserver._observe_call)  # type: ignore[no-untyped-call]
+
+
+@contextmanager
+def suspend_anchor_observers() -> Iterator[None]:
+    """Each open site adds an observer that slows every torch function. A load or a private pass needs none of them."""
+    observers = _compat.remove_function_modes(lambda mode: isinstance(mode, AnchorObserver))
+    try:
+        yield
+    finally:
+        for observer in observers:
+            if observer._is_observing:
+                _compat.insert_outermost_function_mode(observer)
 
 
 def _list_tensors(values: Iterable[Any]) -> list[Tensor]:
