@@ -8,4 +8,5 @@
   checksum at `submit` has only that step's records.
 - **Test.** `test_parameter_that_alone_returns_to_an_early_step_has_that_steps_records`.
 - **Costs and limits.** One pass over the parameters in each of those steps and at `submit`, not measured. A partial rollback that
-  further training follows is not detected, and neither the floor on positions nor the counts of words are restored.
+  further training follows is not detected, and the floor on positions is not restored. For the counts of words, see
+  [QB1b](bug-QB1b-best-checkpoint-keeps-word-counts.md).

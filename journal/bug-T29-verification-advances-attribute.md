@@ -5,5 +5,5 @@
 - **Cause.** The shadow copied objects to a depth of 1.
 - **Fix.** It copies the site's own objects to a depth of 8.
 - **Test.** `test_replay_does_not_advance_a_nested_attribute`.
-- **Costs and limits.** Nested objects of frameworks and of the standard library, objects with `__slots__` or `__del__`, and
+- **Costs and limits.** Nested objects of frameworks and of the standard library, objects with `__del__`, and
   nested containers of over 1,024 items are still shared.

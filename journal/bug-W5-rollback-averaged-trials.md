@@ -7,6 +7,4 @@
 - **Test.** `test_weights_of_selected_trials_have_the_counts_of_those_trials`.
 - **Costs and limits.** The fit must be within 1%, which half precision may miss.
 
-An average of over 64 trials is open as W5b: `tests/known_bugs/training/average_of_many_folds_is_undercounted.py`.
-
-An average in bfloat16 is open as W5c: `tests/known_bugs/training/half_precision_average_is_undercounted.py`.
+For over 64 trials, see [W5b](bug-W5b-average-of-many-folds-is-undercounted.md), and for bfloat16, [W5c](bug-W5c-half-precision-average-is-undercounted.md).

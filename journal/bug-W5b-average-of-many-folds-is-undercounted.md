@@ -1,11 +1,14 @@
-# W5b: average of many folds is undercounted (open)
+# W5b: average of many folds is undercounted
 
 **Found by.** A model, as tester.
 
 **Symptom.** W5b: the average of more than 64 models that were trained from the base is submitted with too few tokens.
 
-**Cause, by reading.** The fix of W5 does not cover this trigger; see bug-W5-rollback-averaged-trials.md.
+**Cause.** Only 64 trials were kept for the fit of an average.
 
-**Fix.** There was no time to try one.
+**Fix.** All later trials are combined into one, with the mean of their samples and the sum of their counts. That needs constant
+memory.
 
-**Test.** Case W5b of tests/known_bugs, expected to fail.
+**Costs and limits.** An average in which the trials after the 64th have unequal weights is still not recognized.
+
+**Test.** `test_weights_of_selected_trials_have_the_counts_of_those_trials`, and case W5b of tests/known_bugs.

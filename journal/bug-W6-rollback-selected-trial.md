@@ -6,4 +6,4 @@
 - **Fix.** Each of a round's first 64 rollbacks takes a snapshot, and restarts their intervals.
 - **Test.** `test_weights_of_selected_trials_have_the_counts_of_those_trials`.
 
-A trial after the 64th is open as W6b: `tests/known_bugs/training/late_selected_trial_has_no_records.py`.
+For a trial after the 64th, see [W6b](bug-W6b-late-selected-trial-has-no-records.md).

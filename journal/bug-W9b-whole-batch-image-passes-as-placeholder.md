@@ -6,5 +6,5 @@
 - **Fix.** A non-zero value that fills a call is constant only once two records have had it. Until then, each distinct value
   counts as one record.
 - **Test.** `test_image_that_fills_one_patients_batch_is_no_constant_input`.
-- **Costs and limits.** Only inputs without a gradient are compared, because a trained activation differs in every step. A later
-  layer of the encoder that is a branch of its own can still count every record.
+- **Costs and limits.** Only inputs without a gradient are compared, because a trained activation differs in every step. For a
+  later layer of the encoder, see [W9c](bug-W9c-later-encoder-layer-publishes-image.md).

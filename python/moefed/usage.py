@@ -32,6 +32,7 @@ RecordSets: TypeAlias = dict[str, Keys]
 KEY_BITS = 40
 KEY_MASK = 2**KEY_BITS - 1
 MAX_WORD_DENSITY = 0.25
+USAGE_OVERHEAD_BYTES = 2048
 NO_KEYS: Keys = np.empty(0, np.int64)
 
 
@@ -229,6 +230,10 @@ class Usage:
 
     def count_records(self) -> Indexes:
         return self.records.count_keys() + self.mixed_rows.count_rows(self.records.get_entries())
+
+    def estimate_bytes(self) -> int:
+        arrays = self.token_counts, self.records.get_entries(), self.positions.get_entries(), self.mixed_rows._rows
+        return USAGE_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
 
     def retain_indexes(self, is_kept: Flags) -> None:
         self.token_counts[~is_kept] = 0

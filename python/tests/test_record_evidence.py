@@ -142,11 +142,13 @@ def test_every_output_layer_has_rare_words(observe_model, name):
     assert list_common_words(counter, name) == [1, 2]
 
 
-@pytest.mark.parametrize("selected_trials", [[11], [3, 15], list(range(16))])
-def test_weights_of_selected_trials_have_the_counts_of_those_trials(observe_model, selected_trials):
-    counter = observe_model(model := Network(Network.route), 999)
+@pytest.mark.parametrize(
+    ("trial_count", "selected_trials"), [(16, [11]), (16, [3, 15]), (16, range(16)), (80, [77]), (72, range(72))]
+)
+def test_weights_of_selected_trials_have_the_counts_of_those_trials(observe_model, trial_count, selected_trials):
+    counter = observe_model(model := Network(Network.route), 9999)
     base, states = copy.deepcopy(model.state_dict()), []
-    for trial in range(16):
+    for trial in range(trial_count):
         model.load_state_dict(base)
         for step in range(2):
             counter.add_records(ROWS + 100 * trial + 10 * step)

@@ -44,6 +44,7 @@ MOVED_ROWS = {
     "rolled": route_array(lambda it: 0.9 * np.roll(it, 1, 0)),
     "sorted": route_array(lambda it: 0.9 * it[it[:, 0].argsort()]),
     "mixed": route_array(lambda it: 0.7 * it + 0.3 * np.roll(it, 1, 0)),
+    "added": lambda model, it: model.route(0.1 * it + 0.9 * torch.from_numpy(np.roll(it.numpy(), 1, 0))),
     "delayed": route_previous_batch,
     "queued": route_queued_batch,
 }
@@ -52,6 +53,8 @@ ORDERED_ROWS = {
     "standardized": route_array(lambda it: (it - it.mean(0)) / it.std(0)),
     "augmented": route_array(lambda it: it + np.random.randn(*it.shape).astype("float32")),
     "global generator": route_array(lambda it: it + 0.2 * GENERATOR.standard_normal(it.shape, "float32")),
+    "added": lambda model, it: model.route(nn.functional.dropout(it + torch.from_numpy(np.tanh(it.numpy())))),
+    "logged": lambda model, it: model.route(it.tolist() and nn.functional.batch_norm(it, None, None, training=True)),
     "generated": lambda model, it: model.route(torch.randn(it.shape)) - it,
     "constant": lambda model, it: model.route(nn.functional.dropout(torch.ones(it.shape))) - it,
 }
@@ -67,6 +70,14 @@ def test_rows_that_move_outside_of_autograd_are_refused(observe_model, name):
 def test_rows_that_keep_their_order_outside_of_autograd_count(observe_model, name):
     model = Network(ORDERED_ROWS[name])
     assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+def test_rows_that_numpy_mixes_with_named_partners_count(observe_model):
+    counter = observe_model(model := Network(MOVED_ROWS["added"]), 99)
+    counter.add_records(ROWS, ROWS.roll(1))
+    model(*create_rows()).sum().backward()
+    take_step(model)
+    assert read_record_counts(counter)[1] == 1
 
 
 def test_features_in_an_attribute_count_if_forward_receives_only_labels(observe_model):
@@ -122,12 +133,24 @@ def test_checkpoint_wrapper_does_not_change_the_counts(observe_model, path):
     assert list(train_steps(model, observe_model(model, 99, layout=layout), create_rows).values()) == [21, 1, 22]
 
 
-def test_replay_does_not_advance_a_nested_attribute(observe_model):
+class SlottedState:
+    __slots__ = ("call_count", "unset_value")
+
+    def __init__(self, call_count):
+        self.call_count = call_count
+
+
+class DerivedState(SlottedState):
+    """Has both slots and a `__dict__`."""
+
+
+@pytest.mark.parametrize("state_class", [SimpleNamespace, SlottedState, DerivedState])
+def test_replay_does_not_advance_a_nested_attribute(observe_model, state_class):
     def count_call(model, features):
         model.settings.training["schedules"][0].state.call_count += 1
         return model.route(features)
 
-    model, state = Network(count_call), SimpleNamespace(call_count=0)
+    model, state = Network(count_call), state_class(call_count=0)
     model.settings = SimpleNamespace(training={"schedules": [SimpleNamespace(state=state)]})
     train_steps(model, observe_model(model, 99), create_rows)
     assert state.call_count == 3
@@ -186,12 +209,15 @@ def test_further_step_has_the_records_of_a_held_batch_only_with_its_inputs(obser
 @pytest.mark.parametrize("has_image", [False, True])
 def test_image_that_fills_one_patients_batch_is_no_constant_input(observe_model, placeholder, row_count, has_image):
     def add_images(model, features, images):
-        return model.moe(features + model.stem(images), torch.zeros(len(features), dtype=torch.long))
+        tokens = features + model.projection(model.stem(images).tanh())
+        return model.moe(tokens, torch.zeros(len(features), dtype=torch.long))
 
-    counter = observe_model(model := Network(add_images, stem=nn.Linear(WIDTH, WIDTH)), 99)
+    model = Network(add_images, stem=nn.Linear(WIDTH, WIDTH), projection=nn.Linear(WIDTH, WIDTH))
+    counter = observe_model(model, 99)
     for step, ids in enumerate([ROWS, [77] * row_count, ROWS + ROW_COUNT]):
         image = torch.randn(WIDTH) if has_image and step == 1 else torch.full([WIDTH], placeholder)
         counter.add_records(ids)
         model(torch.randn(len(ids), WIDTH), image.repeat(len(ids), 1)).sum().backward()
         take_step(model)
-    assert read_record_counts(counter)["stem"] == (1 if has_image else 2 * ROW_COUNT + 1)
+    counts = read_record_counts(counter)
+    assert counts["stem"] == counts["projection"] == (1 if has_image else 2 * ROW_COUNT + 1)

@@ -90,6 +90,22 @@ def test_parameter_that_alone_returns_to_an_early_step_has_that_steps_records(ru
     assert receipt.withheld_tensors == ({} if early_row_count > 1 else {"head.weight": "its steps had 1 of 64 records"})
 
 
+@pytest.mark.parametrize("later_row_count", [0, 32])
+def test_table_that_alone_returns_to_an_earlier_step_has_that_steps_words(run_round, later_row_count):
+    def train(training_round):
+        train_rows(training_round, model, ROWS[:128], words)
+        state = {"stem.weight": model.stem.weight.detach().clone()}
+        train_rows(training_round, model, ROWS[128:], words)
+        model.load_state_dict(state, strict=False)
+        if later_row_count:
+            train_rows(training_round, model, ROWS[:later_row_count], words)
+
+    words = (ROWS >= 120).long()
+    model = Classifier(lambda model, it: model.stem(it) + torch.randn(len(it), WIDTH), stem=nn.Embedding(2, WIDTH))
+    _, deltas = run_round(model, train)
+    assert deltas["stem.weight"].any(1).tolist() == [True, False]
+
+
 @pytest.mark.parametrize("rare_record_count", [1, 64])
 def test_decayed_router_rows_of_a_numpy_submission_do_not_sum_to_a_withheld_row(start_cluster, rare_record_count):
     cluster = start_cluster(model := Classifier(), "--backbone=shared", has_floors=True)

@@ -99,6 +99,11 @@ class Batch:
         keys = self.record_keys
         return 0 if isinstance(keys, str) else len(set(keys.sum(-1).reshape(-1).tolist()))
 
+    @property
+    def has_mixed_rows(self) -> bool:
+        keys = self.record_keys
+        return not isinstance(keys, str) and bool((keys != keys[..., :1]).any())
+
     def may_have_gradient(self, path: str, index: Hashable) -> bool:
         return not self.has_gradient or index in self.reached_outputs.get(path, ())
 

@@ -42,6 +42,7 @@ UNALIGNED_FUNCTIONS = frozenset({
 })
 """Their result may have the shape of an argument without corresponding to it."""
 STATISTICS = frozenset({"amax", "amin", "aminmax", "max", "mean", "median", "min", "nanmean", "std", "std_mean", "var"})
+EXPORTING_FUNCTIONS = frozenset({"__array__", "numpy", "tolist"})
 WRITING_OPERATORS = frozenset({"__iadd__", "__imul__", "__isub__", "__itruediv__", "__setitem__"})
 # fmt: on
 DISABLING_ARGUMENTS = {
@@ -62,6 +63,9 @@ class DependencyMode(TorchFunctionMode):
         self._directions: dict[tuple[int, torch.device], Tensor] = {}
         self.edges: dict[Tensor, GradientEdge] = {}
         """For each projection, where the graph has the gradient of the projected tensor."""
+        self._has_exported_data = False
+        self.untraced_projections: set[Tensor] = set()
+        """Those made after data left PyTorch, as to NumPy, so that the graph may lack some of their dependencies."""
         self._choice_ids: set[int] = set()
         self.reduced_tensors: list[Tensor] = []
         """The projections of the tensors that were reduced to one number, such as the terms of a loss."""
@@ -111,6 +115,8 @@ class DependencyMode(TorchFunctionMode):
                     carrier @ self._get_direction(carrier.shape[-1], carrier.device).to(carrier.dtype)
                 ).float()
             self.edges[projection] = get_gradient_edge(carrier)
+            if self._has_exported_data:
+                self.untraced_projections.add(projection)
             return projection
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
@@ -125,6 +131,8 @@ class DependencyMode(TorchFunctionMode):
             # The model was reached through a global variable.
             arguments, keywords = _map_tensors(self._shadow.find_copy, (arguments, keywords))
             tensors = list_tensors([arguments, keywords])
+        if name in EXPORTING_FUNCTIONS and tensors[0].ndim > 1 and self._find_carrier(tensors[0]) is not None:
+            self._has_exported_data = True
         is_write = name in WRITING_OPERATORS or (name.endswith("_") and not name.endswith(("__", "requires_grad_")))
         target = tensors[0] if is_write else keywords.get("out")
         if isinstance(target, Tensor) and get_address(target) in self._shadow.shared_addresses and target.numel():

@@ -36,7 +36,7 @@ class Findings:
     missed_moves: Set[Move] = frozenset()
     """The permutations of the real pass that the replay did not make, so that it proves nothing about that pass."""
     assumed_origin: Origin | None = None
-    """The first tensor of experts' tokens in which autograd found no input."""
+    """The first tensor of experts' tokens in which autograd found no input, or may have missed one."""
     fault: str | None = None
     replay_error: str | None = None
 
@@ -144,6 +144,10 @@ class Examiner:
                 misplaced_inputs |= self._find_orders(replay, name, units, findings)
         for origin, order in findings.orders.items():
             findings.fault = findings.fault or self._describe_fault(batch, origin, order)
+        # Only the first layer is tested, because a capacity limit makes later layers' rows affect each other.
+        first_claim = next((claim for claim in claims if claim.origin.role == "experts"), None)
+        if first_claim and first_claim.projection in replay.mode.untraced_projections and not batch.has_mixed_rows:
+            findings.assumed_origin = findings.assumed_origin or first_claim.origin
         if findings.fault is None:
             _trace_branches(batch, replay, [claim for claim in claims if claim.projection is not None], findings)
 

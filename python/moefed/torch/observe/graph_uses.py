@@ -41,6 +41,11 @@ def depends_on_parameter(tensor: Tensor) -> bool:
     return isinstance(tensor, Parameter) or _has_parameter(tensor.grad_fn)
 
 
+def list_node_metadata(tensor: Tensor, key: str) -> list[Any]:
+    """Return the values of `key` in the metadata of the nodes that computed `tensor`."""
+    return [node.metadata[key] for node in _iterate_nodes(tensor.grad_fn) if key in node.metadata]
+
+
 def is_repeated_parameter(tensor: Tensor) -> bool:
     node: Any = tensor.grad_fn
     while node is not None and REPEATING_NODE.match(node.name()):

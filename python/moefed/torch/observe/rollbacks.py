@@ -9,28 +9,31 @@ The steps that a rollback undoes are a trial. Their counts return if the weights
 
 import hashlib
 import weakref
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
-from torch.nn import Module
 from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
 
+from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
 from moefed.torch.observe.step_log import StepLog
+from moefed.torch.observe.table_rollbacks import TableHistory
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
-from moefed.usage import ExpertGroup, Indexes, Subject, Usage
+from moefed.usage import ExpertGroup, Indexes, Subject, Usage, Vocabulary
 
 MAX_SAMPLED_PARAMETER_COUNT = 64
 SNAPSHOT_STEP_RATIO = 9 / 8
 MAX_TRIAL_COUNT = 64
-"""The trials of a round for which samples and additional snapshots are kept."""
+"""The trials of a round that can have their own weight in an average. Later ones are combined into one."""
+MAX_LATE_SNAPSHOT_BYTES = 2**28
+"""Bounds the snapshots of the later trials' last steps."""
 AVERAGE_TOLERANCE = 0.01
 MAX_ROUNDING_SHARE = 1 / 2
 """A change that is mostly rounding error is no evidence of an average."""
@@ -44,11 +47,23 @@ class _Trial:
     end_sample: NDArray[np.float32]
     snapshot: list[Usage]
     token_counts: Indexes
+    member_count: int = 1
+    """The number of trials whose mean the samples are."""
+
+    def add_trial(self, other: "_Trial") -> None:
+        self.member_count += 1
+        self.start_sample = self.start_sample + (other.start_sample - self.start_sample) / self.member_count
+        self.end_sample = self.end_sample + (other.end_sample - self.end_sample) / self.member_count
+        self.token_counts = self.token_counts + other.token_counts
+        for usage, other_usage in zip(self.snapshot, other.snapshot, strict=True):
+            usage.add_usage(other_usage)
 
 
 class RollbackDetector:
-    def __init__(self, model: Module, updates: UpdateTracker, meters: Sequence[tuple[Subject, UsageMeter]]) -> None:
-        self._model, self._updates, self._meters = model, updates, meters
+    def __init__(
+        self, binding: ModelBinding, updates: UpdateTracker, meters: Sequence[tuple[Subject, UsageMeter]]
+    ) -> None:
+        self._binding, self._model, self._updates, self._meters = binding, binding.model, updates, meters
         self.step_log: StepLog | None = None
         self.reset_round()
 
@@ -58,9 +73,11 @@ class RollbackDetector:
         self._counts_by_hash: dict[bytes, tuple[list[Usage], Indexes]] = {}
         self._last_hash = b""
         self._snapshot: list[Usage] = []
-        self._snapshot_step = self._step_count = self._trial_count = 0
+        self._snapshot_step = self._step_count = self._trial_count = self._late_snapshot_bytes = 0
         self._last_sample = np.empty(0, np.float32)
         self._trials: list[_Trial] = []
+        self._tables: dict[int, TableHistory] = {}
+        """By the index of the meter."""
 
     def observe_weights(self, optimizer: Optimizer | None = None) -> None:
         """Sample the trainable parameters, from the first step of an optimizer that has any of them."""
@@ -75,23 +92,41 @@ class RollbackDetector:
                 ]
                 groups = (group[:: len(group) // MAX_SAMPLED_PARAMETER_COUNT + 1] for group in (items, others))
                 self._sampler = WeightSampler({name: it for group in groups for name, it in group})
+                self._tables = dict(self._create_table_histories())
         if self._sampler is not None:
+            table_samples = {index: table.read_samples() for index, table in self._tables.items()}
             sample = self._sampler.read_sample()
-            self._updates.queue.add_task(partial(self._compare_sample, copy_to_host(sample)), sample.device)
+            compare_samples = partial(self._compare_samples, copy_to_host(sample), table_samples)
+            self._updates.queue.add_task(compare_samples, sample.device)
 
-    def _compare_sample(self, tensor: Tensor) -> None:
+    def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:
+        for index, (subject, meter) in enumerate(self._meters):
+            if isinstance(subject, Vocabulary) and subject.kind != "parameter":
+                tensors = ((self._binding.locations[name].get_tensor(), axis) for name, axis in subject.axes)
+                if tables := [(it, axis) for it, axis in tensors if it.requires_grad and it.ndim > 1]:
+                    yield index, TableHistory(tables, meter)
+
+    def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]]) -> None:
         sample, token_counts = tensor.numpy(), self._read_token_counts()
-        if (sample_hash := hashlib.sha256(sample.tobytes()).digest()) == self._last_hash:
-            return
-        last_counts = self._counts_by_hash.get(self._last_hash)
+        sample_hash, last_counts = hashlib.sha256(sample.tobytes()).digest(), self._counts_by_hash.get(self._last_hash)
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
+        is_rollback = sample_hash != self._last_hash and sample_hash in self._counts_by_hash
+        for index, samples in table_samples.items():
+            if usage := self._tables[index].restore_counts(samples, is_assigned and not is_rollback):
+                self._snapshot = [*self._snapshot[:index], usage, *self._snapshot[index + 1 :]]
+        if sample_hash != self._last_hash:
+            self._observe_change(sample, sample_hash, token_counts, is_assigned)
+        for index in table_samples:
+            self._tables[index].record_snapshot(self._snapshot[index])
+
+    def _observe_change(
+        self, sample: NDArray[np.float32], sample_hash: bytes, token_counts: Indexes, is_assigned: bool
+    ) -> None:
         if sample_hash in self._counts_by_hash:
             self._snapshot, restored_counts = self._counts_by_hash[sample_hash]
-            if is_assigned and self._trial_count < MAX_TRIAL_COUNT:
+            if is_assigned:
                 trial = _Trial(sample, self._last_sample, self._copy_usages(), (token_counts - restored_counts).clip(0))
-                self._trials.append(trial)
-                self._counts_by_hash[self._last_hash] = trial.snapshot, token_counts
-                self._snapshot_step, self._step_count, self._trial_count = 0, 0, self._trial_count + 1
+                self._record_trial(trial, token_counts)
             self._restore_counts(self._snapshot, restored_counts)
         else:
             if is_assigned and self._trials:
@@ -102,6 +137,21 @@ class RollbackDetector:
             self._step_count += 1
             self._counts_by_hash[sample_hash] = self._snapshot, self._read_token_counts()
         self._last_hash, self._last_sample = sample_hash, sample
+
+    def _record_trial(self, trial: _Trial, token_counts: Indexes) -> None:
+        self._trial_count += 1
+        if self._trial_count <= MAX_TRIAL_COUNT:
+            self._snapshot_step = self._step_count = 0
+        else:
+            self._late_snapshot_bytes += sum(usage.estimate_bytes() for usage in trial.snapshot)
+        if self._late_snapshot_bytes <= MAX_LATE_SNAPSHOT_BYTES:
+            self._counts_by_hash[self._last_hash] = trial.snapshot, token_counts
+        if len(self._trials) < MAX_TRIAL_COUNT:
+            self._trials.append(trial)
+        elif len(self._trials) == MAX_TRIAL_COUNT:
+            self._trials.append(replace(trial, snapshot=self._copy_usages()))  # `add_trial` modifies the snapshot.
+        else:
+            self._trials[-1].add_trial(trial)
 
     def _synchronize_step_log(self, sample_hash: bytes) -> None:
         if self.step_log is None:
@@ -125,8 +175,9 @@ class RollbackDetector:
             return
         trials, self._trials = self._trials, []
         usages, token_counts = self._copy_usages(), self._read_token_counts()
+        member_count = sum(trial.member_count for trial in trials)
         for trial, weight in zip(trials, weights, strict=False):
-            if weight * (len(trials) + 1) < MIN_RELATIVE_WEIGHT:
+            if weight * (member_count + 1) < MIN_RELATIVE_WEIGHT * trial.member_count:
                 self._trials.append(trial)
                 continue
             token_counts, self._snapshot_step = token_counts + trial.token_counts, 0

@@ -83,7 +83,7 @@ class TokenCounter:
         batches.needs_records = lambda: any(observer.needs_records() for observer in self._observers)
         batches.observe_rows = RowOwners(self._updates).observe_batch
         self._tensor_records = TensorRecords(binding, self.hooks, batches, record_limit)
-        self._rollbacks = RollbackDetector(self._model, self._updates, self._meters)
+        self._rollbacks = RollbackDetector(binding, self._updates, self._meters)
         self._penalties = PenaltyDetector(
             binding, lambda: batches.is_replaying or self._updates.diverted_passes is not None
         )

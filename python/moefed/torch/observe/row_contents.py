@@ -6,6 +6,7 @@ placeholder, such as the zeros that stand for a missing image.
 
 from collections.abc import Mapping
 from functools import partial
+from typing import cast
 
 import numpy as np
 import torch
@@ -15,7 +16,7 @@ from moefed.torch._compat import is_transformed
 from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch
 from moefed.torch.observe.forward_pass import TokenLocator
-from moefed.torch.observe.graph_uses import is_repeated_parameter
+from moefed.torch.observe.graph_uses import is_repeated_parameter, list_node_metadata
 from moefed.torch.observe.hooks import copy_to_host
 from moefed.torch.observe.layouts import Credits
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
@@ -26,6 +27,8 @@ MIN_VALUE_CHANGE_COUNT = 15
 """A row with fewer changes between adjacent elements, such as a label, can be equal for two patients."""
 MAX_OWNER_COUNT = 2**18
 MIN_PLACEHOLDER_LENGTH = 8
+SOURCE_ROW_KEY = "moefed.source_row"
+"""In the metadata of a branch's output node, the first row of its input, if that input needs no gradient."""
 
 
 class RowOwners:
@@ -77,7 +80,8 @@ class PlaceholderFilter:
     """Credits a branch with no row whose input is zero, or equals that of most rows of its call.
 
     A branch that has received only such rows has a constant input, which reveals no record, so they count. A non-zero
-    value that fills a call is constant only once two records have had it.
+    value that fills a call is constant only once two records have had it. A trained activation differs in every step,
+    so its value is that of the branches' inputs from which it was computed.
     """
 
     def __init__(self, updates: UpdateTracker, meter: UsageMeter) -> None:
@@ -104,9 +108,9 @@ class PlaceholderFilter:
             return locate_tokens
         is_placeholder = copy_to_host(_find_placeholders(rows) | self._is_parameter(inputs, rows))
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
-        if not (inputs.requires_grad or self._has_data):
-            is_uniform, row = copy_to_host((rows == rows[:1]).all()), copy_to_host(rows[0].float())
-            observe_value = partial(self._observe_value, batch, is_uniform, row, is_new_value)
+        if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
+            is_uniform = copy_to_host((rows == rows[:1]).all())
+            observe_value = partial(self._observe_value, batch, is_uniform, source_rows, is_new_value)
             self._updates.queue.add_task(observe_value, inputs.device)
         has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
         self._updates.queue.add_task(partial(self._observe_rows, is_placeholder, has_distinct_rows), inputs.device)
@@ -129,7 +133,8 @@ class PlaceholderFilter:
         matches = [(parameter.detach().flatten().to(rows) == rows).all() for parameter in parameters]
         return torch.stack(matches).any() if matches else False
 
-    def _observe_value(self, batch: Batch, is_uniform: Tensor, row: Tensor, is_new_value: Tensor) -> None:
+    def _observe_value(self, batch: Batch, is_uniform: Tensor, source_rows: list[Tensor], is_new_value: Tensor) -> None:
+        row = torch.cat(source_rows)
         if self._has_data or not (is_uniform and row.any() and batch.distinct_record_count):
             return
         value_hash, owner = hash(row.numpy().tobytes()), hash(np.unique(batch.record_keys).tobytes())
@@ -155,6 +160,16 @@ class PlaceholderFilter:
         self._has_placeholder |= bool(flags.any())
         self._has_several_rows |= len(flags) > 1
         self._meter.mark_placeholders(self.has_only_placeholders)
+
+
+def _trace_source_rows(inputs: Tensor, first_row: Tensor, output: Tensor) -> list[Tensor]:
+    """Return host copies of the untrained rows that determine `first_row`, and record them for later branches."""
+    if inputs.requires_grad:
+        return list_node_metadata(inputs, SOURCE_ROW_KEY)
+    row = copy_to_host(first_row.float())
+    if (node := output.grad_fn) is not None:
+        cast(dict[str, Tensor], node.metadata)[SOURCE_ROW_KEY] = row
+    return [row]
 
 
 def _find_placeholders(rows: Tensor) -> Tensor:

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from types import CellType, FunctionType, MethodType, SimpleNamespace
+from types import CellType, FunctionType, MemberDescriptorType, MethodType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -91,17 +91,26 @@ class ValueCopier:
             return value.copy()
         if depth and _is_plain_object(value):
             duplicate = self._remember_copy(value, value.__new__(type(value)))
-            vars(duplicate).update({name: self.copy_value(item, depth - 1) for name, item in vars(value).items()})
+            for name, item in vars(value).items() if type(value).__dictoffset__ else ():
+                vars(duplicate)[name] = self.copy_value(item, depth - 1)
+            for slot in _list_slots(type(value)):
+                with suppress(AttributeError):  # The slot is empty.
+                    slot.__set__(duplicate, self.copy_value(slot.__get__(value), depth - 1))
             return duplicate
         return value
 
 
 def _is_plain_object(value: Any) -> bool:
-    """Return whether `value` is no more than its `__dict__`, and releases no resource when a copy is deleted."""
+    """Return whether `value` is no more than its attributes, and releases no resource when a copy is deleted."""
     kind: Any = type(value)
     if kind.__new__ is not object.__new__ or kind.__module__.startswith("moefed."):
         return kind is SimpleNamespace
-    return hasattr(value, "__dict__") and not hasattr(kind, "__del__") and not getattr(kind, "__slots__", ())
+    return bool(kind.__dictoffset__ or _list_slots(kind)) and not hasattr(kind, "__del__")
+
+
+def _list_slots(kind: type) -> list[MemberDescriptorType]:
+    classes = (it for it in kind.__mro__ if "__slots__" in vars(it))
+    return [member for it in classes for member in vars(it).values() if isinstance(member, MemberDescriptorType)]
 
 
 def _is_framework_object(value: Any) -> bool:

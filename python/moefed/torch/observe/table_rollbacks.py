@@ -1,0 +1,48 @@
+"""Restores the counts of words when a table alone is assigned the values of an earlier step.
+
+A checkpoint may restore only some parameters. The floors apply to each row of a table, so the records of the steps that
+remain can be enough for the tensor and too few for a word.
+"""
+
+import hashlib
+from collections.abc import Sequence
+
+from torch import Tensor
+
+from moefed.torch.model.sharding import get_local_shard
+from moefed.torch.observe.hooks import copy_to_host
+from moefed.torch.observe.updates import UsageMeter
+from moefed.usage import Usage
+
+MIN_SAMPLE_LENGTH = 4096
+
+
+class TableHistory:
+    """`tables` pairs each matrix with its axis of words, and `meter` counts those words."""
+
+    def __init__(self, tables: Sequence[tuple[Tensor, int]], meter: UsageMeter) -> None:
+        self._tables, self._meter = tables, meter
+        self._usages_by_hash: dict[tuple[int, bytes], Usage] = {}
+        """By the index of a table and the hash of its sample."""
+        self._last_hashes: set[tuple[int, bytes]] = set()
+
+    def read_samples(self) -> list[Tensor]:
+        """Start to copy at least one element of each word to the host."""
+        matrices = (get_local_shard(table).movedim(axis, 0) for table, axis in self._tables)
+        return [copy_to_host(it[:, : MIN_SAMPLE_LENGTH // max(1, len(it)) + 1].float()) for it in matrices]
+
+    def restore_counts(self, samples: Sequence[Tensor], may_restore: bool) -> Usage | None:
+        """Return the restored counts if `may_restore` is set and one of `samples` has changed to an earlier one."""
+        hashes = {(index, hashlib.sha256(it.numpy().tobytes()).digest()) for index, it in enumerate(samples)}
+        last_hashes, self._last_hashes = self._last_hashes, hashes
+        usages = [self._usages_by_hash[it] for it in hashes - last_hashes if it in self._usages_by_hash]
+        if not (usages and may_restore):
+            return None
+        self._usages_by_hash |= dict.fromkeys(last_hashes - hashes, self._meter.copy_usage())
+        self._meter.restore_usage(usage := min(usages, key=lambda it: int(it.token_counts.sum())))
+        return usage
+
+    def record_snapshot(self, usage: Usage) -> None:
+        """`usage` has at most the counts of the last samples."""
+        for key in self._last_hashes:
+            self._usages_by_hash.setdefault(key, usage)
