@@ -6,7 +6,7 @@
 - **Fix.** At each optimizer step, an expert whose output had a gradient and whose rows have none is treated as frozen. The clinic gets
   100%.
 - **Test.** `test_fused_expert_with_a_masked_gradient_counts_nothing`.
-- **Costs and limits.** Two reductions of the fused gradients in each step; not timed. Masks are not seen with sharded gradients, with
-  adapters, or without a `torch.optim` optimizer.
+- **Costs and limits.** Two reductions of the fused gradients in each step; not timed. Masks are not seen with sharded gradients or with
+  adapters.
 
-The case without an optimizer is open as T3b: `tests/known_bugs/training/masked_expert_with_manual_update.py`.
+For a manual update, see [T3b](bug-T3b-masked-expert-with-manual-update.md).

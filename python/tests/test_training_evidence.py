@@ -17,20 +17,24 @@ from test_token_counter import run_backward
 
 @pytest.mark.parametrize("create_model", [FusedModel, lambda: create_plain_model(seed=0)])
 @pytest.mark.parametrize("is_summed", [False, True])
-def test_flat_master_weights_count_a_cleared_gradient_only_if_it_was_summed(observe_model, create_model, is_summed):
+@pytest.mark.parametrize("stride", [1, -1])
+def test_flat_master_weights_count_a_cleared_gradient_only_if_it_was_summed(
+    observe_model, create_model, is_summed, stride
+):
     torch.manual_seed(0)
     counter, padding = observe_model(model := create_model()), torch.zeros(3)
-    master = parameters_to_vector([*model.parameters(), padding]).detach()
+    parameters = list(model.parameters())[::stride]
+    master = parameters_to_vector([*parameters, padding]).detach()
     optimizer = torch.optim.SGD([master], lr=0.001)
     for _ in range(2):
         master.grad = torch.zeros_like(master)
         for choices, is_copied in (([0, 1], is_summed), ([0, 5], True)):
             model.zero_grad()
             run_backward(model, choices)
-            master.grad += is_copied * parameters_to_vector([*(it.grad for it in model.parameters()), padding]) / 3
+            master.grad += is_copied * parameters_to_vector([*(it.grad for it in parameters), padding]) / 3
         optimizer.step()
-        slices = master[: -len(padding)].split([it.numel() for it in model.parameters()])
-        for parameter, values in zip(model.parameters(), slices, strict=True):
+        slices = master[: -len(padding)].split([it.numel() for it in parameters])
+        for parameter, values in zip(parameters, slices, strict=True):
             parameter.data.copy_(values.view_as(parameter))
     assert counter.read_counts() == {0: 2, 5: 2} | ({0: 4, 1: 2} if is_summed else {})
 

@@ -31,6 +31,19 @@ def test_fused_expert_with_a_masked_gradient_counts_nothing(observe_model):
     assert count_records(counter) == {0: (3, 0), 2: (2, 0), 5: (2, 0)}
 
 
+@pytest.mark.parametrize("writes_data", [False, True])
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_masked_expert_counts_nothing_with_a_manual_update(observe_model, writes_data, set_to_none):
+    counter, weight = observe_model(model := FusedModel()), model.experts.weight
+    weight.register_hook(lambda gradient: gradient.index_fill(0, torch.tensor(5), 0))
+    for choices in ([0, 1, 5], [2, 5]):
+        run_backward(model, choices)
+        with torch.no_grad():
+            (weight.data if writes_data else weight).sub_(0.01 * weight.grad)
+        model.zero_grad(set_to_none)
+    assert counter.read_counts() == {0: 1, 1: 1, 2: 1}
+
+
 @each_model
 @pytest.mark.parametrize("set_to_none", [None, False, True])
 def test_gradient_that_crosses_a_load_counts_in_the_round_that_applies_it(observe_model, create_model, set_to_none):

@@ -8,6 +8,7 @@ from torch import Tensor
 from moefed.torch.observe.hooks import copy_to_host
 
 NORM_TOLERANCE = 1e-3
+COMPARED_ELEMENT_COUNT = 1024
 CHUNK_ELEMENT_COUNT = 1 << 22
 """Bounds the device memory that the selection of non-zero elements takes."""
 
@@ -24,23 +25,42 @@ def find_nonzero_rows(gradients: Sequence[Tensor]) -> Tensor:
     return copy_to_host(torch.stack(flags).any(0))
 
 
-def _split_flat_copies(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Sequence[Tensor]:
-    """Return a slice for each gradient if `copies` concatenate them, and else `copies`. It may wait for the device.
+def _split_flat_copies(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Sequence[Tensor] | None:
+    """Return a slice for each gradient if `copies` may concatenate them. It waits for the device.
 
     Only non-zero elements are matched, because a flat tensor has zeros for padding and for unused parameters.
     """
-    if len(copies) >= len(gradients) or any(it.ndim != 1 for it in copies):
-        return copies
     lengths = [int(it.count_nonzero()) for it in gradients]
     if sum(lengths) != sum(int(it.count_nonzero()) for it in copies):
-        return copies
+        return None
     chunks = (chunk for it in copies for chunk in torch.split(it.detach(), CHUNK_ELEMENT_COUNT))
     return torch.split(torch.cat([it[it != 0].cpu() for it in chunks]), lengths)
 
 
-def compare_norms(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Tensor:
+def _find_largest_magnitudes(tensors: Sequence[Tensor], device: torch.device) -> Tensor:
+    """Return `COMPARED_ELEMENT_COUNT` magnitudes in descending order, padded with zeros."""
+    chunks = (chunk for it in tensors for chunk in torch.split(it.detach().reshape(-1), CHUNK_ELEMENT_COUNT))
+    candidates = [it.abs().topk(min(len(it), COMPARED_ELEMENT_COUNT)).values.to(device).float() for it in chunks]
+    padding = torch.zeros(COMPARED_ELEMENT_COUNT, dtype=torch.float32, device=device)
+    return torch.cat([*candidates, padding]).topk(COMPARED_ELEMENT_COUNT).values
+
+
+def compare_gradients(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Tensor:
+    """Return whether `copies` are `gradients` times one factor, in any order, and possibly flattened."""
+    is_flat = len(copies) < len(gradients) and all(it.ndim == 1 for it in copies)
+    if not is_flat or (slices := _split_flat_copies(gradients, copies)) is None:
+        return copy_to_host(_compare_norms(gradients, copies))
+    if _compare_norms(gradients, slices):
+        return torch.tensor(True, device="cpu")
+    expected, actual = (_find_largest_magnitudes(it, gradients[0].device) for it in (gradients, copies))
+    is_equal = torch.isclose(expected / expected[0], actual / actual[0], rtol=NORM_TOLERANCE, atol=0).all()
+    # Equal magnitudes, as after clipping by value, would also match those of a sum.
+    return copy_to_host(is_equal & ((expected > 0) & (expected < expected[0])).any())
+
+
+def _compare_norms(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Tensor:
     """Return whether `copies` have the non-zero norms of `gradients`, in any order, times one factor."""
-    device, copies = gradients[0].device, _split_flat_copies(gradients, copies)
+    device = gradients[0].device
     norms = torch.zeros(2, max(len(gradients), len(copies)), dtype=torch.float32, device=device)
     for row, tensors in enumerate((gradients, copies)):
         norms[row, : len(tensors)] = torch.stack(
@@ -48,4 +68,4 @@ def compare_norms(gradients: Sequence[Tensor], copies: Sequence[Tensor]) -> Tens
         )
     shares = (norms / norms.sum(1, keepdim=True)).sort().values
     is_equal = torch.isclose(shares[0], shares[1], rtol=NORM_TOLERANCE, atol=0).all()
-    return copy_to_host(is_equal & (norms[0].count_nonzero() > 1))
+    return is_equal & (norms[0].count_nonzero() > 1)

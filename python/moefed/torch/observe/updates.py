@@ -20,6 +20,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
@@ -29,10 +30,10 @@ from moefed.errors import InvalidInputError
 from moefed.torch import _compat
 from moefed.torch.observe.batches import MISSING_RECORDS, BatchTracker
 from moefed.torch.observe.forward_pass import TRAINING_PRIORITY, ForwardPass
-from moefed.torch.observe.gradients import are_dense, compare_norms, find_nonzero_rows
+from moefed.torch.observe.gradients import are_dense, compare_gradients, find_nonzero_rows
 from moefed.torch.observe.hooks import GradientReceiver, copy_to_host
 from moefed.torch.observe.host_queue import HostQueue
-from moefed.usage import Indexes, Usage
+from moefed.usage import Flags, Indexes, Usage
 
 MAX_DEFERRED_TASKS = 4096
 GRADIENT_SAMPLE_STRIDE = 4099
@@ -109,7 +110,7 @@ class UpdateTracker:
         gradients = [it.grad for it in self.list_parameters() if it.is_leaf and it.grad is not None]
         copies = [it.grad for group in optimizer.param_groups for it in group["params"] if it.grad is not None]
         is_comparable = are_dense(gradients) and are_dense(copies) and not _compat.is_in_backward()
-        is_copy = compare_norms(gradients, copies) if is_comparable else False
+        is_copy = compare_gradients(gradients, copies) if is_comparable else False
 
         def record_result() -> None:
             self.are_gradients_copied = self.are_gradients_copied is not False and bool(is_copy)
@@ -201,7 +202,9 @@ class UsageMeter:
         self._provisional: Usage | None = None
         """The passes of the last manual update, which an optimizer's step may show to be a perturbation."""
         self._priority = (False, False)
-        self._backward_id = -1
+        self._has_row_gradient: Flags = np.zeros(len(self._applied.token_counts), bool)
+        """Without an optimizer, the fused experts whose rows may have had a gradient since the last update."""
+        self._backward_id = self._accumulating_backward_id = -1
         self._reached_passes: list[tuple[ForwardPass, Tensor | None]] = []
         """The passes whose output has a gradient in the running backward pass."""
         self._states: dict[int, _ParameterState] = {}
@@ -319,6 +322,8 @@ class UsageMeter:
         if (backward_id := _compat.get_backward_id()) != self._backward_id:
             self._backward_id = tracker.last_backward_id = backward_id
             self._detect_cleared_gradients()
+            if not tracker.optimized_ids and self.list_fused_tensors():
+                _compat.call_after_backward(self._observe_backward_end)
         for forward_pass, has_gradient in passes:
             tracker.active_meters[self] = None
             is_training = forward_pass.priority == TRAINING_PRIORITY
@@ -333,6 +338,7 @@ class UsageMeter:
                 parameter, _compat.get_version(parameter), weakref.ref(gradient), _compat.get_version(gradient)
             )
             self._states[id(parameter)] = state
+            self._accumulating_backward_id = self._backward_id
 
     def _detect_cleared_gradients(self) -> None:
         """Forget the accumulated passes after a `zero_grad`. Only one that works in place needs the values."""
@@ -370,24 +376,40 @@ class UsageMeter:
         self._detect_masked_experts(lambda: bool(tracker.are_gradients_copied))
         tracker.queue.add_task(apply_passes)
 
-    def _detect_masked_experts(self, is_applied: Callable[[], bool]) -> None:
-        """Treat a fused expert as frozen in a step in which its output had a gradient and its rows have none."""
+    def _list_fused_gradients(self) -> list[Tensor]:
+        """Return nothing unless every trained parameter has a row for each expert."""
         parameters = {key: it.parameter for key, it in self._states.items()}
         gradients = [it.grad for it in parameters.values() if it.grad is not None]
         if not (parameters.keys() <= set(map(id, self.list_fused_tensors())) and are_dense(gradients)):
-            return
-        if any(len(it) != len(self._applied.token_counts) for it in gradients):
-            return
-        has_gradient = find_nonzero_rows(gradients)
+            return []
+        return gradients if all(len(it) == len(self._applied.token_counts) for it in gradients) else []
+
+    def _detect_masked_experts(self, is_applied: Callable[[], bool]) -> None:
+        """Treat a fused expert as frozen in a step in which its output had a gradient and its rows have none."""
+        if gradients := self._list_fused_gradients():
+            has_gradient = find_nonzero_rows(gradients)
+            self._tracker.queue.add_task(
+                lambda: self._forget_masked_experts(has_gradient.numpy()) if is_applied() else None, gradients[0].device
+            )
+
+    def _observe_backward_end(self) -> None:
+        """A manual update has no hook, and may clear `.grad` unobserved, so masks are detected before it."""
+        gradients = self._list_fused_gradients() if self._accumulating_backward_id == self._backward_id else []
+        flags = find_nonzero_rows(gradients) if gradients else None
 
         def forget_experts() -> None:
-            for usage in (self._accumulated, self._unapplied) if is_applied() else ():
-                if (is_masked := usage.has_output_gradient & ~has_gradient.numpy()).any():
-                    if self.frozen_meter is not None and usage is self._accumulated:
-                        self.frozen_meter._applied.add_usage(usage)
-                    usage.retain_indexes(~is_masked)
+            # A hook that has applied the gradients may have zeroed all of them.
+            self._has_row_gradient |= flags.numpy() if flags is not None and flags.any() else True
+            self._forget_masked_experts(self._has_row_gradient)
 
-        self._tracker.queue.add_task(forget_experts, gradients[0].device)
+        self._tracker.queue.add_task(forget_experts, gradients[0].device if gradients else None)
+
+    def _forget_masked_experts(self, has_gradient: Flags) -> None:
+        for usage in (self._accumulated, self._unapplied):
+            if (is_masked := usage.has_output_gradient & ~has_gradient).any():
+                if self.frozen_meter is not None and usage is self._accumulated:
+                    self.frozen_meter._applied.add_usage(usage)
+                usage.retain_indexes(~is_masked)
 
     def _detect_zero_gradients(self) -> None:
         """Forget the passes of a step whose gradients were zeroed, in place or by an assignment."""
@@ -443,7 +465,7 @@ class UsageMeter:
     ) -> None:
         if self._provisional is not None and not is_direct:
             self._applied.add_usage(self._provisional)
-        self._provisional = None
+        self._provisional, self._has_row_gradient[:] = None, False
         if is_skipped:
             self._applied.has_skipped_step = True
         elif is_direct or self._priority == priority:
