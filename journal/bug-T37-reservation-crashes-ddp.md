@@ -6,7 +6,7 @@
 
 **Cause.** The reservation left the other experts without gradients, for which DDP waits.
 
-**Fix.** Under DDP without `find_unused_parameters`, their parameters get zero gradients. Adapters on those experts do not, and still
-need that option.
+**Fix.** Under DDP without `find_unused_parameters`, their parameters get zero gradients. For adapters on those experts, see
+[T37b](bug-T37b-reservation-crashes-ddp-with-adapters.md).
 
 **Test.** `test_bypassed_experts_have_zero_gradients_under_ddp`.

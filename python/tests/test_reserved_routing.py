@@ -1,6 +1,7 @@
 """Reservations with a balancing bias, with an adapter, and under DDP."""
 
 import peft
+import pytest
 import torch
 from torch import nn
 
@@ -38,25 +39,33 @@ def test_balancing_bias_selects_no_other_expert_in_training():
         assert model.eval().gate(tokens)[1].unique().tolist() == [0, 1]
 
 
-def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch):
+@pytest.mark.parametrize("has_adapters", [False, True])
+def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch, has_adapters):
+    layout = create_layout(model := SparseModel(torch.zeros(EXPERT_COUNT)))
+    if has_adapters:
+        peft.inject_adapter_in_model(peft.LoraConfig(r=2, target_modules=r"experts\.\d"), model)
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
     try:
-        wrapper = nn.parallel.DistributedDataParallel(model := SparseModel(torch.zeros(EXPERT_COUNT)))
-        ReservedRouting(wrapper, ModelBinding(model, create_layout(model)), HookSet()).set_experts({2, 3})
+        wrapper = nn.parallel.DistributedDataParallel(model)
+        ReservedRouting(wrapper, ModelBinding(model, layout), HookSet()).set_experts({2, 3})
         for _ in range(2):
             wrapper(torch.randn(32, WIDTH)).backward()
     finally:
         torch.distributed.destroy_process_group()
-    assert [index for index, it in enumerate(model.experts) if it.weight.grad.any()] == [2, 3]
+    weights = [(it.lora_B["default"] if has_adapters else it).weight for it in model.experts]
+    assert [index for index, it in enumerate(weights) if it.grad.any()] == [2, 3]
 
 
-def test_router_loss_trains_the_reserved_rows_of_an_adapter():
+@pytest.mark.parametrize("is_added_in_round", [False, True])
+def test_router_loss_trains_the_reserved_rows_of_an_adapter(is_added_in_round):
     model = SparseModel(None)
     model.gate = nn.Linear(WIDTH, EXPERT_COUNT)
-    layout = create_layout(model)
-    adapted = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["gate"]))
-    (routing := ReservedRouting(adapted, ModelBinding(adapted, layout), HookSet())).set_experts({2, 3})
+    layout, config = create_layout(model), peft.LoraConfig(r=2, target_modules=["gate"])
+    outer_model = model if is_added_in_round else peft.get_peft_model(model, config)
+    (routing := ReservedRouting(outer_model, ModelBinding(outer_model, layout), HookSet())).set_experts({2, 3})
+    if is_added_in_round:
+        peft.get_peft_model(model, config)
     logits = model.gate(torch.randn(32, WIDTH))
     (0 * logits.sum()).backward()
     routing.check_routers()

@@ -44,8 +44,8 @@ class _ReservedRouter(TorchFunctionMode):
         shape = tuple(location.get_tensor().shape)
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
-        self.bypassed_locations: list[Location] = []
-        """The other experts' tensors, if DDP waits for their gradients."""
+        self.bypassed_modules: list[Module] = []
+        """The other experts' modules, with their adapters, if DDP waits for their gradients."""
         self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
         self.was_rerouted, self.has_routed_freely = self.has_run.clone(), self.has_run.clone()
         """Since the start of the round."""
@@ -114,8 +114,8 @@ class _ReservedRouter(TorchFunctionMode):
         # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
         output = torch.where(target > 0, output, constant_output)
         logits: Tensor = _AddRouterLoss.apply(output, target, self._loss_weight)
-        for location in self.bypassed_locations:
-            for parameter in location.module.parameters():
+        for module in self.bypassed_modules:
+            for parameter in module.parameters():
                 if parameter.requires_grad:
                     logits = logits + parameter.flatten()[:0].sum().to(logits)
         return logits + (EXCLUDED_LOGIT_OFFSET * (target == 0)).to(logits.dtype)
@@ -132,8 +132,11 @@ class ReservedRouting:
         self._binding, self._hooks = binding, hooks
         self._routers: dict[str, _ReservedRouter] = {}
         self.loss_weight = torch.ones((), device="cpu")
+        hooks.observe_wrappers(self._hook_adapter_layer)
 
     def set_experts(self, reserved_experts: Collection[int]) -> None:
+        modules = self._binding.model.modules() if reserved_experts else ()
+        wrappers = {layer: it for it in modules if (layer := _compat.get_child(it, "base_layer")) is not None}
         for part in self._binding.layout.gate.parts:
             if part.role != "router" or len(part.shape) != 2 or part.name not in self._binding.locations:
                 continue
@@ -146,8 +149,8 @@ class ReservedRouting:
             if part.name in self._routers:
                 target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
                 self._routers[part.name].target = target
-                self._routers[part.name].bypassed_locations = [
-                    location
+                self._routers[part.name].bypassed_modules = [
+                    wrappers.get(location.module, location.module)
                     for expert in experts
                     if self._needs_all_gradients and expert not in reserved_experts
                     for location in self._binding.list_expert_locations(expert)
@@ -155,15 +158,14 @@ class ReservedRouting:
                 ]
                 self._routers[part.name].was_rerouted.zero_()
                 self._routers[part.name].has_routed_freely.zero_()
-                self._hook_adapter_layer(self._routers[part.name])
+                if (module := self._routers[part.name].location.module) in wrappers:
+                    self._hook_adapter_layer(module, wrappers[module])
 
-    def _hook_adapter_layer(self, router: _ReservedRouter) -> None:
-        if not isinstance(base_layer := router.location.module, torch.nn.Linear):
-            return
-        for module in self._binding.model.modules():
-            if getattr(module, "base_layer", None) is base_layer and module is not router.adapter_layer:
-                router.adapter_layer = module
-                self._hooks.enclose_calls(module, router.begin_adapted_call, router.end_adapted_call)
+    def _hook_adapter_layer(self, base_layer: Module, wrapper: Module) -> None:
+        for router in self._routers.values() if isinstance(base_layer, torch.nn.Linear) else ():
+            if router.location.module is base_layer and wrapper is not router.adapter_layer:
+                router.adapter_layer = wrapper
+                self._hooks.enclose_calls(wrapper, router.begin_adapted_call, router.end_adapted_call)
 
     def check_evaluation(self) -> None:
         if any(router.was_rerouted and not router.has_routed_freely for router in self._routers.values()):

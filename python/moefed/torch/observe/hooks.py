@@ -30,7 +30,7 @@ from moefed.torch.observe.calls import (
     rebuild_value,
 )
 from moefed.torch.observe.row_moves import suspend_recording
-from moefed.torch.observe.wrappers import add_wrapper_listener
+from moefed.torch.observe.wrappers import WrapperListener, add_wrapper_listener
 
 Selector: TypeAlias = Callable[[Arguments, Keywords, Any], Sequence[Any]]
 OutputSelector: TypeAlias = Callable[[Any], Tensor | None]
@@ -177,6 +177,9 @@ class HookSet:
         handle = hook.module.register_forward_hook(hook, with_kwargs=True, prepend=True)
         self._output_hooks[hook.module].append((hook, handle))
         self._add_hook(hook.module, handle)
+
+    def observe_wrappers(self, listener: WrapperListener) -> None:
+        self._restorers.append(add_wrapper_listener(listener))
 
     def _move_output_hooks(self, module: Module, replacement: Module) -> None:
         for hook, handle in () if module in self.fixed_modules else self._output_hooks.pop(module, ()):
