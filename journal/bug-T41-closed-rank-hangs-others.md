@@ -8,6 +8,6 @@
 wait without a timeout.
 
 **Fix.** `close` sends the other ranks a message, and no longer relies on the sockets' end. Cost: the connections of the last closed `Site`
-stay open until the next one closes. A rank that fails inside a call still only drops its connections.
+stay open until the next one closes. For a rank that fails inside a call, see [T41b](bug-T41b-failed-rank-hangs-others.md).
 
 **Test.** `test_closed_rank_ends_the_others_calls_while_its_forked_workers_live` in python/tests/test_distributed.py, and case T41 of tests/known_bugs.

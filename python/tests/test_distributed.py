@@ -20,6 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 import moefed.torch
 import moefed.torch.trainer
 from moefed.testing import find_binary
+from moefed.torch.model.ranks import FIRST_TRANSFER_BYTES, RankGroup
 from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
 from test_adapters import CASES, add_adapters
 from test_callbacks import ROWS, RecordingModule, run_default_lightning, run_default_trainer
@@ -278,6 +279,29 @@ def close_site_with_live_workers(job, closing_rank):
 @pytest.mark.parametrize("closing_rank", [0, 1])
 def test_closed_rank_ends_the_others_calls_while_its_forked_workers_live(cluster, closing_rank):
     run_ranks(3, close_site_with_live_workers, cluster, closing_rank)
+
+
+def fail_operation_with_live_workers(job, failing_rank):
+    def create_result():
+        if job.rank == failing_rank:
+            raise MemoryError
+        return bytes(2 * FIRST_TRANSFER_BYTES)
+
+    multiprocessing.current_process().daemon = False
+    ranks = RankGroup()
+    run_operation = ranks.register_operation(create_result)
+    loader = torch.utils.data.DataLoader(
+        range(8), num_workers=1, persistent_workers=True, multiprocessing_context="fork"
+    )
+    next(iter(loader))
+    with pytest.raises(MemoryError if job.rank == failing_rank else moefed.MoefedError):
+        ranks.run_call("run_operation", run_operation)
+    distributed.barrier()
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_failed_operation_ends_the_others_calls_while_forked_workers_live(cluster, failing_rank):
+    run_ranks(3, fail_operation_with_live_workers, cluster, failing_rank)
 
 
 class NoteStream(torch.utils.data.IterableDataset):

@@ -112,6 +112,17 @@ class RankGroup:
         if len(data) > FIRST_TRANSFER_BYTES:
             self._run_transfer(lambda: self._connections.send([data[FIRST_TRANSFER_BYTES:]], index, 0).wait())
 
+    def _post_message(self, message: object) -> list[object]:
+        """Send to the first rank without waiting, because a closed rank receives nothing.
+
+        The result must stay referenced until that rank's next message.
+        """
+        sends: list[object] = []
+        data = _encode_message(message)
+        transfers = filter(len, (data[:FIRST_TRANSFER_BYTES], data[FIRST_TRANSFER_BYTES:]))
+        self._run_transfer(lambda: sends.extend(self._connections.send([it], 0, 0) for it in transfers))
+        return sends
+
     def _receive_message(self, index: int, timeout: timedelta = UNLIMITED_TIMEOUT) -> Any:
         def receive_bytes(byte_count: int) -> bytes:
             data = torch.empty(byte_count, dtype=torch.uint8, device="cpu")
@@ -123,6 +134,7 @@ class RankGroup:
             frame += receive_bytes(missing_count)
         message = pickle.loads(frame[LENGTH_BYTES:])
         if isinstance(message, bytes) and message == CLOSED_MESSAGE:
+            self._is_in_call &= self.index > 0  # The first rank forwards the message to the remaining ranks.
             self.close()
             raise self._create_rank_error()
         return message
@@ -155,17 +167,16 @@ class RankGroup:
         return result
 
     def _serve_call(self, name: str) -> Any:
-        # A closed rank receives nothing, so this send is not awaited. It must stay referenced until the answer.
-        sends: list[object] = []
-        self._run_transfer(lambda: sends.append(self._connections.send([_encode_message(name)], 0, 0)))
+        sends = self._post_message(name)
         while True:
             self._is_in_call = True
             message = self._receive_message(0)
+            sends.clear()
             self._is_in_call = not isinstance(message, BaseException) and message[0] is not None
             operation_index, value = _raise_if_error(message)
             if operation_index is None:
                 return value
-            self._send_message(0, self._run_operation(self._operations[operation_index], *value))
+            sends = self._post_message(self._run_operation(self._operations[operation_index], *value))
 
     def _run_operation(self, operation: Callable[..., T], *arguments: Any, **keywords: Any) -> T | MoefedError:
         try:
@@ -174,6 +185,7 @@ class RankGroup:
             return error
         except BaseException:
             # The ranks may now be at different messages.
+            self._is_in_call = False
             self.close()
             raise
 
