@@ -7,7 +7,9 @@
 **Cause, by reading.** python/moefed/torch/model/stale_copy.py:274-287 (`_find_initial_weights`) takes initial weights for random if their
 cosine with the loaded ones is under 0.3, which is always true for a constant loaded tensor.
 
-**Fix.** Anchors are now observed directly (S10). The test of signs runs only if an exact outdated copy is alive, and either the round has
-changed it or the process has compiled code, which hides its use. It skips constant tensors.
+**Fix.** The test of signs skips constant tensors, and anchors are also observed directly (S10). The first fix ran that test only
+if the round had changed an outdated copy or run compiled code. That accepted real anchors
+([ZA3](bug-ZA3-initial-weights-anchor-accepted.md)), and was undone. A trained model with near-zero initial weights is
+[T4b](bug-T4b-evaluation-copy-false-stale-copy.md).
 
-**Test.** `test_model_and_optimizer_that_trained_before_the_site_opened_are_no_copy` in python/tests/test_outdated_copies.py, and case T4 of tests/known_bugs.
+**Test.** Case T4 of tests/known_bugs. `test_model_and_optimizer_that_trained_before_the_site_opened_are_no_copy` belongs to T4b.

@@ -6,7 +6,9 @@
 - Trigger: `model.settings.data.label_names` is a dict subclass that refuses assignment. `forward` never reads it.
 - Expected: accepted. Actual: `withheld`, with "0 of 64 records ... it will never send anything" for 512 patients.
 - Cause: `ValueCopier._create_copy` (python/moefed/torch/observe/shadow.py:74) assigns every item, even an unchanged one, and now reaches depth 8.
-- Avoid: use a plain dict.
 - Script: immutable_settings_withhold_round.py
 
-**Test.** Case ZA5 of tests/known_bugs, which passes since the fix.
+**Fix.** A container's copy is assigned only the items that were copied. If the container refuses the copy or an assignment, the
+original is shared.
+
+**Test.** `test_immutable_dict_in_a_nested_attribute_does_not_prevent_a_replay`, and case ZA5 of tests/known_bugs.
