@@ -8,5 +8,5 @@
 - **Fix.** For NumPy and the command line, two or more sent rows are always centered if the layer's unsent experts have fewer than
   `min_records` records together. That needs no base, so a repeated submission keeps its id.
 - **Test.** `test_decayed_router_rows_of_a_numpy_submission_do_not_sum_to_a_withheld_row`.
-- **Costs and limits.** In such a layer the sent rows lose their common shift; the cost in accuracy was not measured. Decay can
-  still hide a cancellation within a subset of the sent rows.
+- **Costs and limits.** In such a layer the sent rows lose their common shift; the cost in accuracy was not measured. For a
+  cancellation within a subset of the sent rows, see [G25c](bug-G25c-decay-hides-cancellation-in-router-subset.md).

@@ -121,6 +121,31 @@ def test_decayed_router_rows_of_a_numpy_submission_do_not_sum_to_a_withheld_row(
     torch.testing.assert_close(publish_deltas(cluster)["gate.weight"][:2].sum(0), expected_sum)
 
 
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_decay_hides_no_cancellation_in_a_subset_of_a_numpy_submissions_router_rows(start_cluster, is_synced):
+    cluster = start_cluster(model := Classifier(), "--backbone=shared", has_floors=True)
+    del model.experts[5:]
+    deltas = {name: torch.zeros_like(tensor).numpy() for name, tensor in model.state_dict().items()}
+    (first, second), rare = 0.01 * FEATURES[:2], 0.001 * FEATURES[2]
+    decay = -0.2 * model.gate.weight.detach()
+    deltas["gate.weight"][:] = decay
+    deltas["gate.weight"][:5] += torch.stack([first, -first - rare, second, -second, rare]).numpy()
+    counts = {0: 128, 1: 128, 2: 128, 3: 128, 4: 1}
+    with moefed.Site(cluster.get_site_config(0)) as site:
+        if is_synced:
+            site.sync()
+        receipt = site.submit(0, deltas, counts, records=counts)
+        rows = publish_deltas(cluster)["gate.weight"]
+        assert (rows[0] + rows[1] - rows[2] - rows[3]).norm() < 0.1 * rare.norm()
+        assert torch.dist(rows[0], first) < 0.2 * first.norm()
+        # The repetition follows the release of its base.
+        for version in range(1, 8):
+            site.sync(min_version=version)
+            site.submit(version, deltas, counts, records=counts)
+            cluster.close_round()
+        assert site.submit(0, deltas, counts, records=counts).submission_id == receipt.submission_id
+
+
 def test_adapter_does_not_take_the_records_of_an_inactive_one(observe_model):
     config = peft.LoraConfig(r=2, target_modules=r"experts\.\d\.0")
     counter = observe_model(model := Classifier(), 64)

@@ -11,7 +11,9 @@ use moefed_protocol::privacy::PrivacyFloors;
 use moefed_protocol::{ExpertIndex, Group, ModelLayout, StripeIndex, TensorInfo, TensorRole};
 use serde::{Deserialize, Serialize};
 
-use super::router_rows::{center_rows, project_rows};
+use super::router_rows::{
+    RouterRows, Routers, add_scaled, center_rows, collect_routers, list_router_stripes, project_rows,
+};
 use crate::stripe_io::read_source;
 use crate::{ClientError, Result, StripeSource, SubmissionInput};
 
@@ -96,6 +98,14 @@ impl Floors {
         (self.settings.min_records.saturating_sub(count.records), count.positions.map_or(0, subtract_from_floor))
     }
 
+    /// Returns the experts for which this round's records alone may be too few.
+    fn list_sparse_experts(&self, counts: &RecordCounts) -> BTreeSet<ExpertIndex> {
+        let is_sparse = |(expert, count): &(&ExpertIndex, &RecordCount)| {
+            self.find_shortfall(Some(**expert), **count).is_some() || count.round_records.is_some()
+        };
+        counts.experts.iter().filter(is_sparse).map(|(expert, _)| *expert).collect()
+    }
+
     /// Returns `None` if `count` meets the floors, and otherwise the floor that it misses.
     pub fn find_shortfall(&self, expert: Option<ExpertIndex>, count: RecordCount) -> Option<String> {
         match self.count_missing(expert, count) {
@@ -114,12 +124,42 @@ pub struct Withheld {
     pub tensors: BTreeMap<String, String>,
 }
 
-/// Removes from `input` what is below the floors, which may be every expert, and adds it to `withheld`.
+/// Returns the deltas of the routers in which weight decay could hide a cancellation from [`apply_floors`].
+pub(crate) async fn read_protected_routers(
+    settings: PrivacyFloors,
+    layout: Arc<ModelLayout>,
+    input: &SubmissionInput,
+    counts: &RecordCounts,
+) -> Result<Routers> {
+    let floors = Floors::new(settings, &layout);
+    let sparse_experts = floors.list_sparse_experts(counts);
+    if settings == PrivacyFloors::OFF || counts.is_router_decay_removed || sparse_experts.is_empty() {
+        return Ok(Routers::new());
+    }
+    let source = input.deltas.clone();
+    let mut routers = run_compute(move || {
+        let read_stripe = |stripe| Ok((stripe, read_source(&*source, &layout, stripe)?));
+        let stripes = list_router_stripes(&layout).into_iter().map(read_stripe).collect::<Result<_>>()?;
+        Ok::<_, ClientError>(collect_routers(&layout, &stripes))
+    })
+    .await?;
+    let is_sent = |expert: &&ExpertIndex| {
+        let meets_floors = |count: &RecordCount| floors.find_shortfall(Some(**expert), *count).is_none();
+        input.tokens.0.contains_key(expert) && counts.experts.get(expert).is_some_and(meets_floors)
+    };
+    routers
+        .retain(|_, rows| rows.keys().any(|it| sparse_experts.contains(it)) && rows.keys().filter(is_sent).count() > 1);
+    Ok(routers)
+}
+
+/// Removes `router_decay` from `input`, and what is below the floors, which may be every expert. Adds the latter to
+/// `withheld`.
 pub(crate) async fn apply_floors(
     settings: PrivacyFloors,
     layout: Arc<ModelLayout>,
     input: &mut SubmissionInput,
     counts: &RecordCounts,
+    router_decay: Routers,
     withheld: &mut Withheld,
 ) -> Result<()> {
     let floors = Floors::new(settings, &layout);
@@ -131,12 +171,9 @@ pub(crate) async fn apply_floors(
     if settings == PrivacyFloors::OFF {
         return Ok(());
     }
-    // The experts for which this round's records alone may be too few.
-    let mut sparse_experts = BTreeSet::new();
+    let sparse_experts = floors.list_sparse_experts(counts);
     for (expert, count) in &counts.experts {
-        let shortfall = floors.find_shortfall(Some(*expert), *count);
-        sparse_experts.extend((shortfall.is_some() || count.round_records.is_some()).then_some(*expert));
-        if let Some(shortfall) = shortfall {
+        if let Some(shortfall) = floors.find_shortfall(Some(*expert), *count) {
             input.tokens.0.remove(expert);
             withheld.experts.insert(*expert, shortfall);
         }
@@ -161,7 +198,12 @@ pub(crate) async fn apply_floors(
     if !input.tokens.0.is_empty() {
         let is_decay_removed = counts.is_router_decay_removed;
         let (source, tokens, counts) = (input.deltas.clone(), input.tokens.clone(), counts.experts.clone());
-        let protect_router = move |rows: &mut RouterRows| {
+        let protect_router = move |(tensor_index, rows): (&usize, &mut RouterRows)| {
+            for (expert, row) in rows.iter_mut() {
+                if let Some(decay) = router_decay.get(tensor_index).and_then(|rows| rows.get(expert)) {
+                    add_scaled(row, decay, -1.0);
+                }
+            }
             let has_sparse_row = rows.keys().any(|expert| sparse_experts.contains(expert));
             let unsent_experts = rows.keys().filter(|expert| !tokens.0.contains_key(expert));
             let unsent_counts = unsent_experts.filter_map(|expert| counts.get(expert));
@@ -181,8 +223,6 @@ pub(crate) async fn apply_floors(
     Ok(())
 }
 
-type RouterRows = BTreeMap<ExpertIndex, Vec<f32>>;
-
 /// The deltas of `source`, with other values in some stripes of the gate.
 struct ReplacedGate {
     source: Arc<dyn StripeSource>,
@@ -193,25 +233,20 @@ impl ReplacedGate {
     fn new(
         layout: &ModelLayout,
         source: Arc<dyn StripeSource>,
-        protect_router: impl Fn(&mut RouterRows),
+        protect_router: impl Fn((&usize, &mut RouterRows)),
         withheld_tensors: &BTreeSet<usize>,
     ) -> Result<Self> {
         let mut stripes = BTreeMap::new();
-        let mut routers: BTreeMap<usize, RouterRows> = BTreeMap::new();
         for stripe in layout.iterate_group_stripes(Group::Gate) {
             let slices = &layout.get_stripe(stripe).slices;
             if slices.iter().all(|slice| slice.router_row.is_none() && !withheld_tensors.contains(&slice.tensor_index))
             {
                 continue;
             }
-            let values = read_source(&*source, layout, stripe)?;
-            for (slice, expert) in slices.iter().filter_map(|slice| Some((slice, slice.router_row?))) {
-                let row = routers.entry(slice.tensor_index).or_default().entry(expert).or_default();
-                row.extend(&values[slice.stripe_range.clone()]);
-            }
-            stripes.insert(stripe, values);
+            stripes.insert(stripe, read_source(&*source, layout, stripe)?);
         }
-        routers.values_mut().for_each(protect_router);
+        let mut routers = collect_routers(layout, &stripes);
+        routers.iter_mut().for_each(protect_router);
         for (stripe, values) in &mut stripes {
             for slice in &layout.get_stripe(*stripe).slices {
                 let output = &mut values[slice.stripe_range.clone()];

@@ -14,12 +14,12 @@ mod floors;
 pub(crate) mod log;
 mod mode;
 mod noise;
-mod router_rows;
+pub(crate) mod router_rows;
 
 pub use self::bounded_sum::BoundedSum;
 pub use self::budgets::{Charge, read_max_epsilon};
 pub use self::campaign::{CAMPAIGN_STEP_COUNT, ChargeKind, ChargeTerms};
-pub(crate) use self::floors::apply_floors;
 pub use self::floors::{Floors, RecordCount, RecordCounts, Withheld};
+pub(crate) use self::floors::{apply_floors, read_protected_routers};
 pub use self::log::{ExpertSummary, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, ReportLogEntry, read_privacy_log};
 pub use self::mode::{PrivacySettings, check_exact_release};

@@ -4,8 +4,51 @@
 //! them that shares its tokens, those tokens cancel, and only the few that also reached a withheld expert remain.
 //! journal/privacy-floors.md compares the alternatives.
 
+use std::collections::BTreeMap;
+
+use moefed_protocol::{ExpertIndex, Group, ModelLayout, StripeIndex};
+
+pub(crate) type RouterRows = BTreeMap<ExpertIndex, Vec<f32>>;
+/// By the index of the tensor.
+pub(crate) type Routers = BTreeMap<usize, RouterRows>;
+
+/// Shorter vectors are parallel by chance.
+const MIN_ROW_LENGTH: usize = 8;
 /// A combination of rows counts as a cancellation if it leaves less than this share of its longest row.
 const MAX_RESIDUAL_SHARE: f64 = 1.0 / 3.0;
+
+pub(crate) fn list_router_stripes(layout: &ModelLayout) -> Vec<StripeIndex> {
+    let has_router = |stripe: &StripeIndex| layout.get_stripe(*stripe).slices.iter().any(|it| it.router_row.is_some());
+    layout.iterate_group_stripes(Group::Gate).filter(has_router).collect()
+}
+
+pub(crate) fn collect_routers(layout: &ModelLayout, stripes: &BTreeMap<StripeIndex, Vec<f32>>) -> Routers {
+    let mut routers = Routers::new();
+    for (stripe, values) in stripes {
+        for (slice, expert) in layout.get_stripe(*stripe).slices.iter().filter_map(|it| Some((it, it.router_row?))) {
+            let row = routers.entry(slice.tensor_index).or_default().entry(expert).or_default();
+            row.extend(&values[slice.stripe_range.clone()]);
+        }
+    }
+    routers
+}
+
+/// Returns the negative multiple of `base` without which the non-zero rows of `deltas` cancel, if there is one.
+pub(crate) fn estimate_decay(deltas: &RouterRows, base: &RouterRows) -> Option<RouterRows> {
+    let width = base.values().next().map(Vec::len).filter(|width| *width >= MIN_ROW_LENGTH)?;
+    let experts = Vec::from_iter(deltas.keys().filter(|expert| deltas[expert].iter().any(|value| *value != 0.0)));
+    let [mut delta_sum, base_sum] = [deltas, base].map(|rows| {
+        let mut sum = vec![0.0; width];
+        experts.iter().for_each(|expert| add_scaled(&mut sum, &rows[expert], 1.0));
+        sum
+    });
+    let factor = -compute_dot(&delta_sum, &base_sum) / compute_dot(&base_sum, &base_sum);
+    let max_squared_norm = MAX_RESIDUAL_SHARE.powi(2) * compute_dot(&delta_sum, &delta_sum);
+    add_scaled(&mut delta_sum, &base_sum, factor);
+    let scale_row = |expert: &ExpertIndex| (*expert, base[expert].iter().map(|it| -factor as f32 * it).collect());
+    (compute_dot(&delta_sum, &delta_sum) < max_squared_norm && 0.0 < factor && factor < 1.0)
+        .then(|| experts.into_iter().map(scale_row).collect())
+}
 
 /// Removes the sum of all rows. That slows the router's learning, so it is only for a sum that few records shaped.
 pub(super) fn center_rows(rows: &mut [&mut [f32]], is_decay_removed: bool) {
@@ -43,6 +86,6 @@ fn compute_dot(left: &[f32], right: &[f32]) -> f64 {
     left.iter().zip(right).map(|(left, right)| f64::from(*left) * f64::from(*right)).sum()
 }
 
-fn add_scaled(target: &mut [f32], vector: &[f32], scale: f64) {
+pub(super) fn add_scaled(target: &mut [f32], vector: &[f32], scale: f64) {
     target.iter_mut().zip(vector).for_each(|(target, value)| *target += (scale * f64::from(*value)) as f32);
 }

@@ -25,6 +25,7 @@ mod private_release;
 mod repetition;
 mod restores;
 mod round_watcher;
+mod router_decay;
 mod screening;
 mod spool;
 pub(crate) mod state_directory;

@@ -8,7 +8,9 @@ use super::state_directory::Durability;
 use super::submitter::Submitter;
 use super::{Site, SubmissionInput};
 use crate::privacy::log::{LOG_FILE, append_entry};
-use crate::privacy::{Floors, PrivacyLogEntry, RecordCounts, Withheld, apply_floors, check_exact_release};
+use crate::privacy::{
+    Floors, PrivacyLogEntry, RecordCounts, Withheld, apply_floors, check_exact_release, read_protected_routers,
+};
 use crate::{ClientError, Result};
 
 const NOISE_KEY_FILE: &str = "noise-key";
@@ -72,7 +74,10 @@ impl Site {
         check_exact_release(config, "deltas without noise")?;
         let floors = config.get_floors();
         if let Some(counts) = &counts {
-            apply_floors(floors, self.get_layout().await?, &mut input, counts, &mut withheld).await?;
+            let layout = self.get_layout().await?;
+            let routers = read_protected_routers(floors, layout.clone(), &input, counts).await?;
+            let router_decay = self.load_router_decay(input.base_version, routers).await?;
+            apply_floors(floors, layout, &mut input, counts, router_decay, &mut withheld).await?;
         } else if floors != PrivacyFloors::OFF {
             return Err(ClientError::InvalidInput(format!(
                 "the kit has privacy floors (min_records = {}), but the submission has no record counts; nothing was \
