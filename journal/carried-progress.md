@@ -34,6 +34,8 @@ The wrong guess was that carrying would beat discarding in the table. It does no
 otherwise send nothing: the loss above would stay at 1.40. The cost is that short rounds, whose sum would have been right, now advance
 an expert by one round for each release.
 
+Weights that no version has changed since the earlier rounds are an exception: see [S20](bug-S20-carried-progress-vanishes.md).
+
 ## Data that can never meet the floors
 
 Such a site rewrote all its carried experts in every round. A round is now carried only if its new records or positions are a 16th of

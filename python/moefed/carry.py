@@ -6,7 +6,8 @@ Invariants:
   acknowledges it: until `settle_submission`, the index also keeps the entries from before those changes. Carried
   progress is therefore merged exactly once, whenever the process ends.
 - Each round starts from the published weights, so a sum of rounds would overshoot. What is sent is the multiple of the
-  sum that is closest to the last round's update, with that round's tokens. See journal/carried-progress.md.
+  sum that is closest to the last round's update, with that round's tokens. A much larger earlier update sets the
+  multiple instead if no version has changed those weights since. See journal/carried-progress.md.
 - Stored records are keyed hashes, whose key is not in the state directory.
 """
 
@@ -14,6 +15,7 @@ import math
 import re
 import uuid
 import zipfile
+import zlib
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -27,6 +29,8 @@ from moefed.errors import StorageError
 from moefed.usage import KEY_MASK
 
 FORMAT_VERSION = 2
+MIN_LAST_ROUND_SHARE = 1 / 2
+"""Below this share of an earlier update of the same weights, the last round's does not set the size of the sum."""
 OWN_FILE_NAME = re.compile(r"[0-9a-f]{32}\.(npz|tmp)")
 
 Key: TypeAlias = int | str
@@ -45,6 +49,8 @@ class Progress:
     """The factor with which the deltas are sent. One factor for all rounds keeps each record's share of the sum."""
     round_token_count: int = 0
     """The tokens of the last round, with which the deltas are sent."""
+    base_checksum: int = -1
+    """Of the weights that the last round started from, or -1 if they are unknown."""
 
     def __add__(self, other: "Progress") -> "Progress":
         deltas, record_sets = self.deltas | other.deltas, self.record_sets | other.record_sets
@@ -169,6 +175,7 @@ class CarryStore:
             raise StorageError(f"cannot read {self._directory / file_name} ({error}); open the site again") from error
         progress, summary = Progress(groups["deltas"], token_count, groups["record_sets"]), groups["sum"]
         if "scale" in summary:
+            progress = replace(progress, base_checksum=int(summary.get("base_checksum", -1)))
             return replace(progress, scale=float(summary["scale"]), round_token_count=int(summary["round_token_count"]))
         # Format 1 has only the norm of the largest round.
         scale = min(1.0, float(summary["max_round_norm"]) / (math.sqrt(progress.compute_product(progress)) or 1))
@@ -180,8 +187,15 @@ class CarryStore:
         if not progress.has_changes():
             return carried
         total = carried + replace(progress, record_sets=self.hash_record_sets(progress.record_sets))
-        scale = total.compute_product(progress) / (total.compute_product(total) or 1) if carried.deltas else 1
-        return replace(total, scale=min(max(scale, 0.0), 1.0), round_token_count=progress.token_count)
+        scale, base_checksum = 1.0, progress.base_checksum
+        if carried.deltas:
+            squared_norm = total.compute_product(total) or 1
+            scale = total.compute_product(progress) / squared_norm
+            if carried.base_checksum == base_checksum >= 0:
+                carried_scale = carried.scale * total.compute_product(carried) / squared_norm
+                scale = carried_scale if scale < MIN_LAST_ROUND_SHARE * carried_scale else scale
+        scale = min(max(scale, 0.0), 1.0)
+        return replace(total, scale=scale, round_token_count=progress.token_count, base_checksum=base_checksum)
 
     def compute_scale(self, total: Progress) -> float:
         """Return the factor of the deltas to send, which keeps them within the cluster's limit."""
@@ -235,6 +249,7 @@ class CarryStore:
         members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}
         members |= {f"deltas/{name}": delta for name, delta in progress.deltas.items()}
         members |= {"sum/scale": progress.scale, "sum/round_token_count": progress.round_token_count}
+        members["sum/base_checksum"] = progress.base_checksum
         if not self._directory.exists():
             with convert_os_errors():
                 self._directory.mkdir(mode=0o700)
@@ -259,6 +274,13 @@ class CarryStore:
             for path in self._directory.glob("*"):
                 if OWN_FILE_NAME.fullmatch(path.name) and path.name not in file_names:
                     path.unlink()
+
+
+def compute_checksum(arrays: Mapping[str, NDArray[np.float32]], names: Iterable[str]) -> int:
+    checksum = 0
+    for name in sorted(names):
+        checksum = zlib.crc32(np.ascontiguousarray(arrays[name]).data, checksum)
+    return checksum
 
 
 def compute_magnitude(delta: NDArray[np.float32]) -> float:

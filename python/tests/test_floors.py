@@ -1,6 +1,7 @@
 """What the privacy floors withhold, carry and log, through the PyTorch loop, the NumPy API and the CLI."""
 
 import json
+import re
 import subprocess
 
 import numpy as np
@@ -91,6 +92,29 @@ def test_withheld_progress_survives_restarts_and_is_sent_once_with_one_rounds_to
         assert text in log
     paths = [path for path in cluster.directory.rglob("*") if path.is_file() and "nodes" not in path.parts]
     assert not any(b"patient-" in path.read_bytes() for path in paths)
+
+
+@pytest.mark.parametrize("is_base_changed", [False, True])
+def test_small_last_round_shrinks_carried_progress_only_if_its_weights_have_changed(cluster, is_base_changed):
+    _, first = train_round(cluster, {1: range(60)})
+    if is_base_changed:
+        with moefed.Site(cluster.get_site_config(1)) as site:
+            site.submit(
+                0,
+                {
+                    name: it.numpy()
+                    for name, it in first.items()
+                    if it.is_floating_point() and not re.match(r"experts\.[^1]", name)
+                },
+                {1: 64},
+                records={1: 64},
+            )
+        cluster.close_round()
+    receipt, _ = train_round(cluster, {1: range(60, 68)}, learning_rate=0.001)
+    scale = 0 if is_base_changed else 1
+    assert receipt.selection.carry_scales.get(1, 1) == pytest.approx(scale, abs=0.01)
+    assert receipt.selection.carry_scales.get("shared tensors", 1) == pytest.approx(scale, abs=0.01)
+    assert receipt.selection.tokens == {1: 8}
 
 
 def test_rounds_that_converge_on_the_same_patients_publish_one_rounds_norm(cluster):

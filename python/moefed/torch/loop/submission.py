@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from moefed._arguments import Encoding, TensorArgument, convert_delta
-from moefed.carry import CarryStore, Key, Progress, compute_magnitude
+from moefed.carry import CarryStore, Key, Progress, compute_checksum, compute_magnitude
 from moefed.errors import DivergenceError, ModelMismatchError
 from moefed.site import Site
 from moefed.snapshot import Snapshot
@@ -140,8 +140,11 @@ class SubmissionBuilder:
         deltas = self._compute_expert_deltas(expert) if expert in self._token_counts else {}
         if not Progress(deltas).has_changes():
             return self._carry.read_progress(expert)
+        checksum = compute_checksum(self._snapshot.read_expert(expert), deltas)
         deltas |= {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
-        progress = Progress(deltas, self._token_counts[expert], self._withholding.record_sets[expert])
+        progress = Progress(
+            deltas, self._token_counts[expert], self._withholding.record_sets[expert], base_checksum=checksum
+        )
         return self._withholding.compute_total(expert, progress)
 
     def measure_encoded_fraction(self, experts: Sequence[int], encoding: Encoding) -> float:
@@ -170,7 +173,9 @@ class SubmissionBuilder:
 
         They are weights rather than deltas because the lossless encoding is shortest for a difference of two weights.
         """
-        deltas, updates = self._withholding.split_shared_deltas(self._compute_gate_deltas, bool(selection.tokens))
+        deltas, updates = self._withholding.split_shared_deltas(
+            self._gate_base, self._compute_gate_deltas, bool(selection.tokens)
+        )
         deltas |= self._compute_gate_deltas(self._edited_names & self._gate_base.keys() - deltas.keys())
         weights = {name: self._gate_base[name] + delta for name, delta in deltas.items()}
         router_deltas = {

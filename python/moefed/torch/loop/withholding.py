@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 from torch.nn import Parameter, SyncBatchNorm
 
-from moefed.carry import CarryStore, Key, Progress
+from moefed.carry import CarryStore, Key, Progress, compute_checksum
 from moefed.layout import TensorPart
 from moefed.privacy import RecordCount
 from moefed.site import Site
@@ -256,7 +256,7 @@ class Withholding:
         return {name: delta * np.float32(scale) for name, delta in total.deltas.items()}
 
     def split_shared_deltas(
-        self, compute_deltas: Callable[[Iterable[str]], Arrays], has_submission: bool
+        self, base: Arrays, compute_deltas: Callable[[Iterable[str]], Arrays], has_submission: bool
     ) -> tuple[Arrays, dict[Key, Progress | None]]:
         """Return the deltas to send in place of this round's own, and the updates of the carry store."""
         released_deltas: Arrays = {}
@@ -268,7 +268,12 @@ class Withholding:
             ):
                 continue
             names = {name for name, other_key in self._shared_keys.items() if other_key == key} - self._statistics
-            progress = Progress(compute_deltas(names), self._shared_tokens[key], self.record_sets[key])
+            progress = Progress(
+                compute_deltas(names),
+                self._shared_tokens[key],
+                self.record_sets[key],
+                base_checksum=compute_checksum(base, names),
+            )
             if is_released and (progress.has_changes() or not self.needs_records(key)):
                 deltas, updates[key] = self.bound_deltas(key, self.compute_total(key, progress)), None
                 released_deltas |= {name: deltas[name] for name in names & deltas.keys()}
