@@ -48,7 +48,17 @@ def run_round(start_cluster):
     return run_round
 
 
+def train_with_manual_momentum(model):
+    velocities = {parameter: torch.zeros_like(parameter) for parameter in model.parameters()}
+    for batch in BATCHES:
+        model.zero_grad()
+        model(*batch).backward()
+        for parameter in (it for it in model.parameters() if it.grad is not None):
+            parameter.data.sub_(velocities[parameter].mul_(0.9).add_(parameter.grad), alpha=0.05)
+
+
 TRAINERS = {
+    "manual_momentum": train_with_manual_momentum,
     "subclass": train_with_subclass,
     "manual_sgd": lambda model: techniques.build_manual_sgd(model)(BATCHES),
     "master_weights": lambda model: techniques.build_master_weights(model)(BATCHES),
@@ -126,6 +136,17 @@ def test_outdated_copy_is_refused_only_as_an_anchor(run_round, use, is_refused):
             if use == "gradient":
                 for weight, anchored in zip(model.parameters(), anchor.parameters(), strict=True):
                     weight.grad += 1e-3 * (weight.data - anchored.data)
+            optimizer.step()
+
+
+def test_anchor_that_is_first_used_after_a_warmup_is_refused(run_round):
+    anchor = copy.deepcopy(model := create_model(0).bfloat16().float())
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    with pytest.raises(moefed.InvalidInputError, match="difference from a copy"), run_round(model):
+        for step in range(20):
+            optimizer.zero_grad()
+            loss = model(*BATCHES[step % len(BATCHES)])
+            (loss + 1e-3 * compute_distance(model, anchor) if step == 19 else loss).backward()
             optimizer.step()
 
 

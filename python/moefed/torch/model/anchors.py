@@ -43,7 +43,7 @@ class AnchorObserver(TorchFunctionMode):
         self._origins: WeakKeyDictionary[UntypedStorage, _Origin] = WeakKeyDictionary(
             {storage: _Origin(None, copy) for copy in copies if (storage := copy.get_storage()) is not None}
         )
-        self._uses: list[tuple[OutdatedCopy, Tensor]] = []
+        self._uses: dict[OutdatedCopy, Tensor] = {}
         """Each copy whose difference reached a parameter, and whether it changed anything."""
         self._is_observing = bool(copies)
         if copies:
@@ -60,7 +60,7 @@ class AnchorObserver(TorchFunctionMode):
             self.stop_observing()
 
     def find_anchored_parameter(self) -> str | None:
-        return next((copy.name for copy, has_effect in self._uses if has_effect), None)
+        return next((copy.name for copy, has_effect in self._uses.items() if has_effect), None)
 
     def __torch_function__(
         self, function: Callable[..., Any], types: Any, arguments: Any = (), keywords: Any = None
@@ -105,7 +105,8 @@ class AnchorObserver(TorchFunctionMode):
 
     def _record_use(self, copy: OutdatedCopy, is_unchanged: Tensor, effect: Tensor | None) -> None:
         if effect is not None:
-            self._uses.append((copy, effect.any() & is_unchanged.to(effect.device)))
+            has_effect = effect.any() & is_unchanged.to(effect.device)
+            self._uses[copy] = has_effect | self._uses.get(copy, has_effect).to(effect.device)
 
     def _derive_origin(self, name: str, inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> _Origin | None:
         origins = []

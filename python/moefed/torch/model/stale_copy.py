@@ -124,7 +124,6 @@ class StaleCopyDetector:
         self._has_optimizer = False
         self._start_sample: Tensor | None = None
         """The sample at the round's first gradient or step."""
-        self._step_count = 0
         earlier_samples = [self._initial, replaced, *self._history[:-1]]
         self._sources = WriteSources(self._sampler, self._last_sample, [self._initial, replaced, loaded])
         parameters: Any = self._sampler.parameters
@@ -145,12 +144,6 @@ class StaleCopyDetector:
         self._observe_start()
         self._sources.observe_gradient(name, parameter)
 
-    def _count_step(self) -> None:
-        """A proximal term may be left out of the first step, in which a current anchor makes it zero."""
-        self._step_count += 1
-        if self._step_count >= FIRST_WRITE_COUNT:
-            self._anchors.stop_observing()
-
     def _observe_start(self) -> None:
         self._anchors.has_gradient = True
         if self._start_sample is None:
@@ -167,8 +160,6 @@ class StaleCopyDetector:
         self._anchors.stop_if_copies_are_freed()
         if self._is_observing and not self._has_optimizer:
             self._observe_weights(is_training=False)
-            if self._start_sample is not None:
-                self._count_step()
 
     def observe_step(self, optimizer: torch.optim.Optimizer, has_stepped: bool) -> None:
         assert self._sources is not None
@@ -177,7 +168,7 @@ class StaleCopyDetector:
         self._observe_weights(is_training=self._sources.is_training_step(optimizer) and has_stepped)
         if has_stepped:
             self._has_optimizer = True
-            self._count_step()
+            self._anchors.stop_if_copies_are_freed()
 
     def _observe_weights(self, is_training: bool) -> None:
         """End an interval in which the weights may have been written."""

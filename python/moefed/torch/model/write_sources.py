@@ -22,6 +22,8 @@ class WriteSources:
         """The tensors that such an optimizer trains in place of the model, and that began equal to each parameter."""
         self._descents = {name: (loaded[it], loaded.new_zeros(())) for name, it in sampler.iterate_slices()}
         """The samples of each parameter and of its gradient, at its last backward pass."""
+        self._directions: dict[str, Tensor] = {}
+        """The sign of each sampled element's last descent, which momentum may continue."""
         self._has_other_write: dict[str, Tensor] = {}
 
     def is_training_step(self, optimizer: Optimizer) -> bool:
@@ -56,15 +58,26 @@ class WriteSources:
         if parameter.grad is not None and parameter.grad.layout == torch.strided:
             values, gradient = (sample_tensor(it).clone() for it in (parameter, parameter.grad))
             self._has_other_write[name] = self._detect_other_write(name, values)
+            if (previous := self._descents[name][0].to(values)).shape == values.shape:
+                direction = self._get_direction(name, values)
+                self._directions[name] = torch.where(previous == values, direction, (previous - values).sign())
             self._descents[name] = values, gradient
+
+    def _get_direction(self, name: str, values: Tensor) -> Tensor:
+        direction = self._directions.get(name)
+        return direction.to(values) if direction is not None and direction.shape == values.shape else values * 0
 
     def _detect_other_write(self, name: str, values: Tensor) -> Tensor:
         previous, gradient = (it.to(values) for it in self._descents[name])
         if previous.shape != values.shape:
             return values.new_ones((), dtype=torch.bool)
-        is_other = ((values != previous) & ((previous - values).sign() != gradient.sign())).any()
+        signs = (previous - values).sign()
+        is_other = ((signs != 0) & (signs != gradient.sign()) & (signs != self._get_direction(name, values))).any()
         return is_other | self._has_other_write.get(name, is_other).to(values.device)
 
     def has_only_descended(self, name: str, trained: Tensor) -> bool:
-        """Return whether every change of every sampled element was against its gradient, as in a manual SGD step."""
+        """Return whether every sampled element always moved against its gradient, or on in its last direction.
+
+        That holds for manual steps of SGD, momentum and Adam without weight decay.
+        """
         return not self._detect_other_write(name, trained)
