@@ -5,7 +5,7 @@
   `backup create` exits with 4 after its timeout, so the intact latest version and the receipts have no backup. The error names no version.
 - **Promise:** OPS-01. CHANGELOG.md: "A lost old version is named in the status, and blocks nothing."
 - **Cause:** `save_versions` in crates/client/src/admin/backup/creation.rs omits an old version only for `released`. A lost stripe gives
-  `unavailable`. By reading, the same holds for a best version, which `model unpin` does not release.
+  `unavailable`. The same happens with a best version, which only `--best-metric off` releases.
 - **Test:** tests/known_bugs/operations/lost_pinned_version_prevents_backups.py.
 
 Open: not yet attempted.
