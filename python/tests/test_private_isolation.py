@@ -143,6 +143,13 @@ def increment_global():
     return (global_count := global_count + 1)
 
 
+def create_global_counter():
+    """Other tests of the same process leave `global_count` incremented."""
+    global global_count
+    global_count = 0
+    return lambda: increment_global()
+
+
 def create_module():
     (module := torch.nn.Identity()).register_buffer("count", torch.zeros(()))
     module.register_forward_hook(create_closure())
@@ -168,7 +175,7 @@ REACHABLE_STATES = {
     "module in a list": (lambda: [create_module()], lambda it: increment_attribute(it[0])),
     "hook": (lambda: [create_module()], lambda it: it[0](0)),
     "closure": (create_closure, lambda it: it()),
-    "global": (lambda: lambda: increment_global(), lambda it: it()),
+    "global": (create_global_counter, lambda it: it()),
     "class attribute": (lambda: create_class()(), lambda it: increment_attribute(type(it))),
     "partial": (lambda: partial(increment_item, bytearray(1)), lambda it: it()),
     "thread local": (lambda: SimpleNamespace(a=create_thread_local()), lambda it: increment_attribute(it.a)),
