@@ -1,7 +1,10 @@
 """In differential mode, the private passes see the site's own changes of the model, and none that another pass made."""
 
 import copy
+import gc
 import pickle
+import weakref
+from contextlib import closing
 from types import SimpleNamespace
 
 import peft
@@ -50,6 +53,21 @@ class ScalingModel(ClinicModel):
     def set_loss_weight(self, weight):
         self.loss_weight = weight
 
+    def predict(self, records, temperature):
+        self.scaler.temperature = self.loss_weight = temperature
+        return self(records)
+
+    def count_records(self, records):
+        self.record_count += len(records)
+
+    def validate(self, records):
+        self.count_records(records)
+        self.max_output = self(records).max().item()
+
+    def run_loop(self, function):
+        self.loss_weight = 2
+        function()
+
 
 @pytest.fixture
 def model():
@@ -84,6 +102,73 @@ def test_step_sees_the_sites_own_changes_and_none_of_a_validation(cluster, model
         training_round.train_patients(create_patients(3), compute_loss)
     assert states == {(4, 0, 2, 3)}
     assert model.scaler.peak == 200 and "forward" not in vars(model)
+
+
+def test_assignment_of_the_value_that_a_validation_stored_is_visible(model):
+    with closing(OutsidePasses(model)) as outside_passes:
+        model.predict(RECORDS, 3)
+        model.predict(RECORDS, 3)
+        with outside_passes.hide_changes(None):
+            assert (model.scaler.temperature, model.loss_weight) == (1, 1)
+        model.scaler.temperature = 3
+        model.set_loss_weight(3)
+        model(RECORDS)
+        with outside_passes.hide_changes(None):
+            assert (model.scaler.temperature, model.loss_weight, model.scaler.peak) == (3, 3, 4)
+    assert "__setattr__" not in vars(Scaler) | vars(ScalingModel)
+
+
+def test_validation_through_a_method_that_was_bound_earlier_is_hidden(model):
+    validate = model.validate
+    with closing(OutsidePasses(model)) as outside_passes:
+        model(RECORDS)
+        for weight in 2, 3:
+            model.loss_weight = weight
+            validate(RECORDS)
+            validate(2 * RECORDS)
+            model.scaler.temperature = weight
+            with outside_passes.hide_changes(None):
+                assert (model.record_count, model.scaler.peak, hasattr(model, "max_output")) == (0, 4, False)
+                assert model.loss_weight == model.scaler.temperature == weight
+
+
+def test_changes_by_the_method_that_opens_the_site_are_visible(model):
+    def validate_and_train():
+        with closing(OutsidePasses(model)) as outside_passes:
+            model(RECORDS)
+            model.loss_weight = 3
+            with outside_passes.hide_changes(None):
+                assert model.loss_weight == 3
+
+    model.run_loop(validate_and_train)
+
+
+@pytest.mark.parametrize("is_created_first", [False, True])
+def test_validation_of_a_module_that_only_a_later_callback_uses_is_hidden(model, is_created_first):
+    criterion = torch.nn.Sequential(Scaler(), torch.nn.BatchNorm1d(WIDTH)) if is_created_first else None
+    with closing(OutsidePasses(model)) as outside_passes:
+        criterion = criterion or torch.nn.Sequential(Scaler(), torch.nn.BatchNorm1d(WIDTH))
+        for temperature in 2, 3:
+            model(RECORDS)
+            criterion(temperature * RECORDS)
+            criterion[0].temperature = temperature
+            with outside_passes.hide_changes(None):
+                pass
+            with outside_passes.hide_changes(lambda: criterion):
+                assert (criterion[0].peak, criterion[0].temperature) == (4, temperature)
+                assert not criterion[1].running_mean.any()
+    assert criterion[0].peak == 300 and "forward" not in vars(criterion[0])
+
+
+def test_unused_external_modules_are_released(model):
+    deleted, kept = Scaler(), Scaler()
+    with closing(OutsidePasses(model)):
+        deleted(RECORDS)
+        reference = weakref.ref(deleted)
+        del deleted
+        gc.collect()
+        assert reference() is None
+    assert "forward" not in vars(kept) and "__setattr__" not in vars(Scaler)
 
 
 def test_pass_with_gradients_is_verified_and_hidden(cluster, model):
@@ -150,6 +235,17 @@ def test_compiled_validation_is_hidden():
         with outside_passes.hide_changes(None):
             assert compiled_model(torch.ones(1)) == pytest.approx(1 / 4 / temperature)
     outside_passes.close()
+
+
+@pytest.mark.parametrize("is_external", [False, True])
+def test_validation_of_a_module_that_was_compiled_before_the_site_opened_is_hidden(model, is_external):
+    compiled_module = torch.compile(scaler := Scaler(), fullgraph=True, backend="aot_eager")
+    with closing(OutsidePasses(model if is_external else compiled_module)) as outside_passes:
+        for _ in range(2):
+            compiled_module(RECORDS)
+            with outside_passes.hide_changes(compiled_module):
+                assert scaler.peak == 4
+    assert scaler.peak == 100
 
 
 def test_copies_of_an_observed_model_are_independent(cluster, model):

@@ -110,7 +110,7 @@ class ModelGraph:
             return [value()]
         if has_type(value, np.ndarray):
             return value.flat if value.dtype == object else ()
-        return [_get_attributes(value), *gc.get_referents(value)]
+        return [get_attributes(value), *gc.get_referents(value)]
 
 
 class ModelState:
@@ -269,7 +269,7 @@ def _is_native_iterator(value: object) -> bool:
     return advance is not None and not has_type(advance, FunctionType) and not has_type(value, weakref.ProxyTypes)
 
 
-def _get_attributes(value: object) -> dict[str, Any] | None:
+def get_attributes(value: object) -> dict[str, Any] | None:
     """The interpreter creates an instance's dictionary only on request."""
     if type(value).__dictoffset__:
         return vars(value)

@@ -7,10 +7,12 @@ site's own, and stays visible. Parameters and buffers are left to the comparison
 import functools
 import inspect
 import threading
+import traceback
+import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
-from types import FunctionType, MethodType
+from contextlib import ExitStack, contextmanager, suppress
+from types import CodeType, FunctionType, MethodType
 from typing import Any
 
 import numpy as np
@@ -21,8 +23,11 @@ from torch.nn.parallel import DistributedDataParallel
 
 from moefed._state_files import LOGGER
 from moefed.torch import _compat
+from moefed.torch.loop.private.assignments import AssignmentObserver
+from moefed.torch.loop.private.external_modules import find_external_modules, list_submodules
 from moefed.torch.loop.private.model_state import (
     ModelGraph,
+    get_attributes,
     has_type,
     is_framework_hook,
     is_long_container,
@@ -41,8 +46,15 @@ VISIBLE_NAMES = ("training", HOOKS_INSTALLED_FLAG)
 
 
 class OutsidePasses:
-    def __init__(self, model: Module) -> None:
-        self._model, self._graph, self._roots = model, ModelGraph(model), [model]
+    """With `is_external`, it observes only one module outside the model, until a callback uses that."""
+
+    def __init__(self, model: Module, *, is_external: bool = False) -> None:
+        self._model, self._graph, self._is_external = model, ModelGraph(model), is_external
+        self._callback_modules = weakref.WeakValueDictionary[int, Module]()
+        self._external_observers = weakref.WeakValueDictionary[int, OutsidePasses]()
+        """By the module's id. Its wrappers keep the observer alive."""
+        self._assignments = AssignmentObserver()
+        weakref.finalize(self, self._assignments.select_attributes, ())
         self._changes: dict[tuple[int, Any], Change] = {}
         """By owner and key. `old_value` precedes the first pass that wrote the entry."""
         self._record: StateRecord | None = None
@@ -56,12 +68,53 @@ class OutsidePasses:
         self.has_observed_pass = False
         self._wrappers: dict[int, tuple[Module, dict[str, tuple[MethodType, object]]]] = {}
         """For each module and method, the wrapper and the instance attribute that it replaced."""
+        self._has_wrappers = False
+        """torch.compile fails on code that reads `_wrappers` if that has both a module and its compiled form."""
         self._lock, self._depth = threading.RLock(), 0
         self._has_pass_run = self._has_compiled_pass_run = False
-        self._compiled_pass_handle = create_handle(self._begin_compiled_pass)
-        self._record_state()
+        self._method_codes: set[CodeType] = set()
+        self._loop_codes = _list_running_codes()
+        """Of the functions that open the site or start its private passes, whose writes are the site's own."""
+        self._enclosing_codes: set[CodeType] = set()
+        """Of the methods that make the outermost call, and have no wrapper because they were bound earlier."""
+        self._unobserved_codes: set[CodeType] = set()
+        """Of such methods that have run a pass, and may have written since the record."""
+        proxy = weakref.proxy(self)
+        self._compiled_pass_handle = create_handle(lambda: proxy._begin_compiled_pass())
+        with ExitStack() as cleanup:
+            cleanup.callback(self.close)
+            self._record_state()
+            self._observe_external_modules()
+            cleanup.pop_all()
+
+    def _observe_external_modules(self) -> None:
+        if self._is_external:
+            return
+        for module in find_external_modules(self._graph, self._wrappers, type(self._model)):
+            # The site may never use this module. If a callback does, recording it raises the error again.
+            with suppress(Exception):
+                self._external_observers[id(module)] = OutsidePasses(module, is_external=True)
+
+    def _add_callback_modules(self, callback: object) -> None:
+        """Take over the changes of the external modules that `callback` or the model can now reach."""
+        self._callback_modules.update({id(it): it for it in self._graph.find_modules(callback)})
+        roots = [self._model, *self._callback_modules.values()]
+        reachable_ids = {*map(id, self._objects), *(id(it) for root in roots for it in list_submodules(root))}
+        for module_id, observer in list(self._external_observers.items()):
+            if not reachable_ids.isdisjoint(map(id, list_submodules(observer._model))):
+                observer._suspend_observation()
+                self._changes |= self._external_observers.pop(module_id)._changes
+
+    def _suspend_observation(self) -> None:
+        self._collect_changes()
+        if self._large_record is not None:
+            self._add_changes(self._large_record.find_changes(), is_ambiguous=True)
+        self._unwrap_methods()
+        self._record = self._large_record = None
 
     def _unwrap_methods(self) -> None:
+        self._assignments.select_attributes(())
+        self._has_wrappers = False
         while self._wrappers:
             _, (module, wrappers) = self._wrappers.popitem()
             originals = {name: it for name, (wrapper, it) in wrappers.items() if vars(module).get(name) is wrapper}
@@ -70,16 +123,16 @@ class OutsidePasses:
     def close(self) -> None:
         self._unwrap_methods()
         self._compiled_pass_handle = create_handle(None)
+        for observer in list(self._external_observers.values()):
+            observer.close()
 
     @contextmanager
     def hide_changes(self, callback: object) -> Iterator[None]:
         """Revert the outside passes' writes within this context."""
-        self._collect_changes()
-        if self._large_record is not None:
-            self._add_changes(self._large_record.find_changes(), is_ambiguous=True)
-        self._unwrap_methods()
-        self._record = self._large_record = None
-        self._roots = [self._model, *self._graph.find_modules(callback)]
+        self._suspend_observation()
+        self._add_callback_modules(callback)
+        self._objects, self._large_objects = [], []
+        self._loop_codes |= _list_running_codes()
         with ExitStack() as stack:
             stack.callback(self._record_state)
             for change_id, change in list(self._changes.items()):
@@ -91,6 +144,10 @@ class OutsidePasses:
                     stack.callback(accessor.write_entry, key, current_value)
             yield
 
+    def _wrap_modules(self, modules: Iterable[Module]) -> None:
+        for module in (it for it in modules if id(it) not in self._wrappers):
+            self._wrap_module(module)
+
     def _wrap_module(self, module: Module) -> None:
         names = {"_call_impl"}
         for base in (it for it in type(module).__mro__ if not it.__module__.startswith("torch.")):
@@ -101,7 +158,8 @@ class OutsidePasses:
             if original is MISSING or (has_type(original, MethodType) and original.__self__ is module):
                 vars(module)[name] = self._wrap_method(module, name, getattr(original, "__func__", None))
                 wrappers[name] = vars(module)[name], original
-        self._wrappers[id(module)] = module, wrappers
+                self._method_codes.add(_get_code(getattr(type(module), name)))
+        self._wrappers[id(module)], self._has_wrappers = (module, wrappers), True
 
     def _wrap_method(self, module: Module, name: str, instance_function: Any) -> MethodType:
         """A copy or a pickle of the module gets a method that observes nothing."""
@@ -109,7 +167,7 @@ class OutsidePasses:
         @functools.wraps(instance_function or getattr(type(module), name))
         def observe_call(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
             method = instance_function or getattr(type(instance), name)
-            if instance is not module or not self._wrappers or _compat.is_exporting():
+            if instance is not module or not self._has_wrappers or _compat.is_exporting():
                 return method(instance, *arguments, **keywords)
             if torch.compiler.is_compiling():
                 call_observer(self._compiled_pass_handle, [])
@@ -127,12 +185,17 @@ class OutsidePasses:
     def _begin_call(self, is_pass: bool) -> None:
         with self._lock:
             if self._depth == 0:
-                self._collect_changes()
-                if self._record is None:
-                    self._record_state()
+                self._enclosing_codes = (_list_running_codes() & self._method_codes) - self._loop_codes
+                if not self._enclosing_codes:
+                    self._collect_changes()
             if is_pass:
+                if self._enclosing_codes and not self._has_pass_run:
+                    self._unobserved_codes |= self._enclosing_codes
+                    self._collect_changes()
                 self._has_pass_run = self.has_observed_pass = True
-                self._large_record = self._large_record or self._record_large_objects()
+                if self._large_record is None:
+                    self._large_record = self._record_large_objects()
+                    self._observe_external_modules()
             self._depth += 1
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -141,6 +204,7 @@ class OutsidePasses:
             self._depth -= 1
             if self._depth == 0 and self._has_pass_run:
                 self._collect_changes()
+                self._unobserved_codes = set(self._enclosing_codes)
 
     def _begin_compiled_pass(self) -> None:
         """A compiled graph writes attributes after its last operator, so its end cannot be observed."""
@@ -151,21 +215,38 @@ class OutsidePasses:
                 self._has_compiled_pass_run = self._depth == 0
 
     def _collect_changes(self) -> None:
-        if changes := list(self._record.find_changes()) if self._record else []:
-            self._record = None
-            if self._has_pass_run:
-                self._add_changes(changes, is_ambiguous=self._has_compiled_pass_run)
+        changes, assigned_ids = (
+            list(self._record.find_changes() if self._record else ()),
+            self._assignments.assigned_keys,
+        )
+        is_ambiguous = self._has_compiled_pass_run or bool(self._unobserved_codes)
+        written_names = self._list_written_names() if is_ambiguous and (changes or assigned_ids) else None
+        if is_ambiguous or not self._has_pass_run:
+            self._changes = {
+                key: it
+                for key, it in self._changes.items()
+                if key not in assigned_ids or it.key in (written_names or ())
+            }
+        if is_ambiguous or self._has_pass_run:
+            self._add_changes(changes, written_names, is_ambiguous=is_ambiguous)
+        assigned_ids.clear()
         self._has_pass_run = self._has_compiled_pass_run = False
+        self._unobserved_codes = set()
+        if changes:
+            self._record_state()
 
-    def _add_changes(self, changes: Iterable[Change], *, is_ambiguous: bool) -> None:
-        """With `is_ambiguous`, the site's own code may have made some of `changes`."""
-        written_names = self._list_written_names() if self._has_compiled_pass_run else None
+    def _add_changes(
+        self, changes: Iterable[Change], written_names: set[str] | None = None, *, is_ambiguous: bool
+    ) -> None:
+        """With `is_ambiguous`, the site's own code may have made some of `changes`, and all but `written_names`."""
         for change in changes:
             accessor, key, old_value, new_value = change
             is_hook = has_type(key, int) and any(callable(it) and is_framework_hook(it) for it in change[2:])
             if is_hook or id(old_value) in self._registered_tensors:
                 continue
-            if has_type(key, str) and (key in VISIBLE_NAMES or (written_names and key not in written_names)):
+            if has_type(key, str) and (
+                key in VISIBLE_NAMES or (written_names is not None and key not in written_names)
+            ):
                 continue
             if (earlier := self._changes.get((id(accessor.owner), key))) and not _is_overwritten(earlier, old_value):
                 old_value = earlier.old_value
@@ -177,26 +258,35 @@ class OutsidePasses:
                 )
             self._changes[id(accessor.owner), key] = Change(accessor, key, old_value, new_value)
 
-    def _list_written_names(self) -> set[object]:
-        """Return the attributes and the keys that the model's code can write after its construction."""
-        functions = [it for it in self._objects if has_type(it, FunctionType) and it.__name__ != "__init__"]
-        functions += (getattr(type(module), name) for module, names in self._wrappers.values() for name in names)
-        codes = {getattr(inspect.unwrap(it), "__code__", it.__code__) for it in set(functions)}
-        return {name for code in codes for kind in ("STORE_ATTR", "LOAD_CONST") for name in list_names(code, kind)}
+    def _list_written_names(self) -> set[str]:
+        """Return the attributes and the keys that the code which ran without a wrapper can write."""
+        functions = (it for it in self._objects if has_type(it, FunctionType) and it.__name__ != "__init__")
+        codes = self._method_codes.union(map(_get_code, functions))
+        if not self._has_compiled_pass_run:
+            codes = set(traverse_objects([*self._unobserved_codes], functools.partial(_list_callees, codes)))
+        kinds = "STORE_ATTR", "STORE_GLOBAL", "LOAD_CONST"
+        return {name for code in codes for kind in kinds for name in list_names(code, kind)}
+
+    def _is_excluded(self, value: Any) -> bool:
+        is_other_module = self._is_external and has_type(value, Module) and id(value) not in self._wrappers
+        return is_other_module or is_service(value)
 
     def _list_references(self, value: Any) -> Iterable[Any]:
         if has_type(value, Tensor):
             return [vars(value)]
-        if is_service(value):
+        if self._is_excluded(value):
             return ()
         return [*self._graph.list_references(value), *(list_hook_registries(value) if has_type(value, Module) else ())]
 
     def _create_record(self, objects: Iterable[Any]) -> StateRecord:
-        objects = (it for it in objects if not (is_service(it) or has_type(it, DistributedDataParallel)))
+        objects = (it for it in objects if not (self._is_excluded(it) or has_type(it, DistributedDataParallel)))
         return StateRecord(self._graph, (it for it in objects if id(it) not in self._registered_tensors))
 
     def _record_state(self) -> None:
-        self._registered_tensors = {id(it): it for it in (*self._model.buffers(), *self._model.parameters())}
+        if self._is_external:
+            self._wrap_modules(self._model.modules())
+        else:
+            self._registered_tensors = {id(it): it for it in (*self._model.buffers(), *self._model.parameters())}
         self._large_objects = []
 
         def list_references(value: Any) -> Iterable[Any]:
@@ -206,19 +296,40 @@ class OutsidePasses:
             return ()
 
         hidden_values = [it.old_value for it in self._changes.values()]
-        self._objects = traverse_objects([*self._roots, *hidden_values], list_references)
-        for module in (it for it in self._objects if has_type(it, Module) and id(it) not in self._wrappers):
-            self._wrap_module(module)
+        self._objects = traverse_objects(
+            [self._model, *self._callback_modules.values(), *hidden_values], list_references
+        )
+        self._wrap_modules(it for it in self._objects if has_type(it, Module) and not self._is_excluded(it))
         self._record = self._create_record(it for it in self._objects if not _is_large_array(it))
         # A pass may replace the objects that the previous one created, such as a cache of activations.
         unreachable_ids, self._owner_ids = self._owner_ids - self._record.owner_ids, self._record.owner_ids
         self._changes = {key: it for key, it in self._changes.items() if key[0] not in unreachable_ids}
+        self._assignments.select_attributes(self._list_hidden_attributes())
+
+    def _list_hidden_attributes(self) -> list[tuple[object, str, tuple[int, Any]]]:
+        instances = (it for it in self._objects if not (has_type(it, type | Tensor) or is_service(it)))
+        owners = {id(get_attributes(it)): it for it in instances} if self._changes else {}
+        return [(owners[it[0]], it[1], it) for it in self._changes if it[0] in owners and has_type(it[1], str)]
 
     def _record_large_objects(self) -> StateRecord:
         recorded_objects = [it for it in self._objects if not _is_large_array(it)]
         roots = [it for value in self._large_objects for it in (value, *self._list_references(value))]
         objects = traverse_objects(roots, self._list_references, recorded_objects)
         return self._create_record(objects[len(recorded_objects) :])
+
+
+def _get_code(function: Any) -> CodeType:
+    code: CodeType = getattr(inspect.unwrap(function), "__code__", function.__code__)
+    return code
+
+
+def _list_running_codes() -> set[CodeType]:
+    return {frame.f_code for frame, _ in traceback.walk_stack(inspect.currentframe())}
+
+
+def _list_callees(codes: Iterable[CodeType], caller: CodeType) -> list[CodeType]:
+    names = {name for kind in ("LOAD_METHOD", "LOAD_ATTR", "LOAD_GLOBAL") for name in list_names(caller, kind)}
+    return [it for it in codes if it.co_name in names]
 
 
 def _is_large_array(value: Any) -> bool:
