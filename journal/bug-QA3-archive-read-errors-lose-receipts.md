@@ -1,11 +1,10 @@
-# QA3: archive read errors lose receipts (open)
+# QA3: Packs that were unreadable at the start were never read again
 
-**Found by.** A model, as tester.
+Found by a model, as tester of the core. Their records counted as lost, and a replacement of the nodes dropped them.
 
-**Symptom.** QA3: archive packs that cannot be read at the start are never read again, and count as lost (CORE-12, CORE-02).
+**Cause.** The archive skipped a pack after an I/O error as after a checksum failure.
 
-**Cause, by reading.** crates/consensus/src/storage/archive.rs:59-64 skips a pack after `Io` as after `Corrupt`, with no retry.
+**Fix.** The writer reads such a file again each second while records are missing. Until it succeeds, the node reports no record
+as absent, and does not compact the file.
 
-**Fix.** There was no time to try one.
-
-**Test.** Case QA3 of tests/known_bugs, expected to fail.
+**Test.** `read_errors::packs_that_are_unreadable_at_the_start_are_read_again`.

@@ -1,12 +1,12 @@
-# QA4: drain drops unreadable archive (open)
+# QA4: A transient read error made archive records count as lost
 
-**Found by.** A model, as tester.
+Found by a model, as tester of the core. The retry of an accepted submission got 410, and new nodes became voters without the archive.
 
-**Symptom.** QA4: archive records count as lost at the first transient read error, so a removal drops them (CORE-12, OPS-14).
+**Cause.** A node answered that it lacked a record when the read failed.
 
-**Cause, by reading.** archive_files.rs:120 and archive_repair.rs:85 answer "absent" for an I/O error; `is_conclusive`
-(archive_repair.rs:143) counts that.
+**Fix.** It answers with an empty value, which prevents the conclusion that the record is lost. Earlier releases discard that value,
+because its hash is wrong.
 
-**Fix.** There was no time to try one.
+**Cost.** If the only copy is permanently unreadable, nodes stay unready until the operator removes the file.
 
-**Test.** Case QA4 of tests/known_bugs, expected to fail.
+**Test.** `read_errors::a_learner_fetches_the_readable_records_and_waits_for_an_unreadable_one`.

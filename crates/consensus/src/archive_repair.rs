@@ -3,7 +3,7 @@
 //! A snapshot carries only the index, so a node with an empty disk serves rounds while it copies the records. After one
 //! node was wiped and another installed a snapshot, a single node may hold a record. A record is therefore lost only
 //! after an answer from every member that has not failed, and from a majority of the voters. A node that was not asked
-//! has not answered.
+//! has not answered, nor has one on which an I/O error may hide the record.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ const SCRUB_READ_BYTES: usize = 8 << 20;
 struct Fetch {
     /// The ids and addresses of the peers that have answered every request so far.
     peers: Mutex<Vec<(u32, String)>>,
+    /// The records that some peer may have but cannot read.
+    unreadable_hashes: Mutex<BTreeSet<RecordHash>>,
     page_timeout: Duration,
 }
 
@@ -66,7 +68,8 @@ impl<M: StateMachine> ArchiveRepairer<M> {
 
     pub async fn read_archive_record(&self, key: &str) -> Result<Option<Bytes>, ConsensusError> {
         let Some(hash) = self.local.storage.state.get_archive_hash(key) else { return Ok(None) };
-        let read_local_value = async || self.read_archive_page(vec![hash]).await.pop().flatten();
+        let read_local_value =
+            async || self.local.storage.archive.read_values(vec![hash], PAGE_BYTES).await.pop().flatten();
         if let Some(value) = read_local_value().await {
             return Ok(Some(value));
         }
@@ -77,7 +80,7 @@ impl<M: StateMachine> ArchiveRepairer<M> {
         match read_local_value().await {
             Some(value) => Ok(Some(value)),
             None if self.local.storage.state.get_archive_hash(key).is_none() => Ok(None),
-            None if !absent_hashes.is_empty() && self.is_conclusive(&fetch) => {
+            None if !absent_hashes.is_empty() && self.is_absent(hash, &fetch) && self.is_conclusive(&fetch) => {
                 Err(ConsensusError::RecordLost(key.to_owned()))
             }
             None => Err(ConsensusError::Unavailable(format!("no reachable node has archive record {key}"))),
@@ -86,7 +89,9 @@ impl<M: StateMachine> ArchiveRepairer<M> {
 
     async fn read_archive_page(&self, mut hashes: Vec<RecordHash>) -> Vec<Option<Bytes>> {
         hashes.truncate(PAGE_RECORD_COUNT);
-        self.local.storage.archive.read_values(hashes, PAGE_BYTES).await
+        let archive = &self.local.storage.archive;
+        let answers = archive.read_values(hashes.clone(), PAGE_BYTES).await.into_iter().zip(hashes);
+        answers.map(|(value, hash)| value.or_else(|| (!archive.is_absent(hash)).then(Bytes::new))).collect()
     }
 
     /// The leader is asked first, because it is known to be up.
@@ -94,7 +99,7 @@ impl<M: StateMachine> ArchiveRepairer<M> {
         let leader_id = self.local.leader.get_contact().map(|contact| contact.ballot.node_id);
         let mut peers = self.local.list_peers();
         peers.sort_by_key(|(node_id, _)| Some(*node_id) != leader_id);
-        Fetch { peers: Mutex::new(peers), page_timeout }
+        Fetch { peers: Mutex::new(peers), unreadable_hashes: Mutex::default(), page_timeout }
     }
 
     /// Returns those of `hashes` that no peer has sent.
@@ -109,10 +114,14 @@ impl<M: StateMachine> ArchiveRepairer<M> {
                 };
                 for (hash, value) in unrequested.drain(..page.len()).zip(page) {
                     record_bytes += value.as_ref().map_or(0, Bytes::len);
-                    match value.filter(|value| RecordHash::compute(value) == hash) {
-                        Some(value) => {
+                    match value {
+                        Some(value) if RecordHash::compute(&value) == hash => {
                             self.local.storage.archive.reconsider_losses(hash);
                             records.push((hash, value));
+                        }
+                        Some(_) => {
+                            fetch.unreadable_hashes.lock().insert(hash);
+                            hashes.push(hash);
                         }
                         None => hashes.push(hash),
                     }
@@ -143,7 +152,12 @@ impl<M: StateMachine> ArchiveRepairer<M> {
         (1..=request.len()).contains(&page.len()).then_some(page)
     }
 
-    /// Returns whether a record that `fetch` has not found is lost.
+    /// Returns whether no I/O error, here or on a peer, can have hidden a record that `fetch` has not found.
+    fn is_absent(&self, hash: RecordHash, fetch: &Fetch) -> bool {
+        self.local.storage.archive.is_absent(hash) && !fetch.unreadable_hashes.lock().contains(&hash)
+    }
+
+    /// Returns whether enough nodes have answered `fetch` for an absent record to be lost.
     fn is_conclusive(&self, fetch: &Fetch) -> bool {
         let has_answered = |node_id| node_id == self.local.config.node_id || fetch.has_peer(node_id);
         let have_members_answered = self.local.storage.state.read_machine(|machine, _| {
@@ -167,7 +181,8 @@ impl<M: StateMachine> ArchiveRepairer<M> {
             let absent_hashes = repairs.buffer_unordered(CONCURRENT_BATCH_COUNT).concat().await;
             let may_have_timed_out = !absent_hashes.is_empty() && started_at.elapsed() >= page_timeout;
             page_timeout = if may_have_timed_out { MAX_PAGE_TIMEOUT.min(2 * page_timeout) } else { MIN_PAGE_TIMEOUT };
-            let lost_hashes: BTreeSet<_> = absent_hashes.into_iter().filter(|hash| archive.is_awaited(*hash)).collect();
+            let may_be_lost = |hash: &RecordHash| archive.is_awaited(*hash) && self.is_absent(*hash, &fetch);
+            let lost_hashes: BTreeSet<_> = absent_hashes.into_iter().filter(may_be_lost).collect();
             // A state that lags may list a record that the peers have deleted, or lack a member.
             if !lost_hashes.is_empty()
                 && self.forwarder.wait_for_read_barrier().await.is_ok()

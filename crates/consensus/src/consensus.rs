@@ -77,13 +77,15 @@ pub struct Consensus<M: StateMachine> {
 }
 
 impl<M: StateMachine> Consensus<M> {
-    /// Loads the directory, registers the handlers with `rpc`, and returns without waiting for any peer.
+    /// Loads the directory, and registers the handlers with `rpc`. It waits for peers only if the log or the snapshot is
+    /// unreadable, and then calls them through `startup_rpc`, which must not depend on the result.
     pub async fn start(
         config: ConsensusConfig,
         file_system: Arc<dyn FileSystem>,
         rpc: Arc<Rpc>,
+        startup_rpc: &Rpc,
     ) -> Result<Self, ConsensusError> {
-        let (local, stored_log) = LocalRaft::open(config, file_system, rpc).await?;
+        let (local, stored_log) = LocalRaft::open(config, file_system, rpc, startup_rpc).await?;
         let recovery = Recovery::new(&local, stored_log);
         let forwarder = Forwarder::new(&local, recovery.clone());
         let membership = MembershipDriver { local: local.clone(), recovery: recovery.clone() };

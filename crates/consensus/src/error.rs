@@ -19,6 +19,9 @@ pub enum ConsensusError {
     InvalidConfig(String),
     #[error("cannot access {}: {source}", path.display())]
     Io { path: PathBuf, source: std::io::Error },
+    /// The disk failed to read a log segment or the snapshot.
+    #[error("cannot read {}: {source}", path.display())]
+    Unreadable { path: PathBuf, source: std::io::Error },
     #[error("cannot read {}: {source}", path.display())]
     Format { path: PathBuf, source: RecordError },
 }

@@ -23,6 +23,7 @@ mod report;
 mod runtime;
 mod state_machine;
 mod storage;
+mod unreadable_ledger;
 
 pub use config::{ConsensusConfig, MAX_COMMAND_BYTES, MAX_PEER_BODY_BYTES, Tuning};
 pub use consensus::{Consensus, ConsensusStatus};

@@ -17,6 +17,7 @@ use crate::network::Network;
 use crate::raft_types::Types;
 use crate::report::LogSummary;
 use crate::storage::{StateStore, Storage};
+use crate::unreadable_ledger::open_storage;
 use crate::{ConsensusConfig, ConsensusError, StateMachine};
 
 /// The period of the tasks that compare observed with desired state.
@@ -40,9 +41,10 @@ impl<M: StateMachine> LocalRaft<M> {
         config: ConsensusConfig,
         file_system: Arc<dyn FileSystem>,
         rpc: Arc<Rpc>,
+        startup_rpc: &Rpc,
     ) -> Result<(Arc<Self>, LogSummary), ConsensusError> {
         let raft_config = Arc::new(build_raft_config(&config)?);
-        let storage = Storage::<M>::open(&config, file_system).await?;
+        let storage = open_storage::<M>(&config, file_system, startup_rpc).await?;
         // This also applies the entries that are known to be committed, so that status works without a quorum.
         let stored_state = StorageHelper::new(&mut storage.log.clone(), &mut storage.state.clone())
             .with_id(config.node_id)

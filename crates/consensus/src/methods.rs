@@ -39,7 +39,8 @@ pub const INITIALIZE: Method<Vec<Member>, bool> = declare_method("consensus/init
 /// Asks the leader to commit a new blank entry.
 pub const COMMIT_FENCE: Method<EmptyRequest, LogId> = declare_method("consensus/fence", Lane::Consensus);
 pub const TRUST_DISK: Method<TrustDisk, ()> = declare_method("consensus/trust-disk", Lane::Consensus);
-/// The response covers a prefix of the hashes, with `None` for a record that the peer lacks.
+/// The response covers a prefix of the hashes, with `None` for a record that the peer lacks. An empty value that
+/// does not match its hash stands for a record that the peer may have but cannot read.
 pub const READ_ARCHIVE: Method<Vec<RecordHash>, Vec<Option<Bytes>>> = declare_method("consensus/archive", Lane::Bulk);
 
 pub(crate) type AppendResponse = Result<Option<LogId>, AppendRejection>;

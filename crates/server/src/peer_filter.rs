@@ -58,6 +58,14 @@ impl PeerFilter {
         })
     }
 
+    /// Returns a filter for the requests that precede the loading of the ledger. It acts as for an empty directory.
+    pub fn create_startup_filter(&self) -> Arc<Self> {
+        let filter = Self::new(self.unfiltered_transport.clone());
+        filter.read_incarnation.get_or_init(|| Box::new(|| None));
+        self.superseding_version.get().into_iter().for_each(|version| _ = filter.superseding_version.set(*version));
+        filter
+    }
+
     pub fn get_incarnation(&self) -> Option<u64> {
         self.read_incarnation.get().and_then(|read_incarnation| read_incarnation())
     }

@@ -9,6 +9,7 @@ use axum::middleware::{Next, from_fn};
 use moefed_https_server::{ServerTls, serve_https};
 use moefed_platform::process::{enable_exit_on_panic, tolerate_panics};
 use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem};
+use moefed_protocol::NodeId;
 use moefed_protocol::config::{CertificateFiles, NodeConfig};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,6 +23,13 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
     apply_memory_budget(&mut config);
     let listen_for = |kind| signal(kind).map_err(|source| NodeError::Io { action: "handle signals".into(), source });
     let (mut terminate, mut interrupt) = (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
+    let mut stop_signal = std::pin::pin!(async {
+        tokio::select! {
+            biased;
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
     let peer_tls = create_server_tls(&config.peer_certificate, Some(config.ca_file.clone()));
     let api_tls = create_server_tls(&config.api_certificate, None);
     let transport = HttpsTransport::new(HttpsOptions {
@@ -32,7 +40,14 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
     })?;
     let (node_id, api_address, peer_address) = (config.node_id, config.api_listen_address, config.peer_listen_address);
     // The listeners open last: while the store loads, a refused connection sends clients to another node at once.
-    let node = Node::start(config, Arc::new(OsFileSystem), Arc::new(transport)).await?;
+    let node = tokio::select! {
+        biased;
+        () = &mut stop_signal => {
+            prepare_exit(node_id);
+            return Ok(());
+        }
+        result = Node::start(config, Arc::new(OsFileSystem), Arc::new(transport)) => result?,
+    };
     let (api_listener, peer_listener) = (bind_listener(api_address).await?, bind_listener(peer_address).await?);
     tracing::info!(%node_id, %api_address, %peer_address, release = env!("CARGO_PKG_VERSION"), "node started");
     // A client repeats a failed request on the other nodes, so an exit after its panic would stop all of them.
@@ -40,15 +55,18 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
         node.get_api_router().layer(from_fn(|request: Request, next: Next| tolerate_panics(next.run(request))));
     tokio::select! {
         biased;
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = stop_signal => {}
         result = serve_https(peer_listener, peer_tls, node.get_peer_router()) => result?,
         result = serve_https(api_listener, api_tls, api_router) => result?,
     }
+    prepare_exit(node_id);
+    Ok(())
+}
+
+fn prepare_exit(node_id: NodeId) {
     // A task may panic because the runtime shuts down.
     drop(std::panic::take_hook());
     tracing::info!(%node_id, "node stopped");
-    Ok(())
 }
 
 fn create_server_tls(files: &CertificateFiles, client_ca_file: Option<PathBuf>) -> ServerTls {

@@ -34,7 +34,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Returns without waiting for any other node.
+    /// Returns without waiting for any other node, unless the ledger is unreadable.
     pub async fn start(
         config: NodeConfig,
         file_system: Arc<dyn FileSystem>,
@@ -79,8 +79,9 @@ impl Node {
         // has shown that the directory is this node's.
         let store_directory = Store::lock_directory(file_system.clone(), config.data_directory.join("store")).await?;
         let (rpc, view) = (consensus_config.create_rpc(peer_filter.clone()), ViewTracker::default());
-        let ledger =
-            ReplicatedLedger::start(Consensus::start(consensus_config, file_system.clone(), rpc.clone()).await?);
+        let startup_rpc = consensus_config.create_rpc(peer_filter.create_startup_filter());
+        let consensus = Consensus::start(consensus_config, file_system.clone(), rpc.clone(), &startup_rpc).await?;
+        let ledger = ReplicatedLedger::start(consensus);
         peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
         let store = Store::open_locked(store_directory, tuning.store).await?;
         let shard = Shard::start(&config.resources, store, ledger.clone(), rpc.clone(), view.subscribe_health());

@@ -163,7 +163,7 @@ pub async fn run_node(directory: PathBuf, node_id: u32) {
     let link = Link::new(LinkShape::default());
     let transport = Arc::new(create_transport(&directory, Some(link.clone())));
     let rpc = config.create_rpc(transport);
-    let consensus = Consensus::start(config, Arc::new(OsFileSystem), rpc.clone()).await.unwrap();
+    let consensus = Consensus::start(config, Arc::new(OsFileSystem), rpc.clone(), &rpc).await.unwrap();
     let handler = move |extract::Path(path), body| {
         handle_request(consensus.clone(), link.clone(), rpc.clone(), path, body)
             .map(|result| build_response(result).map(axum::body::Body::from))

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use super::archive_files::{RecordHash, is_archive_file, list_file_records, read_stored_value};
-use super::archive_inventory::ArchiveInventory;
+use super::archive_inventory::{ArchiveInventory, Damage};
 use super::disk::Directory;
 use crate::ConsensusError;
 
@@ -50,39 +50,56 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub(super) fn load(directory: Directory) -> Result<Self, ConsensusError> {
-        let mut inventory = ArchiveInventory::default();
+        let archive = Self {
+            directory: directory.clone(),
+            inventory: Arc::default(),
+            write_request: Arc::default(),
+            write_completion: watch::Sender::new(()),
+            is_compaction_enabled: Arc::default(),
+        };
         for name in directory.list_names()? {
             if name.strip_suffix(".tmp").is_some_and(is_archive_file) {
                 directory.remove_file(&name).map_err(|error| directory.describe_io_error(&name, error))?;
                 continue;
             }
-            let records = match list_file_records(&directory, &name.into()) {
-                Err(
-                    error @ (ConsensusError::Format { source: RecordError::Corrupt, .. } | ConsensusError::Io { .. }),
-                ) => {
-                    tracing::warn!(%error, "ignoring a damaged pack; it can be deleted once this node is ready");
-                    continue;
+            let name = name.into();
+            match archive.index_file(&name, true) {
+                Err(error @ ConsensusError::Io { .. }) => {
+                    tracing::warn!(%error, "keeping an unreadable archive file, to read it while records are missing");
+                    archive.inventory.lock().unindexed_files.insert(name);
                 }
                 result => result?,
-            };
-            for (hash, location) in records {
-                // A repair or an interrupted compaction leaves two copies, of which one may be damaged.
-                if inventory.get_location(hash).is_none() {
-                    inventory.unchecked_count += 1;
-                } else if read_stored_value(&directory, hash, &location).is_none() {
-                    inventory.files_with_garbage.insert(location.file_name);
-                    continue;
-                }
-                inventory.set_location(hash, location);
             }
         }
-        Ok(Self {
-            directory,
-            inventory: Arc::new(Mutex::new(inventory)),
-            write_request: Arc::default(),
-            write_completion: watch::Sender::new(()),
-            is_compaction_enabled: Arc::default(),
-        })
+        Ok(archive)
+    }
+
+    /// Adds the records of the file `name` to the inventory, and blocks. After an error it may have added only some.
+    /// With `precedes_scrub`, it leaves the verification of a record's first copy to the first scrub.
+    pub(super) fn index_file(&self, name: &Arc<str>, precedes_scrub: bool) -> Result<(), ConsensusError> {
+        let records = match list_file_records(&self.directory, name) {
+            Err(error @ ConsensusError::Format { source: RecordError::Corrupt, .. }) => {
+                tracing::warn!(%error, "ignoring a damaged pack; it can be deleted once this node is ready");
+                return Ok(());
+            }
+            result => result?,
+        };
+        let mut result = Ok(());
+        for (hash, location) in records {
+            let is_unchecked = precedes_scrub && self.inventory.lock().get_location(hash).is_none();
+            let is_usable = match is_unchecked {
+                true => Ok(true),
+                false => read_stored_value(&self.directory, hash, &location).map(|value| value.is_some()),
+            };
+            let mut inventory = self.inventory.lock();
+            inventory.unchecked_count += u64::from(is_unchecked);
+            match is_usable {
+                Ok(true) => inventory.set_location(hash, location),
+                Ok(false) => drop(inventory.files_with_garbage.insert(location.file_name)),
+                Err(error) => result = Err(self.directory.describe_io_error(name, error)),
+            }
+        }
+        result
     }
 
     /// Counts one more key for each of `records`, which are readable at once and durable soon.
@@ -142,8 +159,12 @@ impl Archive {
                 }
                 inventory.get_location(hash)?.clone()
             };
-            let value = read_stored_value(&self.directory, hash, &location);
-            if self.inventory.lock().record_read(hash, &location, value.is_none()) {
+            let (value, damage) = match read_stored_value(&self.directory, hash, &location) {
+                Ok(None) => (None, Some(Damage::Corrupt)),
+                Ok(value) => (value, None),
+                Err(_) => (None, Some(Damage::Unreadable)),
+            };
+            if self.inventory.lock().record_read(hash, &location, damage) {
                 return value;
             }
         }
@@ -183,6 +204,11 @@ impl Archive {
 
     pub fn set_unchecked_count(&self, record_count: usize) {
         self.inventory.lock().unchecked_count = record_count as u64;
+    }
+
+    /// See [`ArchiveInventory::is_absent`].
+    pub fn is_absent(&self, hash: RecordHash) -> bool {
+        self.inventory.lock().is_absent(hash)
     }
 
     /// Returns whether the record is missing and not yet marked as lost.

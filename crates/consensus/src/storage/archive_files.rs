@@ -102,10 +102,8 @@ pub(super) fn list_file_records(directory: &Directory, name: &Arc<str>) -> Resul
     if is_loose_file(name) {
         return Ok(assign_locations(RecordHash::parse_hex(name).map(|hash| (hash, 0)), name, 0));
     }
-    let encoded = match directory.open_file(name, OpenMode::Existing).and_then(|file| read_table(&*file)) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Vec::new(),
-        result => result.map_err(|error| directory.describe_io_error(name, error))?,
-    };
+    let encoded = filter_absent(directory.open_file(name, OpenMode::ReadOnly).and_then(|file| read_table(&*file)));
+    let encoded = encoded.map_err(|error| directory.describe_io_error(name, error))?.unwrap_or_default();
     let table: Result<Vec<_>, RecordError> = decode_record(FILE_FORMAT, &encoded);
     let table = table.map_err(|error| directory.describe_format_error(name, error))?;
     Ok(assign_locations(table, name, TABLE_OFFSET + encoded.len() as u64))
@@ -120,19 +118,29 @@ fn read_table(file: &dyn File) -> io::Result<Vec<u8>> {
     Ok(table)
 }
 
-/// Returns `None` unless the value at `location` is readable and has `hash`.
-pub(super) fn read_stored_value(directory: &Directory, hash: RecordHash, location: &RecordLocation) -> Option<Bytes> {
-    let value: Bytes = match location.extent {
-        None => decode_record(FILE_FORMAT, &directory.read_file(&location.file_name).ok()?).ok()?,
+/// Returns `None` for a deleted or truncated file. Any other error may be transient.
+fn filter_absent(result: io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
+    match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns `None` if the value at `location` is absent or does not have `hash`.
+pub(super) fn read_stored_value(
+    directory: &Directory,
+    hash: RecordHash,
+    location: &RecordLocation,
+) -> io::Result<Option<Bytes>> {
+    let value: Option<Bytes> = match location.extent {
+        None => filter_absent(directory.read_file(&location.file_name))?
+            .and_then(|contents| decode_record(FILE_FORMAT, &contents).ok()),
         Some((offset, length)) => {
             let mut value = vec![0; length as usize];
-            directory
-                .open_file(&location.file_name, OpenMode::Existing)
-                .ok()?
-                .read_exact_at(&mut value, offset)
-                .ok()?;
-            value.into()
+            let file = directory.open_file(&location.file_name, OpenMode::ReadOnly);
+            let result = file.and_then(|file| file.read_exact_at(&mut value, offset));
+            filter_absent(result.map(|()| value))?.map(Bytes::from)
         }
     };
-    (RecordHash::compute(&value) == hash).then_some(value)
+    Ok(value.filter(|value| RecordHash::compute(value) == hash))
 }

@@ -10,13 +10,21 @@ use bytes::Bytes;
 
 use super::archive_files::{RecordHash, RecordLocation, is_loose_file};
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Damage {
+    /// The file is deleted or truncated, or the value has another hash.
+    Corrupt,
+    /// The read failed with an I/O error, so the value may be intact.
+    Unreadable,
+}
+
 #[derive(Default)]
 struct Entry {
     /// The number of keys that have this value.
     key_count: u32,
     location: Option<RecordLocation>,
-    /// The latest read of `location` failed.
-    is_damaged: bool,
+    /// Why the latest read of `location` failed.
+    damage: Option<Damage>,
 }
 
 #[derive(Default)]
@@ -30,6 +38,8 @@ pub(super) struct ArchiveInventory {
     pub loose_files: BTreeSet<Arc<str>>,
     /// Files with a record that is not required, or that has a newer location.
     pub files_with_garbage: BTreeSet<Arc<str>>,
+    /// Files that may hold any record, because an I/O error interrupted their indexing. They are never compacted.
+    pub unindexed_files: BTreeSet<Arc<str>>,
     pub required_count: u64,
     /// The stored records that the first scrub of this process has yet to read.
     pub unchecked_count: u64,
@@ -42,7 +52,10 @@ impl ArchiveInventory {
         self.required_count -= u64::from(entry.key_count > 0);
         change(entry);
         self.required_count += u64::from(entry.key_count > 0);
-        if entry.key_count > 0 && (entry.location.is_none() || entry.is_damaged) && !self.pending.contains_key(&hash) {
+        if entry.key_count > 0
+            && (entry.location.is_none() || entry.damage.is_some())
+            && !self.pending.contains_key(&hash)
+        {
             self.missing.insert(hash);
             return;
         }
@@ -81,19 +94,27 @@ impl ArchiveInventory {
         self.files_with_garbage.extend(self.get_location(hash).map(|previous| previous.file_name.clone()));
         self.loose_files.extend(is_loose_file(&location.file_name).then(|| location.file_name.clone()));
         self.pending.remove(&hash);
-        self.update_entry(hash, |entry| (entry.location, entry.is_damaged) = (Some(location), false));
+        self.update_entry(hash, |entry| (entry.location, entry.damage) = (Some(location), None));
     }
 
     /// Returns false, and records nothing, if the record has left `location` during the read.
-    pub fn record_read(&mut self, hash: RecordHash, location: &RecordLocation, is_damaged: bool) -> bool {
+    pub fn record_read(&mut self, hash: RecordHash, location: &RecordLocation, damage: Option<Damage>) -> bool {
         let is_current = self.get_location(hash) == Some(location);
-        if is_current && self.entries[&hash].is_damaged != is_damaged {
-            if is_damaged {
-                tracing::warn!(file = &*location.file_name, "an archive record is unreadable; asking the peers for it");
+        if is_current && self.entries[&hash].damage != damage {
+            if let Some(damage) = damage {
+                let file = &*location.file_name;
+                tracing::warn!(file, ?damage, "an archive record is unreadable; asking the peers for it");
             }
-            self.update_entry(hash, |entry| entry.is_damaged = is_damaged);
+            self.update_entry(hash, |entry| entry.damage = damage);
         }
         is_current
+    }
+
+    /// Returns whether this node has no intact copy of the record, not even one that an I/O error hides.
+    pub fn is_absent(&self, hash: RecordHash) -> bool {
+        self.unindexed_files.is_empty()
+            && !self.pending.contains_key(&hash)
+            && (self.get_location(hash).is_none() || self.entries[&hash].damage == Some(Damage::Corrupt))
     }
 
     /// Returns whether `location` is where this node keeps a required record.

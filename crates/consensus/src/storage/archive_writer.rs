@@ -4,10 +4,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use moefed_platform::process;
+use tokio::time::{Instant, timeout_at};
 
 use super::archive::Archive;
 use super::archive_files::{
@@ -20,6 +22,7 @@ const MIN_PACK_RECORD_COUNT: usize = 16;
 const PACK_BYTES: usize = 16 << 20;
 /// Three weeks of 15-minute rounds. This many loose files are combined into packs.
 const MAX_LOOSE_FILE_COUNT: usize = 4096;
+const INDEX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The files that one step of a compaction replaces, and the live records that it has read from them.
 #[derive(Default)]
@@ -30,8 +33,12 @@ struct Compaction {
 
 impl Archive {
     pub(super) async fn run_writer(self) {
-        let mut is_packing = false;
+        let (mut is_packing, mut retry_at) = (false, Instant::now());
         loop {
+            if Instant::now() >= retry_at {
+                self.retry_unindexed_files().await;
+                retry_at = Instant::now() + INDEX_RETRY_INTERVAL;
+            }
             let records = self.list_pending_batch();
             let file_record_count = if records.len() < MIN_PACK_RECORD_COUNT { 1 } else { records.len() };
             join_all(records.chunks(file_record_count).map(|records| self.write_records(records))).await;
@@ -43,9 +50,30 @@ impl Archive {
             };
             if (has_garbage || is_packing) && self.is_compaction_enabled.load(Ordering::Relaxed) {
                 self.compact_files(is_packing).await;
-            } else if records.is_empty() {
+            } else if records.is_empty() && self.inventory.lock().unindexed_files.is_empty() {
                 self.write_request.notified().await;
+            } else if records.is_empty() {
+                let _ = timeout_at(retry_at, self.write_request.notified()).await;
             }
+        }
+    }
+
+    /// Reads nothing unless a record is missing, because a read of a bad sector can stall the disk.
+    async fn retry_unindexed_files(&self) {
+        let names = self.inventory.lock().unindexed_files.clone();
+        for name in names {
+            let archive = self.clone();
+            process::run_blocking(move || {
+                let has_missing_records = !archive.inventory.lock().missing.is_empty();
+                if has_missing_records && archive.index_file(&name, false).is_ok() {
+                    let mut inventory = archive.inventory.lock();
+                    inventory.unindexed_files.remove(&name);
+                    inventory.files_with_garbage.insert(name);
+                }
+            })
+            .await;
+            // The file may hold a pending value.
+            self.write_completion.send_replace(());
         }
     }
 
@@ -63,6 +91,7 @@ impl Archive {
         let locations = locate_encoded(records, &name, contents.len());
         self.directory.write_file(&name, contents).await;
         let mut inventory = self.inventory.lock();
+        inventory.unindexed_files.remove(&name);
         locations.into_iter().for_each(|(hash, location)| inventory.set_location(hash, location));
         self.write_completion.send_replace(());
     }
@@ -94,6 +123,9 @@ impl Archive {
         while total_bytes < PACK_BYTES
             && let Some((name, must_pack)) = take_candidate()
         {
+            if self.inventory.lock().unindexed_files.contains(&name) {
+                continue;
+            }
             let Ok(records) = list_file_records(&self.directory, &name) else { continue };
             let is_live = |(hash, location): &&(_, _)| self.inventory.lock().is_live(*hash, location);
             let live_hashes: Vec<_> = records.iter().filter(is_live).map(|(hash, _)| *hash).collect();

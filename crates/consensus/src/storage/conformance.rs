@@ -162,7 +162,7 @@ impl StoreBuilder<SuiteTypes, Adapter<LogStore>, AdaptedStateStore> for Simulati
             assume_no_disk_rollback: false,
             tuning: Tuning::default(),
         };
-        let storage = Storage::open(&config, self.create_disk()).await.unwrap();
+        let storage = Storage::open(&config, self.create_disk(), false).await.unwrap();
         Ok(((), Adapter(storage.log), Adapter(storage.state)))
     }
 }

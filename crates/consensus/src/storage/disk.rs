@@ -61,8 +61,16 @@ impl Directory {
         self.file_system.list_directory(&self.path).map_err(|source| self.describe_io_error("", source))
     }
 
-    pub fn read_file(&self, name: &str) -> Result<Vec<u8>, ConsensusError> {
-        self.file_system.read_file(&self.path.join(name)).map_err(|source| self.describe_io_error(name, source))
+    pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.file_system.read_file(&self.path.join(name))
+    }
+
+    /// Reads a log segment or the snapshot. A missing permission is a mistake in the setup, not a fault of the disk.
+    pub fn read_raft_file(&self, name: &str) -> Result<Vec<u8>, ConsensusError> {
+        self.read_file(name).map_err(|source| match source.kind() {
+            io::ErrorKind::PermissionDenied => self.describe_io_error(name, source),
+            _ => ConsensusError::Unreadable { path: self.path.join(name), source },
+        })
     }
 
     pub fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {

@@ -118,7 +118,7 @@ impl SegmentWriter {
         let mut segment = Segment { number, ..Segment::default() };
         let name = segment.get_name();
         let describe_error = |source| self.directory.describe_format_error(&name, source);
-        let contents = self.directory.read_file(&name)?;
+        let contents = self.directory.read_raft_file(&name)?;
         while let Some((frame, frame_bytes)) =
             segment.decode_frame(&contents, segment.length as usize).map_err(describe_error)?
         {

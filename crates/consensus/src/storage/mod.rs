@@ -42,12 +42,17 @@ pub(crate) struct Storage<M> {
 }
 
 impl<M: StateMachine> Storage<M> {
-    pub async fn open(config: &ConsensusConfig, file_system: Arc<dyn FileSystem>) -> Result<Self, ConsensusError> {
+    /// With `replaces_unreadable`, a generation with an unreadable file is treated as a corrupt one.
+    pub async fn open(
+        config: &ConsensusConfig,
+        file_system: Arc<dyn FileSystem>,
+        replaces_unreadable: bool,
+    ) -> Result<Self, ConsensusError> {
         let config = config.clone();
         let (directory_lock, archive, loaded) = process::run_blocking(move || {
             let root = Directory::open(file_system, config.directory.clone())?;
             let directory_lock = root.lock()?;
-            let loaded = load_latest_generation::<M>(&root, &config)?;
+            let loaded = load_latest_generation::<M>(&root, &config, replaces_unreadable)?;
             Ok::<_, ConsensusError>((directory_lock, Archive::load(root.open_subdirectory("archive")?)?, loaded))
         })
         .await?;
@@ -77,6 +82,7 @@ struct LoadedDirectory<M> {
 fn load_latest_generation<M: StateMachine>(
     root: &Directory,
     config: &ConsensusConfig,
+    replaces_unreadable: bool,
 ) -> Result<LoadedDirectory<M>, ConsensusError> {
     let get_name = |generation: u64| format!("{GENERATION_PREFIX}{generation}");
     let mut generations = root.list_numbers(GENERATION_PREFIX)?;
@@ -84,11 +90,14 @@ fn load_latest_generation<M: StateMachine>(
     match load_generation(root.open_subdirectory(&get_name(latest))?, config) {
         Err(ConsensusError::Format { path, source: RecordError::Corrupt }) => {
             tracing::error!(path = %path.display(), "the ledger is corrupt; fetching it again from the peers");
-            generations.into_iter().try_for_each(|generation| root.remove_subdirectory(&get_name(generation)))?;
-            load_generation(root.open_subdirectory(&get_name(latest + 1))?, config)
         }
-        result => result,
+        Err(error @ ConsensusError::Unreadable { .. }) if replaces_unreadable => {
+            tracing::error!(%error, "the ledger is unreadable; fetching it again from the peers");
+        }
+        result => return result,
     }
+    generations.into_iter().try_for_each(|generation| root.remove_subdirectory(&get_name(generation)))?;
+    load_generation(root.open_subdirectory(&get_name(latest + 1))?, config)
 }
 
 fn load_generation<M: StateMachine>(

@@ -63,7 +63,7 @@ impl<M: StateMachine> LoadedSnapshot<M> {
         if !directory.list_names()?.iter().any(|name| name == SNAPSHOT_FILE) {
             return Ok(None);
         }
-        let snapshot = Self::decode(directory.read_file(SNAPSHOT_FILE)?.into());
+        let snapshot = Self::decode(directory.read_raft_file(SNAPSHOT_FILE)?.into());
         snapshot.map(Some).map_err(|source| directory.describe_format_error(SNAPSHOT_FILE, source))
     }
 

@@ -10,12 +10,12 @@ use crate::storage::{edit_file, list_files};
 use crate::workload::{Cluster, Command, create_archive_value, wait_until};
 
 /// Returns whether the command was acknowledged.
-async fn update_archive(cluster: &Cluster, added: Range<u64>, deleted: Range<u64>) -> bool {
+pub async fn update_archive(cluster: &Cluster, added: Range<u64>, deleted: Range<u64>) -> bool {
     let command = Command::UpdateArchive { added: added.collect(), deleted: deleted.collect() };
     matches!(cluster.call_node(0, |node| async move { node.propose(command).await }).await, Some(Ok(_)))
 }
 
-async fn assert_records(cluster: &Cluster, node_id: usize, values: Range<u64>) {
+pub async fn assert_records(cluster: &Cluster, node_id: usize, values: Range<u64>) {
     for value in values {
         assert_eq!(cluster.read_archive(node_id, value).await.unwrap(), Some(create_archive_value(value)));
     }

@@ -7,6 +7,7 @@ mod fuzz;
 mod leadership;
 mod membership;
 mod random_faults;
+mod read_errors;
 mod returning_voters;
 mod storage;
 mod workload;

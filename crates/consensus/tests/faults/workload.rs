@@ -161,7 +161,8 @@ impl Cluster {
     pub async fn try_start_node(&self, node_id: usize, config: ConsensusConfig) -> Result<(), ConsensusError> {
         let start = self.start_service(node_id, async |process, disk, transport| {
             let rpc = config.create_rpc(transport);
-            let start = Consensus::<NumberList>::start(config, disk, rpc.clone());
+            let own_rpc = rpc.clone();
+            let start = async move { Consensus::<NumberList>::start(config, disk, own_rpc.clone(), &own_rpc).await };
             let consensus = process.run(start).await.expect("no fault is injected during the start")?;
             let (received_bytes, refused_operations) = (self.received_bytes.clone(), self.refused_operations.clone());
             self.network.serve(&get_address(node_id), process, move |mut request| {
