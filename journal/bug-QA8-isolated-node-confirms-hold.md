@@ -1,11 +1,14 @@
-# QA8: isolated node confirms hold (open)
+# QA8: An isolated node confirmed a hold that then expired
 
 **Found by.** A model, as tester.
 
-**Symptom.** QA8: a node that the leader cannot reach confirms a hold that then expires (API-08).
+**Symptom.** A node that the leader could not reach answered 204, and the version was released seconds later (API-08).
 
-**Cause, by reading.** crates/server/src/api/holds.rs:41-44 sleeps 500 ms and then trusts its local ledger, which may be 10 s old.
+**Cause.** The node waited 500 ms for a heartbeat to carry the request, and then trusted its own ledger.
 
-**Fix.** There was no time to try one.
+**Fix.** It forwards the request to the leader, through a new peer method, and the leader answers after a read barrier. Under a leader of an
+earlier release, the node still relies on heartbeats, and adds the barrier.
 
-**Test.** Case QA8 of tests/known_bugs, expected to fail.
+**Cost.** A hold of a superseded version takes a peer request and a read barrier, and gets 503 without a leader.
+
+**Test.** `holds::node_without_heartbeats_confirms_only_a_hold_that_the_leader_has_renewed`, and case QA8.

@@ -15,19 +15,23 @@ pub(crate) const MAX_HELD_COUNT: usize = 16;
 /// An account, and a version that it downloads.
 pub(crate) type Hold = (String, Version);
 
-/// The time of the latest request for each hold.
+/// For each hold, since when it has been in this node's reports, and the time of its latest request.
 #[derive(Default)]
-pub(crate) struct HoldRequests(Mutex<BTreeMap<Hold, Instant>>);
+pub(crate) struct HoldRequests(Mutex<BTreeMap<Hold, (Instant, Instant)>>);
 
 impl HoldRequests {
-    /// Returns whether this node's reports had the hold already.
-    pub fn record_request(&self, hold: Hold) -> bool {
-        self.0.lock().insert(hold, Instant::now()).is_some()
+    /// Returns since when this node's reports have had `hold` without interruption.
+    pub fn record_request(&self, hold: Hold) -> Instant {
+        let (mut requests, now) = (self.0.lock(), Instant::now());
+        let recent_request = requests.get(&hold).filter(|(_, requested_at)| requested_at.elapsed() < REPORT_DURATION);
+        let reported_since = recent_request.map_or(now, |(reported_since, _)| *reported_since);
+        requests.insert(hold, (reported_since, now));
+        reported_since
     }
 
     pub fn list_recent_holds(&self) -> Vec<Hold> {
         let mut requests = self.0.lock();
-        requests.retain(|_, requested_at| requested_at.elapsed() < REPORT_DURATION);
+        requests.retain(|_, (_, requested_at)| requested_at.elapsed() < REPORT_DURATION);
         requests.keys().cloned().collect()
     }
 

@@ -19,6 +19,7 @@ mod error;
 mod expert_advice;
 mod failure_detector;
 mod fencing;
+mod hold_grants;
 mod hold_requests;
 mod idle_sites;
 mod links;

@@ -16,6 +16,7 @@ use moefed_protocol::config::REMOVED_NODES_FILE;
 use moefed_protocol::{ApiError, ErrorCode, NodeSpec};
 use moefed_rpc::build_response;
 
+use crate::hold_grants::{GRANT_HOLD, grant_hold};
 use crate::idle_sites::{LIST_IDLE_SITES, list_idle_sites};
 use crate::links::{LIST_LINKS, PING, PING_NODE, list_linked_nodes, ping_node};
 use crate::node::NodeContext;
@@ -35,6 +36,7 @@ pub(crate) fn register_handlers(context: &NodeContext) {
     });
     rpc.register_handler(PROBE, context, async |context, _, _| Ok(build_probe(&context).await));
     rpc.register_handler(BUILD_STATUS, context, async |context, _, _| Ok(status::build_local_status(&context).await));
+    rpc.register_handler(GRANT_HOLD, context, async |context, hold, _| grant_hold(&context, hold).await);
     rpc.register_handler(LIST_IDLE_SITES, context, async |context, (), _| Ok(list_idle_sites(&context).await));
     rpc.register_handler(LIST_LINKS, context, async |context, (), _| Ok(list_linked_nodes(&context, true).await));
     rpc.register_handler(PING_NODE, context, async |context, node, _| Ok(ping_node(&context, node).await));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, Hash, Version};
-use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
+use moefed_test_cluster::{ClusterOptions, TestCluster, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
 const LINK_BYTES_PER_SECOND: f64 = 20e3;
@@ -101,5 +101,27 @@ fn account_with_every_hold_yields_one_to_another_account_and_is_refused_more() {
                 _ => {}
             }
         }
+    });
+}
+
+#[test]
+fn node_without_heartbeats_confirms_only_a_hold_that_the_leader_has_renewed() {
+    run_with_cluster(create_options(), async |cluster| {
+        cluster.execute_action(AdminAction::PinVersion { version: Version(0) }).await;
+        for _ in 0..4 {
+            cluster.run_round().await;
+        }
+        assert_eq!(request_hold(&cluster, "site-0", 0).await, Ok(()));
+        cluster.execute_action(AdminAction::UnpinVersion { version: Version(0) }).await;
+        sleep(Duration::from_secs(28)).await;
+        let follower = (cluster.find_leader().await + 1) % 3;
+        for index in 0..cluster.options.node_count {
+            cluster.network.block_connections(&format_host(index), &format_host(follower));
+        }
+        sleep(Duration::from_secs(1)).await;
+        let result = cluster.get_node(follower).call("site-0", "POST /v1/versions/0/hold", ()).await;
+        sleep(Duration::from_secs(8)).await;
+        let is_retained = cluster.admin.get_stripe_hashes(Version(0)).await.is_ok();
+        assert!(is_retained || result.is_err());
     });
 }
