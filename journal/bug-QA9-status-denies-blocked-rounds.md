@@ -1,11 +1,11 @@
-# QA9: status denies blocked rounds (open)
+# QA9: The status denied that rounds were blocked
 
 **Found by.** A model, as tester.
 
-**Symptom.** QA9: the status says that rounds continue while a down and a read-only replica block them (OPS-30, OPS-31).
+**Symptom.** It said that rounds continue, while one replica was down and another was read-only (OPS-30, OPS-31).
 
-**Cause, by reading.** `list_blocking_problems` (crates/server/src/problems.rs) counts a replica that cannot write toward the majority.
+**Cause.** Every replica that answered counted toward the majority.
 
-**Fix.** There was no time to try one.
+**Fix.** The status names the stripes without a majority that can write. It says that rounds continue only if that majority also has disk space.
 
-**Test.** Case QA9 of tests/known_bugs, expected to fail.
+**Test.** `damaged_stores::status_reports_blocked_rounds_for_an_unwritable_and_a_down_replica`, and case QA9.

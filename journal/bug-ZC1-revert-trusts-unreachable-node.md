@@ -1,12 +1,12 @@
-# ZC1: revert trusts unreachable node (open)
+# ZC1: A revert counted an unreachable replica as having the weights
 
 **Found by.** A model, as tester.
 
-**Symptom.** ZC1: a replica that does not answer counts as having the weights, so a revert publishes deleted weights (CORE-12).
+**Symptom.** With a version's segments deleted on every replica and one node just crashed, a revert published it (CORE-12).
 
-**Cause, by reading.** crates/server/src/shard/version_check.rs:43 maps every error (connection refused, timeout) to "present", not only an
-old release's refusal.
+**Cause.** The check before a revert mapped every RPC error to "present".
 
-**Fix.** There was no time to try one.
+**Fix.** Some replica must confirm each stripe. Only `not_found`, with which earlier releases refuse the method, still counts as
+present, so the check is incomplete during an upgrade. If no replica of a stripe answers, the revert gets 503.
 
-**Test.** Case ZC1 of tests/known_bugs, expected to fail.
+**Test.** `damaged_stores::revert_does_not_count_a_replica_that_has_not_answered`, and case ZC1.

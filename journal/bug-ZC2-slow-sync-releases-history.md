@@ -1,12 +1,13 @@
-# ZC2: slow sync releases history (open)
+# ZC2: A slow sync beside a full node released old versions
 
 **Found by.** A model, as tester.
 
-**Symptom.** ZC2: one slow sync beside a full node releases the old versions (CORE-10, OPS-12).
+**Symptom.** One sync of 12 s, while another replica was full, released history (CORE-10, OPS-12).
 
-**Cause, by reading.** crates/server/src/controller/disk_space.rs:55 drops the sample of a node with `!can_write()`, which now includes a
-write of 5 s (probes.rs:95), so it counts as permanently without space.
+**Cause.** The leader dropped the disk sample of a node with a stalled write, as if it would never store anything again.
 
-**Fix.** There was no time to try one.
+**Fix.** The sample counts until the ledger marks the node as failed, even if the node has not applied the latest entries.
 
-**Test.** Case ZC2 of tests/known_bugs, expected to fail.
+**Cost.** Beside a full replica, a hung one delays submissions for `replace_node_after`. A node that is down still causes a release at once.
+
+**Test.** `full_disks::stalled_write_beside_a_full_node_releases_no_history`, and case ZC2.

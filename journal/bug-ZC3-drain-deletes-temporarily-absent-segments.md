@@ -1,12 +1,15 @@
-# ZC3: drain deletes temporarily absent segments (open)
+# ZC3: A drain deleted segments that were temporarily absent
 
 **Found by.** A model, as tester.
 
-**Symptom.** ZC3: a drain while segment files are temporarily absent loses a pinned version (CORE-12, OPS-12).
+**Symptom.** A pinned version was lost by a drain during which its segment files were in another directory (CORE-12, OPS-12).
 
-**Cause, by reading.** crates/store/src/segment.rs:74 and writer.rs:309 count NotFound as a permanent loss, on purpose. The probe before a
-revert does not need that.
+**Cause.** The fix of X7 counted `NotFound` as a permanent loss, so the moves completed without the data.
 
-**Fix.** There was no time to try one.
+**Fix.** `NotFound` is a read error like any other for a segment. The check before a revert does not depend on that.
 
-**Test.** Case ZC3 of tests/known_bugs, expected to fail.
+**Cost.** Files that were deleted on every replica count as lost only after a restart. A file that is absent at a start is still unknown to that process.
+An absent archive file still counts as deleted at once.
+
+**Test.** `damaged_stores::moves_wait_for_segments_that_are_temporarily_absent`, and case ZC3. The test of X7 now restarts the nodes before it
+expects the status to report the loss.

@@ -90,9 +90,11 @@ pub(crate) struct NodeReport {
 impl NodeReport {
     /// Returns whether the node can write its ledger and, as far as it has space, its store.
     pub fn can_write(&self) -> bool {
-        !self.consensus.is_disk_full
-            && self.disk.as_ref().is_none_or(|disk| disk.write_error.is_none())
-            && !self.has_stalled_write()
+        !self.has_write_error() && !self.has_stalled_write()
+    }
+
+    pub fn has_write_error(&self) -> bool {
+        self.consensus.is_disk_full || self.disk.as_ref().is_some_and(|disk| disk.write_error.is_some())
     }
 
     pub fn has_stalled_write(&self) -> bool {

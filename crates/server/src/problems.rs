@@ -33,7 +33,11 @@ pub(crate) fn list_problems(
     view: &ClusterView,
 ) -> Vec<String> {
     let mut problems = list_blocking_problems(ledger, probes, view);
-    let down_node_effect = if problems.is_empty() { " Rounds continue without it." } else { "" };
+    let has_space =
+        |node| probes.find_probe(node).is_some_and(|it| it.report.can_write() && it.report.shard.unreserved_bytes > 0);
+    let can_continue =
+        problems.is_empty() && ledger.get_placement().stripes.iter().all(|stripe| stripe.has_majority(has_space));
+    let down_node_effect = if can_continue { " Rounds continue without it." } else { "" };
     problems.extend(view.digests.diverged_nodes.iter().map(|node| {
         let name = probes.get_name(*node);
         format!("The ledger of {name} has diverged from other nodes': follow the runbook MoefedLedgerDiverged.")
@@ -93,10 +97,17 @@ fn list_blocking_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterVi
     let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
     if let Some(layout) = ledger.get_layout() {
         let is_reachable = |_, node| probes.find_probe(node).is_some();
+        let is_writable = |_, node| probes.find_probe(node).is_some_and(|probe| probe.report.can_write());
         if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_reachable) {
             problems.push(format!(
                 "There is {description}. Submissions and rounds that need them are blocked. Start these nodes, and do \
                  not wipe or remove them (runbook MoefedStripesWithoutMajority)."
+            ));
+        } else if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_writable) {
+            problems.push(format!(
+                "There is {description}, which are down or cannot write. Submissions and rounds that need them are \
+                 blocked. Start these nodes or repair their disks, and do not wipe or remove them (runbook \
+                 MoefedStripesWithoutMajority)."
             ));
         }
         problems.extend(describe_lost_chunks(ledger, layout, probes));

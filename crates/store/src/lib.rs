@@ -220,9 +220,10 @@ impl Store {
         self.0.verify_blob(*key).await
     }
 
-    /// Returns whether the blob's record is on the disk. Unlike [`Self::verify_blob`], it reads two blocks of an intact one.
-    pub async fn probe_blob(&self, key: &BlobKey) -> bool {
-        self.0.probe_blob(*key).await
+    /// Returns whether the record of each of `keys` is on the disk. It reads two blocks of each intact segment, so it
+    /// detects a deleted, truncated or unreadable file, but not a corrupt payload.
+    pub async fn probe_blobs(&self, keys: Vec<BlobKey>) -> Vec<bool> {
+        self.0.probe_blobs(keys).await
     }
 
     /// Their records stay on the disk until [`Self::put`] replaces them or [`Self::remove`] is called.

@@ -3,6 +3,8 @@
 //! A blob whose read fails is damaged: it counts as absent, but its record stays until it is replaced or removed,
 //! because the error may be transient and the record may be the last copy.
 
+use std::cmp::max_by_key;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -36,13 +38,25 @@ impl SharedState {
         run_blocking(move || state.read_current_copy(key, true).map(|(_, data)| data.len())).await
     }
 
-    pub async fn probe_blob(self: &Arc<Self>, key: BlobKey) -> bool {
+    pub async fn probe_blobs(self: &Arc<Self>, keys: Vec<BlobKey>) -> Vec<bool> {
         let state = self.clone();
         run_blocking(move || {
-            let Some(Location { segment, extent }) = state.index.lock().get_location(&key) else { return false };
-            let file = state.file_system.open_direct(&segment.get_path(&state.directory), OpenMode::ReadOnly);
-            file.is_ok_and(|file| check_record(&*file, segment.salt, &extent).is_ok())
-                || state.read_current_copy(key, true).is_some()
+            let locations = Vec::from_iter(keys.iter().map(|key| state.index.lock().get_location(key)));
+            let mut last_extents = BTreeMap::new();
+            for Location { segment, extent } in locations.iter().flatten() {
+                let last_extent = last_extents.entry(*segment).or_insert(extent);
+                *last_extent = max_by_key(*last_extent, extent, |extent| extent.offset);
+            }
+            last_extents.retain(|segment, extent| {
+                let file = state.file_system.open_direct(&segment.get_path(&state.directory), OpenMode::ReadOnly);
+                file.is_ok_and(|file| check_record(&*file, segment.salt, extent).is_ok())
+            });
+            let is_present = |(key, location): (BlobKey, &Option<Location>)| {
+                location.is_some_and(|location| {
+                    last_extents.contains_key(&location.segment) || state.read_current_copy(key, true).is_some()
+                })
+            };
+            keys.into_iter().zip(&locations).map(is_present).collect()
         })
         .await
     }

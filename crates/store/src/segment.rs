@@ -69,9 +69,9 @@ pub(crate) enum ReadError {
 }
 
 impl ReadError {
-    /// Returns whether a later read may succeed. A deleted segment counts as it would after a restart.
+    /// Returns whether a later read may succeed. That includes `NotFound`, because the file or its mount may return.
     pub fn may_be_transient(&self) -> bool {
-        matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::NotFound)
+        matches!(self, Self::Io(_))
     }
 }
 

@@ -306,7 +306,7 @@ impl SharedState {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let mut index = self.index.lock();
                 for (key, _) in index.list_live_records(segment) {
-                    index.mark_damaged(key, false);
+                    index.mark_damaged(key, true);
                 }
                 Err(StoreError::from_io(path, error))
             }

@@ -120,7 +120,7 @@ pub(super) async fn execute_action(
     if let AdminAction::RevertModel { version } = request.action
         && context.ledger.read(|ledger| ledger.find_action_result(&caller.name, &request)).is_none()
         && (NodeProbes::probe_nodes(&context).await.list_lost_versions().contains(&version)
-            || context.shard.has_missing_weights(version).await)
+            || context.shard.has_missing_weights(version).await?)
     {
         let message = format!(
             "some weights of version {version} are missing or damaged on every replica that is up: start any node \

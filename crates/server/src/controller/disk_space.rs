@@ -47,12 +47,15 @@ struct DiskSample {
     refused_begin: Option<(Duration, String, BytesByNode)>,
     stalled_submissions: BTreeSet<SubmissionId>,
     applied_index: u64,
+    has_stalled_write: bool,
 }
 
 impl DiskSample {
-    /// Returns `None` for a node that cannot write, which no release would change.
-    fn from_report(report: &NodeReport) -> Option<Self> {
-        report.can_write().then(|| Self {
+    /// Returns `None` for a node that cannot write, which no release would change. A stalled write may yet complete,
+    /// so such a node counts until the ledger marks it as failed.
+    fn from_report(report: &NodeReport, is_failed: bool) -> Option<Self> {
+        let may_write = if is_failed { report.can_write() } else { !report.has_write_error() };
+        may_write.then(|| Self {
             report: report.get_disk_report(),
             unreserved_bytes: report.shard.unreserved_bytes,
             stored_bytes: report.shard.stored_bytes,
@@ -63,6 +66,7 @@ impl DiskSample {
                 .map(|age| (age, report.refused_site.clone(), report.refused_begin_bytes.clone())),
             stalled_submissions: report.stalled_submissions.clone(),
             applied_index: report.consensus.applied_index,
+            has_stalled_write: report.has_stalled_write(),
         })
     }
 
@@ -98,7 +102,9 @@ impl DiskMonitor {
     fn record_samples(&mut self, mut samples: BTreeMap<NodeId, DiskSample>) {
         let (now, (freed_at, freed_index)) = (Instant::now(), self.freed_at);
         // A further release would free nothing on a node that has not applied the previous one.
-        samples.retain(|_, sample| sample.applied_index >= freed_index || now < freed_at + DELETION_DELAY / 2);
+        samples.retain(|_, sample| {
+            sample.applied_index >= freed_index || now < freed_at + DELETION_DELAY / 2 || sample.has_stalled_write
+        });
         for (old, new) in samples.iter().filter_map(|(node, new)| Some((self.samples.get(node)?, new))) {
             if new.disk_full_count > old.disk_full_count {
                 self.write_failed_at = Some(now);
@@ -110,8 +116,10 @@ impl DiskMonitor {
         self.samples = samples;
     }
 
+    /// Omits a node that lacks space and has a stalled write, because it would not apply a release.
     fn compute_deficits(&self, compute_deficit: impl Fn(NodeId, &DiskSample) -> u64) -> Deficits {
-        Deficits(self.samples.iter().map(|(node, sample)| (*node, compute_deficit(*node, sample))).collect())
+        let deficits = self.samples.iter().map(|(node, sample)| (*node, compute_deficit(*node, sample)));
+        Deficits(deficits.filter(|(node, deficit)| *deficit == 0 || !self.samples[node].has_stalled_write).collect())
     }
 
     /// Considers the refusals of the last `max_age`.
@@ -209,8 +217,7 @@ impl Controller {
         };
         while self.is_leader() {
             sleep(TICK_INTERVAL).await;
-            let samples = self.map_reports(DiskSample::from_report);
-            monitor.record_samples(samples.into_iter().filter_map(|(node, sample)| Some((node, sample?))).collect());
+            monitor.record_samples(self.collect_disk_samples());
             if std::mem::replace(&mut retention, ledger.read(get_retention)) != retention {
                 monitor.freed_at = get_position();
                 monitor.evicted_ids.retain(|id| ledger.read(|ledger| ledger.get_submission(id).is_some()));
@@ -247,6 +254,16 @@ impl Controller {
                 (monitor.shortage_since, monitor.freed_at) = (Instant::now(), get_position());
             }
         }
+    }
+
+    fn collect_disk_samples(&self) -> BTreeMap<NodeId, DiskSample> {
+        let failed_nodes: BTreeSet<_> = (self.context.ledger)
+            .read(|ledger| ledger.iterate_nodes().filter(|node| node.is_failed).map(|node| node.spec.id).collect());
+        let health_by_node = self.health.lock();
+        let samples = health_by_node.iter().filter_map(|(node, health)| {
+            Some((*node, DiskSample::from_report(health.get_current_report()?, failed_nodes.contains(node))?))
+        });
+        samples.collect()
     }
 
     async fn choose_operations(&self, monitor: &DiskMonitor, shortage: Shortage) -> Vec<Operation> {

@@ -254,6 +254,10 @@ fn revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost() 
             let result = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await;
             if deleted_count == 3 {
                 assert_eq!(result.unwrap_err().get_api_code(), Some(ErrorCode::Conflict));
+                // A running node keeps the records of an absent segment, because the file may return.
+                for index in 0..3 {
+                    cluster.start_node(index).await;
+                }
                 cluster.wait_for_problem("cannot be downloaded or reverted to: 0.").await;
             } else {
                 result.unwrap();
@@ -261,6 +265,78 @@ fn revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost() 
             cluster.run_round().await;
         });
     }
+}
+
+/// Returns each node's segments with version 0, which shares no weights with a later retained version.
+async fn isolate_initial_segments(cluster: &TestCluster) -> Vec<(TestNode, PathBuf)> {
+    seal_segments(cluster).await;
+    let list_node_segments =
+        |node: TestNode| list_segments(&node, "weights").into_iter().map(move |path| (node.clone(), path));
+    let segments = list_nodes(cluster).into_iter().flat_map(list_node_segments).collect();
+    for _ in 0..4 {
+        publish_round(cluster, &ALL_EXPERTS).await;
+    }
+    segments
+}
+
+#[test]
+fn revert_does_not_count_a_replica_that_has_not_answered() {
+    run_with_cluster(create_options(3), async |cluster| {
+        for (node, path) in isolate_initial_segments(&cluster).await {
+            node.disk.remove_file(&path).unwrap();
+        }
+        let leader = cluster.find_leader().await;
+        cluster.crash_node((leader as usize + 1) % 3);
+        let error = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await.unwrap_err();
+        assert_eq!(error.get_api_code(), Some(ErrorCode::Conflict));
+    });
+}
+
+#[test]
+fn moves_wait_for_segments_that_are_temporarily_absent() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let segments = isolate_initial_segments(&cluster).await;
+        for (node, path) in &segments {
+            node.disk.rename(path, &path.with_extension("moved")).unwrap();
+        }
+        for index in 0..3 {
+            add_node(&cluster, index + 3).await;
+            cluster.execute_action(AdminAction::DrainNode { name: format!("node-{index}") }).await;
+        }
+        sleep(Duration::from_secs(40)).await;
+        for (node, path) in &segments {
+            node.disk.rename(&path.with_extension("moved"), path).unwrap();
+        }
+        cluster.wait_until_ready().await;
+        cluster.execute_action(AdminAction::RevertModel { version: Version(0) }).await;
+        cluster.run_round().await;
+    });
+}
+
+#[test]
+fn status_reports_blocked_rounds_for_an_unwritable_and_a_down_replica() {
+    run_with_cluster(create_options(3), async |cluster| {
+        cluster.get_node(1).disk.set_unwritable_directory(Some(STORE_DIRECTORY));
+        cluster.run_round().await;
+        cluster.crash_node(2);
+        cluster.wait_for_problem("no majority of replicas").await;
+        let problems = cluster.admin.get_status().await.unwrap().problems;
+        assert!(!problems.iter().any(|problem| problem.contains("Rounds continue")), "{problems:?}");
+    });
+}
+
+#[test]
+fn node_with_an_unreadable_log_recovers_from_its_peers() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let receipts = cluster.run_round().await;
+        cluster.cut_power(0..3);
+        cluster.disks[2].set_unreadable_directory(Some("/data/ledger/raft-0"));
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        cluster.wait_until_ready().await;
+        cluster.verify_version(Version(1), &receipts).await;
+    });
 }
 
 #[test]

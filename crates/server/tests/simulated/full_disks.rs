@@ -454,3 +454,20 @@ fn abandoned_upload_yields_to_a_publication_before_old_versions() {
         assert_error(abandoned.commit(&node).await, ErrorCode::NotFound, "no pending or recorded submission");
     });
 }
+
+#[test]
+fn stalled_write_beside_a_full_node_releases_no_history() {
+    run_with_cluster(create_options(), async |cluster| {
+        publish_pinned_versions(&cluster, 6).await;
+        unpin_versions(&cluster, 6).await;
+        let leader = cluster.find_leader().await;
+        set_free_bytes(&cluster, [(leader + 1) % 3], RESERVED_BYTES / 2);
+        let expected_versions = list_versions(&cluster).await;
+        cluster.get_node((leader + 2) % 3).process.set_max_blocking_delay(Duration::from_secs(1_000_000));
+        cluster.execute_action(AdminAction::ResumeRounds).await;
+        sleep(Duration::from_secs(7)).await;
+        let result = timeout(Duration::from_secs(20), cluster.submit_accepted(0)).await;
+        assert_eq!(list_versions(&cluster).await, expected_versions);
+        assert!(result.is_err(), "the full node has stored the submission");
+    });
+}
