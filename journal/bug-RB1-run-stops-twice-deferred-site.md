@@ -1,4 +1,4 @@
-# RB1: `moefed run --rounds` stops a site that was deferred twice (open)
+# RB1: `moefed run --rounds` stops a site that was deferred twice
 
 **Found by.** A model, as tester of the clients.
 
@@ -7,9 +7,9 @@
 
 **Promise.** OPS-29, and docs/local-study.md: "`iterate_rounds` ends after N rounds, with the last version loaded".
 
-**Cause, by reading.** `ClusterSession._select_min_version` in python/moefed/torch/loop/session.py waits for the version that includes the second
+**Cause.** `ClusterSession._select_min_version` in python/moefed/torch/loop/session.py waits for the version that includes the second
 deferred submission, N + 1. The run pauses the rounds at N, and `load_version` reads `MOEFED_LAST_VERSION` only after that wait.
 
-**Script.** tests/known_bugs/training/run_stops_twice_deferred_site.py.
+**Fix.** The wait is capped at `MOEFED_LAST_VERSION`.
 
-Open: not yet attempted.
+**Test.** `test_site_that_is_deferred_twice_waits_for_the_version_with_its_submission`, and case RB1 of tests/known_bugs.

@@ -1,4 +1,4 @@
-# RB2: a reservation crashes a site that Lightning wraps in DDP (open)
+# RB2: a reservation crashes a site that Lightning wraps in DDP
 
 **Found by.** A model, as tester of the clients.
 
@@ -7,9 +7,12 @@ unused parameters. So does `DistributedDataParallel(model)` after `Site`. The tr
 
 **Promise.** PY-25, and the changelog's "Reservations work with ... DDP".
 
-**Cause, by reading.** `ReservedRouting.__init__` in python/moefed/torch/loop/reservations.py looks for the DDP wrapper once, inside the model that
+**Cause.** `ReservedRouting.__init__` in python/moefed/torch/loop/reservations.py looks for the DDP wrapper once, inside the model that
 `Site` receives. The fix of T37 therefore misses an enclosing or later wrapper.
 
-**Script.** tests/known_bugs/training/reservation_crashes_lightning_ddp.py.
+**Fix.** A rerouted call also examines the DDP wrapper whose forward pass is running. Adapters that are added inside the round get
+zero gradients too.
 
-Open: not yet attempted.
+**Costs and limits.** A later wrapper with the Python reducer of compiled autograd is not seen.
+
+**Test.** `test_bypassed_experts_have_zero_gradients_under_ddp`, and case RB2 of tests/known_bugs.

@@ -1,4 +1,4 @@
-# RB3: a module that `fully_shard` wraps keeps its uninitialized buffers (open)
+# RB3: a module that `fully_shard` wraps keeps its uninitialized buffers
 
 **Found by.** A model, as tester of the clients.
 
@@ -7,9 +7,10 @@ called. `embed_scale` stays uninitialized, the logits differ from the version's 
 
 **Promise.** PY-05, P8, and docs/training.md: "`Site` recomputes the non-persistent buffers of transformers' modules".
 
-**Cause, by reading.** `restore_computed_buffers` in python/moefed/torch/model/computed_buffers.py tests `type(module).__module__`, and
+**Cause.** `restore_computed_buffers` in python/moefed/torch/model/computed_buffers.py tests `type(module).__module__`, and
 `fully_shard` replaces the module's class with a subclass from another module.
 
-**Script.** tests/known_bugs/training/sharded_embedding_keeps_uninitialized_scale.py.
+**Fix.** The module's class from before `fully_shard` is tested. The recording of row moves had the same mistake, and took a
+site's own sharded module for PyTorch's.
 
-Open: not yet attempted.
+**Test.** `test_buffers_of_a_sharded_module_are_recomputed`, and case RB3 of tests/known_bugs.

@@ -162,6 +162,8 @@ def test_checkpoint_of_the_same_round_has_its_tokens_after_a_restart(cluster):
     batches = [list(create_batches(0, index)) for index in range(3)]
     checkpoint, first_counts = run_process(batches[0])
     assert run_process(batches[0])[1] == first_counts
+    assert run_process([], checkpoint)[1] == first_counts
+    assert run_process([])[1] == {}
     run_process(batches[2], checkpoint)
     checkpoint, _ = run_process(batches[1], checkpoint)
     assert run_process(batches[2], checkpoint)[1] == run_process([*batches[0], *batches[1], *batches[2]])[1]

@@ -20,6 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 import moefed.torch
 import moefed.torch.trainer
 from moefed.testing import find_binary
+from moefed.torch.model.computed_buffers import restore_computed_buffers
 from moefed.torch.model.ranks import FIRST_TRANSFER_BYTES, RankGroup
 from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
 from test_adapters import CASES, add_adapters
@@ -302,6 +303,19 @@ def fail_operation_with_live_workers(job, failing_rank):
 @pytest.mark.parametrize("failing_rank", [0, 1])
 def test_failed_operation_ends_the_others_calls_while_forked_workers_live(cluster, failing_rank):
     run_ranks(3, fail_operation_with_live_workers, cluster, failing_rank)
+
+
+def restore_buffers_of_sharded_module(job):
+    model = create_language_model("mixtral", 0)
+    expected = model.model.rotary_emb.inv_freq.clone()
+    fully_shard(model.model.rotary_emb, mesh=init_device_mesh("cpu", (job.rank_count,)))
+    model.model.rotary_emb.inv_freq.zero_()
+    restore_computed_buffers(model)
+    assert torch.equal(model.model.rotary_emb.inv_freq, expected)
+
+
+def test_buffers_of_a_sharded_module_are_recomputed(cluster):
+    run_ranks(1, restore_buffers_of_sharded_module, cluster)
 
 
 class NoteStream(torch.utils.data.IterableDataset):

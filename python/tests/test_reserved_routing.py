@@ -39,16 +39,23 @@ def test_balancing_bias_selects_no_other_expert_in_training():
         assert model.eval().gate(tokens)[1].unique().tolist() == [0, 1]
 
 
+@pytest.mark.parametrize("is_wrapped_in_round", [False, True])
 @pytest.mark.parametrize("has_adapters", [False, True])
-def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch, has_adapters):
+def test_bypassed_experts_have_zero_gradients_under_ddp(monkeypatch, has_adapters, is_wrapped_in_round):
+    def reserve_experts(outer_model):
+        ReservedRouting(outer_model, ModelBinding(model, layout), HookSet()).set_experts({2, 3})
+
     layout = create_layout(model := SparseModel(torch.zeros(EXPERT_COUNT)))
+    if is_wrapped_in_round:
+        reserve_experts(model)
     if has_adapters:
         peft.inject_adapter_in_model(peft.LoraConfig(r=2, target_modules=r"experts\.\d"), model)
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
     try:
         wrapper = nn.parallel.DistributedDataParallel(model)
-        ReservedRouting(wrapper, ModelBinding(model, layout), HookSet()).set_experts({2, 3})
+        if not is_wrapped_in_round:
+            reserve_experts(wrapper)
         for _ in range(2):
             wrapper(torch.randn(32, WIDTH)).backward()
     finally:

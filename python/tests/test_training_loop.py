@@ -202,7 +202,10 @@ def test_early_close_ends_the_time_and_defers_the_submission(cluster, model):
         assert (training_round.submit().status, next(rounds).base_version) == (Status.DEFERRED, 1)
 
 
-def test_site_that_is_deferred_twice_waits_for_the_version_with_its_submission(cluster, model, caplog):
+@pytest.mark.parametrize("is_last_version", [False, True])
+def test_site_that_is_deferred_twice_waits_for_the_version_with_its_submission(
+    cluster, model, caplog, monkeypatch, is_last_version
+):
     other_model = create_plain_model(seed=2)
     with (
         ThreadPoolExecutor() as executor,
@@ -217,10 +220,13 @@ def test_site_that_is_deferred_twice_waits_for_the_version_with_its_submission(c
             version = cluster.close_round()
             run_training_step(model, [1])
             assert training_round.submit().round == version + 1
-        next_round = executor.submit(next, rounds)
+        if is_last_version:
+            monkeypatch.setenv("MOEFED_LAST_VERSION", "2")
+        next_round = executor.submit(next, rounds, None)
         wait_until(lambda: next_round.done() or "waiting for version 3" in caplog.text)
-        assert not wait([next_round], timeout=1).done
-        assert cluster.close_round() == next_round.result(TIMEOUT_SECONDS).base_version == 3
+        is_done = bool(wait([next_round], timeout=1).done)
+        assert cluster.close_round() == 3 and is_done == is_last_version
+        assert getattr(next_round.result(TIMEOUT_SECONDS), "base_version", None) == (None if is_last_version else 3)
 
 
 def test_ten_line_loop_follows_timed_rounds(start_cluster, model):

@@ -121,6 +121,18 @@ def reinsert_forward_hooks(module: Module) -> None:
         module._forward_hooks[key] = module._forward_hooks.pop(key)
 
 
+def get_original_class(module: Module) -> type[Module]:
+    """`fully_shard` replaces a module's class by one with the bases `FSDPModule` and the original class."""
+    bases = type(module).__bases__
+    is_replaced = len(bases) == 2 and bases[0].__module__.startswith("torch.distributed.")
+    return bases[1] if is_replaced and type(module).__module__.startswith("torch.") else type(module)
+
+
+def get_running_ddp() -> Module | None:
+    """Return the `DistributedDataParallel` whose forward pass is running."""
+    return torch.nn.parallel.DistributedDataParallel._active_ddp_module
+
+
 def get_unsaved_buffers(module: Module) -> dict[str, Tensor]:
     """Return the module's own non-persistent buffers."""
     names = vars(module).get("_non_persistent_buffers_set", ())

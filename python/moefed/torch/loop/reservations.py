@@ -24,6 +24,10 @@ EXCLUDED_LOGIT_OFFSET = -1e4
 """Finite in float16, so that a balance loss or an entropy term stays finite."""
 
 
+def _waits_for_all_gradients(module: Module | None) -> bool:
+    return isinstance(module, DistributedDataParallel) and (module.static_graph or not module.find_unused_parameters)
+
+
 class _AddRouterLoss(torch.autograd.Function):
     """The identity, whose backward pass adds the gradient of `weight` times the mean cross-entropy with `target`."""
 
@@ -45,7 +49,9 @@ class _ReservedRouter(TorchFunctionMode):
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
         self.bypassed_modules: list[Module] = []
-        """The other experts' modules, with their adapters, if DDP waits for their gradients."""
+        """The other experts' modules, with their adapters."""
+        self.needs_all_gradients = False
+        """Whether DDP waits for their gradients. It stays set, because checkpointing repeats a call outside of DDP."""
         self.has_run = torch.zeros(1, dtype=torch.bool, device="cpu")
         self.was_rerouted, self.has_routed_freely = self.has_run.clone(), self.has_run.clone()
         """Since the start of the round."""
@@ -114,7 +120,8 @@ class _ReservedRouter(TorchFunctionMode):
         # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
         output = torch.where(target > 0, output, constant_output)
         logits: Tensor = _AddRouterLoss.apply(output, target, self._loss_weight)
-        for module in self.bypassed_modules:
+        self.needs_all_gradients = self.needs_all_gradients or _waits_for_all_gradients(_compat.get_running_ddp())
+        for module in self.bypassed_modules if self.needs_all_gradients else ():
             for parameter in module.parameters():
                 if parameter.requires_grad:
                     logits = logits + parameter.flatten()[:0].sum().to(logits)
@@ -125,14 +132,11 @@ class ReservedRouting:
     """A model without reserved experts gets no hooks. A pass in evaluation mode without gradients routes freely."""
 
     def __init__(self, model: Module, binding: ModelBinding, hooks: HookSet) -> None:
-        self._needs_all_gradients = any(
-            isinstance(it, DistributedDataParallel) and (it.static_graph or not it.find_unused_parameters)
-            for it in model.modules()
-        )
+        self._needs_all_gradients = any(map(_waits_for_all_gradients, model.modules()))
         self._binding, self._hooks = binding, hooks
         self._routers: dict[str, _ReservedRouter] = {}
         self.loss_weight = torch.ones((), device="cpu")
-        hooks.observe_wrappers(self._hook_adapter_layer)
+        hooks.observe_wrappers(self._replace_module)
 
     def set_experts(self, reserved_experts: Collection[int]) -> None:
         modules = self._binding.model.modules() if reserved_experts else ()
@@ -145,14 +149,14 @@ class ReservedRouting:
             if any(is_reserved) and part.name not in self._routers:
                 router = _ReservedRouter(self._binding.locations[part.name], experts, self.loss_weight)
                 self._hooks.enclose_calls(router.location.module, router.begin_call, router.end_call)
-                self._routers[part.name] = router
+                self._routers[part.name], router.needs_all_gradients = router, self._needs_all_gradients
             if part.name in self._routers:
                 target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
                 self._routers[part.name].target = target
                 self._routers[part.name].bypassed_modules = [
                     wrappers.get(location.module, location.module)
                     for expert in experts
-                    if self._needs_all_gradients and expert not in reserved_experts
+                    if expert not in reserved_experts
                     for location in self._binding.list_expert_locations(expert)
                     if location.row is None
                 ]
@@ -160,6 +164,11 @@ class ReservedRouting:
                 self._routers[part.name].has_routed_freely.zero_()
                 if (module := self._routers[part.name].location.module) in wrappers:
                     self._hook_adapter_layer(module, wrappers[module])
+
+    def _replace_module(self, module: Module, replacement: Module) -> None:
+        for router in self._routers.values():
+            router.bypassed_modules = [replacement if it is module else it for it in router.bypassed_modules]
+        self._hook_adapter_layer(module, replacement)
 
     def _hook_adapter_layer(self, base_layer: Module, wrapper: Module) -> None:
         for router in self._routers.values() if isinstance(base_layer, torch.nn.Linear) else ():

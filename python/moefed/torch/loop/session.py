@@ -103,18 +103,18 @@ class ClusterSession:
         return Counter({key: count for key, count in self.carry.get_token_counts().items() if isinstance(key, int)})
 
     @suspend_anchor_observers()
-    def load_next_version(self) -> Snapshot:
-        """Wait for a round that the site can take part in, and load its version."""
-        return _retry_released_version(self._load_next_version)
+    def load_next_version(self, last_version: float) -> Snapshot:
+        """Wait for a round that the site can take part in, or for `last_version`, and load its version."""
+        return _retry_released_version(partial(self._load_next_version, last_version))
 
-    def _load_next_version(self) -> Snapshot:
+    def _load_next_version(self, last_version: float) -> Snapshot:
         # An upload that outlasts its round is deferred, and a second deferral decides which version is next.
         if self._upload is not None and (self._wait_for_upload_or_version(self._upload) or self._was_deferred()):
             self.finish_upload()
         self.planner.measure_unknown_uplink()
         missing_experts = self.client.list_missing_experts()
         self.client.weights_format = self._select_weights_format(missing_experts)
-        snapshot = self.client._sync_experts(missing_experts, self._select_min_version())
+        snapshot = self.client._sync_experts(missing_experts, self._select_min_version(last_version))
         round_info, round_number = self.client.get_round(), snapshot.version + 1
         is_ending = round_info.get_remaining_seconds(round_number) < MIN_REMAINING_SHARE * round_info.duration_seconds
         must_wait = is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)
@@ -145,12 +145,12 @@ class ClusterSession:
     def _was_deferred(self) -> bool:
         return [it.status for it in self._list_acknowledged_receipts()[-1:]] == [Status.DEFERRED]
 
-    def _select_min_version(self) -> int:
+    def _select_min_version(self, last_version: float) -> int:
         """A site that is always deferred would correct each error twice, and its rare experts would oscillate."""
         receipts = self._list_acknowledged_receipts()[-2:]
         if [it.status for it in receipts] != [Status.DEFERRED] * 2:
             return self._min_version
-        version = receipts[-1].round or 0
+        version = int(min(receipts[-1].round or 0, last_version))
         if version > self._min_version:
             message = "two submissions in a row were deferred; waiting for version %d, which includes the second"
             LOGGER.warning(message, version)

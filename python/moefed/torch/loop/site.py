@@ -151,9 +151,10 @@ class Site:
 
         def load_version() -> bool:
             """Return False if the version is the last one."""
+            last_version = float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
             try:
-                version = self._session.load_next_version().version
-                if version < float(os.environ.get("MOEFED_LAST_VERSION", "inf")):
+                version = self._session.load_next_version(last_version).version
+                if version < last_version:
                     return True
             except StudyFinishedError as error:
                 LOGGER.warning("the training loop ends: %s", error)

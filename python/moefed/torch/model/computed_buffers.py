@@ -8,7 +8,7 @@ from collections.abc import Callable
 import torch
 from torch.nn import Module, Parameter
 
-from moefed.torch._compat import get_unsaved_buffers
+from moefed.torch._compat import get_original_class, get_unsaved_buffers
 
 
 def restore_computed_buffers(module: Module, initialize: Callable[[Module], None] | None = None) -> None:
@@ -18,7 +18,8 @@ def restore_computed_buffers(module: Module, initialize: Callable[[Module], None
     buffers = {name: it for name, it in get_unsaved_buffers(module).items() if type(it) is torch.Tensor}
     # Dynamic rotary scaling has recomputed its frequencies for a longer sequence.
     has_grown = vars(module).get("max_seq_len_cached") != vars(module).get("original_max_seq_len")
-    if buffers and initialize is not None and type(module).__module__.startswith("transformers.") and not has_grown:
+    is_library_module = get_original_class(module).__module__.startswith("transformers.")
+    if buffers and initialize is not None and is_library_module and not has_grown:
         substitute = _copy_without_memory(module)
         for name, buffer in buffers.items():
             setattr(substitute, name, buffer.clone())
@@ -43,6 +44,6 @@ def _copy_without_memory(module: Module) -> Module:
     state["_modules"] = {
         name: None if it is None else _copy_without_memory(it) for name, it in state["_modules"].items()
     }
-    substitute = object.__new__(type(module))
+    substitute = object.__new__(get_original_class(module))
     vars(substitute).update(state)
     return substitute

@@ -37,7 +37,7 @@ class MoveScope:
     def _library_hooks(self) -> list[dict[int, Any]] | None:
         """The tables of forward hooks within the module, or None if it has a module that the site defined."""
         modules = list(self._module.modules())
-        if not all(type(module).__module__.startswith(UNRECORDED_PREFIXES) for module in modules):
+        if not all(_compat.get_original_class(module).__module__.startswith(UNRECORDED_PREFIXES) for module in modules):
             return None
         return [getattr(module, name) for module in modules for name in _compat.FORWARD_HOOKS]
 

@@ -81,23 +81,37 @@ class RollbackDetector:
 
     def observe_weights(self, optimizer: Optimizer | None = None) -> None:
         """Sample the trainable parameters, from the first step of an optimizer that has any of them."""
-        if self._sampler is None and optimizer is not None and optimizer not in self._examined_optimizers:
+        had_sampler = self._sampler is not None
+        if not had_sampler and optimizer is not None and optimizer not in self._examined_optimizers:
             self._examined_optimizers.add(optimizer)
             ids = {id(it) for group in optimizer.param_groups for it in group["params"] if it.requires_grad}
-            if items := [(name, it) for name, it in self._model.named_parameters() if id(it) in ids]:
-                others = [
-                    (name, it)
-                    for name, it in self._model.named_parameters()
-                    if it.requires_grad and not (id(it) in ids or is_lazy(it) or it.is_meta or it.is_sparse)
-                ]
-                groups = (group[:: len(group) // MAX_SAMPLED_PARAMETER_COUNT + 1] for group in (items, others))
-                self._sampler = WeightSampler({name: it for group in groups for name, it in group})
-                self._tables = dict(self._create_table_histories())
+            self._sampler = self._create_sampler(ids)
+        elif not had_sampler and optimizer is None:
+            self._sampler = self._find_checkpoint_sampler()
+        if self._sampler is not None and not had_sampler:
+            self._tables = dict(self._create_table_histories())
         if self._sampler is not None:
             table_samples = {index: table.read_samples() for index, table in self._tables.items()}
             sample = self._sampler.read_sample()
             compare_samples = partial(self._compare_samples, copy_to_host(sample), table_samples)
             self._updates.queue.add_task(compare_samples, sample.device)
+
+    def _create_sampler(self, optimized_ids: set[int]) -> WeightSampler | None:
+        trainable = [(name, it) for name, it in self._model.named_parameters() if it.requires_grad]
+        if not (items := [(name, it) for name, it in trainable if id(it) in optimized_ids]):
+            return None
+        others = [(name, it) for name, it in trainable if id(it) not in optimized_ids and _has_dense_values(it)]
+        groups = (group[:: len(group) // MAX_SAMPLED_PARAMETER_COUNT + 1] for group in (items, others))
+        return WeightSampler({name: it for group in groups for name, it in group})
+
+    def _find_checkpoint_sampler(self) -> WeightSampler | None:
+        """Return a sampler if the weights are those of a logged step. No step follows a run's last checkpoint."""
+        if self.step_log is None or self._updates.has_pass_run:
+            return None
+        sampler = self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
+        if sampler is None or self.step_log.find_counts(_hash_sample(sampler.read_sample().cpu())) is None:
+            return None
+        return sampler
 
     def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:
         for index, (subject, meter) in enumerate(self._meters):
@@ -108,7 +122,7 @@ class RollbackDetector:
 
     def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]]) -> None:
         sample, token_counts = tensor.numpy(), self._read_token_counts()
-        sample_hash, last_counts = hashlib.sha256(sample.tobytes()).digest(), self._counts_by_hash.get(self._last_hash)
+        sample_hash, last_counts = _hash_sample(tensor), self._counts_by_hash.get(self._last_hash)
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
         is_rollback = sample_hash != self._last_hash and sample_hash in self._counts_by_hash
         for index, samples in table_samples.items():
@@ -210,3 +224,11 @@ class RollbackDetector:
         for subject, meter in self._meters:
             if isinstance(subject, ExpertGroup):
                 meter.get_token_counts()[:] = [next(remaining_counts) for _ in subject.experts]
+
+
+def _has_dense_values(parameter: Tensor) -> bool:
+    return not (is_lazy(parameter) or parameter.is_meta or parameter.is_sparse)
+
+
+def _hash_sample(sample: Tensor) -> bytes:
+    return hashlib.sha256(sample.numpy().tobytes()).digest()
