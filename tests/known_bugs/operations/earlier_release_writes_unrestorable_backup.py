@@ -1,4 +1,4 @@
-"""Release 0.2.0 (MOEFED_PREVIOUS_BINARY) backs up a next study. This release verifies that backup, but cannot restore it.
+"""Release 0.2.0 backs up a next study. This release verifies the backup but cannot restore it.
 
 Expected: the cluster refuses the backup, or it can be restored. With --control this release creates the backup.
 """
