@@ -13,4 +13,6 @@ stops the observer. Before the fix of S10b it stopped after three steps.
 
 **Script.** tests/known_bugs/training/own_samples_keep_anchor_observer.py
 
-Open: not yet attempted.
+**Fix.** The search skips every tensor whose storage is one of the samples that it compares with.
+
+**Test.** `test_loop_without_a_copy_is_not_observed` in python/tests/test_outdated_copies.py.

@@ -13,4 +13,7 @@ later update of the parameter applies it. The observer now stays until the submi
 
 **Script.** tests/known_bugs/training/later_personal_phase_false_anchor.py
 
-Open: not yet attempted.
+**Fix.** A use counts only if a sampled parameter changes after it. A loop that alternates the two phases, and clears that gradient in
+between, is still refused until it detaches the shared weights.
+
+**Test.** `test_penalty_gradient_that_no_step_applies_is_no_anchor` in python/tests/test_outdated_copies.py.

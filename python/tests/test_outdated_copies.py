@@ -150,6 +150,20 @@ def test_anchor_that_is_first_used_after_a_warmup_is_refused(run_round):
             optimizer.step()
 
 
+def test_penalty_gradient_that_no_step_applies_is_no_anchor(run_round):
+    personal_model = copy.deepcopy(model := create_model(0).bfloat16().float())
+    with run_round(model):
+        train_with_subclass(model)
+        compute_distance(model, personal_model).backward()
+
+
+def test_loop_without_a_copy_is_not_observed(run_round):
+    with run_round(model := create_model(77)):  # Another test's uncollected model of the same seed would be a copy.
+        train_with_subclass(model)
+        modes = torch.overrides._get_current_function_mode_stack()
+        assert not any(isinstance(mode, AnchorObserver) for mode in modes)
+
+
 def test_difference_between_two_versions_is_no_anchor(run_round):
     previous = copy.deepcopy((model := create_model(0).bfloat16().float()).state_dict())
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)

@@ -15,7 +15,7 @@ from torch import Tensor, UntypedStorage
 from torch.overrides import TorchFunctionMode
 
 from moefed.torch import _compat
-from moefed.torch.model.weight_copies import OutdatedCopy, get_storage
+from moefed.torch.model.weight_copies import OutdatedCopy, get_storage, read_sample_bytes
 
 DIFFERENCE_FUNCTIONS = frozenset(
     ("sub", "isub", "rsub", "subtract", "foreach_sub", "dist", "mse_loss", "l1_loss", "smooth_l1_loss", "huber_loss")
@@ -45,6 +45,9 @@ class AnchorObserver(TorchFunctionMode):
         )
         self._uses: dict[OutdatedCopy, Tensor] = {}
         """Each copy whose difference reached a parameter, and whether it changed anything."""
+        self._first_use_samples: list[Tensor] = []
+        """Of each parameter. A gradient after the last step changes none of them."""
+        self._has_written_parameter = False
         self._is_observing = bool(copies)
         if copies:
             _compat.insert_outermost_function_mode(self)
@@ -60,7 +63,14 @@ class AnchorObserver(TorchFunctionMode):
             self.stop_observing()
 
     def find_anchored_parameter(self) -> str | None:
-        return next((copy.name for copy, has_effect in self._uses.items() if has_effect), None)
+        name = next((copy.name for copy, has_effect in self._uses.items() if has_effect), None)
+        if name is None or self._has_written_parameter:
+            return name
+        pairs = zip(self._first_use_samples, self._sample_parameters(), strict=True)
+        return None if all(torch.equal(before.cpu(), after.cpu()) for before, after in pairs) else name
+
+    def _sample_parameters(self) -> list[Tensor]:
+        return [read_sample_bytes(it.parameter) for it in self._parameters.values() if it.parameter is not None]
 
     def __torch_function__(
         self, function: Callable[..., Any], types: Any, arguments: Any = (), keywords: Any = None
@@ -101,10 +111,12 @@ class AnchorObserver(TorchFunctionMode):
         if any(it is not None and get_storage(it) is get_storage(target) for it in (parameter, parameter.grad)):
             for source in sources:
                 if (origin := self._get_origin(source)) and origin.copy and origin.parameter is not None:
+                    self._has_written_parameter |= get_storage(target) is get_storage(parameter)
                     self._record_use(origin.copy, origin.copy.compare_values(), source)
 
     def _record_use(self, copy: OutdatedCopy, is_unchanged: Tensor, effect: Tensor | None) -> None:
         if effect is not None:
+            self._first_use_samples = self._first_use_samples or self._sample_parameters()
             has_effect = effect.any() & is_unchanged.to(effect.device)
             self._uses[copy] = has_effect | self._uses.get(copy, has_effect).to(effect.device)
 

@@ -39,6 +39,10 @@ class OutdatedCopy:
         return (_view_as_bytes(sample_tensor(tensor)) == self._sample_bytes).all()
 
 
+def read_sample_bytes(tensor: Tensor) -> Tensor:
+    return _view_as_bytes(sample_tensor(tensor)).clone()
+
+
 def _view_as_bytes(sample: Tensor) -> Tensor:
     return sample.contiguous().view(torch.uint8)
 
@@ -71,7 +75,7 @@ def _encode_sample(sample: Tensor) -> bytes:
 
 
 def find_outdated_copies(
-    sampler: WeightSampler, loaded: Tensor, earlier_samples: Iterable[Tensor], model_parameters: Sequence[Tensor]
+    sampler: WeightSampler, loaded: Tensor, earlier_samples: Sequence[Tensor], model_parameters: Sequence[Tensor]
 ) -> list[OutdatedCopy]:
     """Search the process for tensors that equal a parameter's part of `earlier_samples`, but not of `loaded`."""
     outdated: dict[bytes, tuple[str, Tensor, Tensor]] = {}
@@ -88,10 +92,10 @@ def find_outdated_copies(
     for parameters in (model_parameters, [it for it in model_parameters if it.requires_grad]):
         offsets = [0, *accumulate(parameter.numel() for parameter in parameters)]
         flat_ranges[offsets[-1]] = [slice(*pair) for pair in pairwise(offsets)]
-    copies = []
+    copies, sample_storages = [], {get_storage(it) for it in earlier_samples}
     # `isinstance` would read `__class__`, which makes a lazy object load its target.
     for tensor in [it for it in gc.get_objects() if issubclass(type(it), Tensor)]:
-        if id(tensor) in sampler.parameter_ids or not _has_values(tensor):
+        if id(tensor) in sampler.parameter_ids or not _has_values(tensor) or get_storage(tensor) in sample_storages:
             continue
         length = (data := get_local_shard(tensor)).numel()
         for part in [data] if length in lengths else [data[it] for it in flat_ranges.get(length, []) if data.ndim == 1]:
