@@ -13,5 +13,4 @@ sites; one of 30 patients still declares too few in its first steps.
 **Test.** `private_site_passes_beside_peers_with_tiny_counts_or_with_deltas_far_below_their_noise` in
 crates/ledger/tests/ledger/outliers.rs.
 
-A site with over 100,000,000 tokens is still refused beside such peers. That is open as DP2b:
-`tests/known_bugs/api/very_large_private_site_is_refused.py`.
+A site with over 100,000,000 tokens was still refused beside such peers: see DP2b.

@@ -45,6 +45,12 @@ impl<'a> Peers<'a> {
         self.0.iter().all(|peer| peer.latest.has_noise())
     }
 
+    /// Keeps the peers that have not committed in the open round.
+    pub fn retain_earlier(mut self) -> Self {
+        self.0.retain(|peer| peer.age > 0);
+        self
+    }
+
     pub fn can_justify_refusal(&self) -> bool {
         let has_history = self.0.iter().any(|peer| peer.age > 0 || peer.has_earlier_round);
         self.0.len() >= if has_history { MIN_PEER_COUNT } else { MIN_FIRST_PEER_COUNT }
@@ -73,7 +79,7 @@ impl<'a> Peers<'a> {
     }
 
     /// Honest counts are far more uneven than honest deltas, so one acknowledged peer suffices.
-    fn find_count_reference(&self) -> f64 {
+    pub fn find_count_reference(&self) -> f64 {
         let acknowledged_counts = self.0.iter().filter(|peer| peer.is_acknowledged).map(|peer| peer.latest.token_count);
         round_count(acknowledged_counts.fold(self.find_reference(|size| size.token_count as f64) as u64, u64::max))
             as f64

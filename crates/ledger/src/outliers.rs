@@ -19,8 +19,9 @@ const DEFAULT_NOISE_STEP: f64 = 0.007;
 const USUAL_NOISE_STEPS: f64 = 2.0;
 /// An RMS of this many `noise_step` can be noise alone: the smallest sites of release 0.3.0 reach 42.
 const MAX_NOISE_STEPS: f64 = 60.0;
-/// A small private site cannot measure its tokens, and may declare one for each patient. With the default factor, this
-/// admits 25,000 patients of 4,000 tokens beside such sites.
+/// A small private site cannot measure its tokens, and declares one for each patient. A lower count may be of that kind.
+const MIN_MEASURED_TOKEN_COUNT: f64 = 1e3;
+/// The estimate of a private site with few patients can be far below its tokens.
 const MIN_PRIVATE_COUNT_REFERENCE: f64 = 1e4;
 
 impl Ledger {
@@ -41,7 +42,14 @@ impl Ledger {
     pub(crate) fn find_outlier(&self, site: &str, size: &SubmissionSize) -> Option<Outlier> {
         let peers = Peers::select(&self.site_sizes, site, |other| other.has_noise() == size.has_noise());
         if peers.can_justify_refusal() {
-            return self.compare_with_peers(&peers, size, self.site_sizes.find_usual_size(site, size), 0.0);
+            let usual = self.site_sizes.find_usual_size(site, size);
+            let outlier = self.compare_with_peers(&peers, size, usual, 0.0)?;
+            let earlier_peers = peers.retain_earlier();
+            let is_expected = self.scale_to_previous_rate(size).is_some_and(|size| {
+                earlier_peers.can_justify_refusal()
+                    && self.compare_with_peers(&earlier_peers, &size, usual, 0.0).is_none()
+            });
+            return (!is_expected).then_some(outlier);
         }
         if let Some(max_noise) = self.find_max_credited_noise() {
             let peers = Peers::select(&self.site_sizes, site, |_| true);
@@ -53,6 +61,15 @@ impl Ledger {
         // The figures of feature level 2 also protect the round in which the level rises.
         let has_earlier_rule = self.site_sizes.references.is_empty() && !size.has_noise();
         self.outlier_window.find_outlier(self.open_round, size, &self.settings).filter(|_| has_earlier_rule)
+    }
+
+    /// Returns `size` at the previous round's `learning_rate`, if the open round's `training_config` has a higher one.
+    fn scale_to_previous_rate(&self, size: &SubmissionSize) -> Option<SubmissionSize> {
+        let get_rate = |round| self.rounds.get(&round)?.training_config.get("learning_rate")?.as_f64();
+        let (previous_rate, rate) = (get_rate(self.open_round.get_previous()?)?, get_rate(self.open_round)?);
+        let ratio = (previous_rate / rate) as f32;
+        (self.feature_level >= FeatureLevel::V4 && !size.has_noise() && 0.0 < previous_rate && previous_rate < rate)
+            .then_some(SubmissionSize { rms: size.rms * ratio, group_rms: size.group_rms * ratio, ..*size })
     }
 
     /// Returns how far a declaration of noise can raise a reference, or `None` below feature level 4, which has no limit.
@@ -81,7 +98,11 @@ impl Ledger {
         let size = self.limit_declared_noise(size);
         let mut min_references = [0.0; 2];
         if self.feature_level >= FeatureLevel::V4 {
-            let min_count = if peers.are_all_private() { MIN_PRIVATE_COUNT_REFERENCE } else { 0.0 };
+            let min_count = match peers.are_all_private() {
+                true if peers.find_count_reference() < MIN_MEASURED_TOKEN_COUNT => f64::INFINITY,
+                true => MIN_PRIVATE_COUNT_REFERENCE,
+                false => 0.0,
+            };
             min_references = [min_count, min_rms.max(size.noise_deviation.map_or(0.0, f64::from))];
         }
         peers.find_outlier(&size, usual, min_references, &self.settings)

@@ -357,3 +357,26 @@ fn private_sites_with_the_default_noise_step_are_compared_in_proportion_to_their
     sizes[5] = Size { group_rms: sizes[9].rms, ..sizes[9] };
     create_federation(&sizes[..6]);
 }
+
+#[test]
+fn private_counts_that_may_be_patient_counts_are_no_reference() {
+    let hospital = Size { count: 2_000_000_000, ..create_private(1.0) };
+    let mut harness = create_federation(&[Size { count: 30, ..hospital }; SITE_COUNT]);
+    assert_eq!(run_round(&mut harness, &[hospital]), NONE);
+    assert!(harness.ledger.list_merged_outliers().is_empty());
+    let mut harness = create_federation(&[Size { count: 30, ..USUAL }; SITE_COUNT]);
+    assert_eq!(run_round(&mut harness, &[Size { count: hospital.count, ..USUAL }]), [0]);
+}
+
+#[test]
+fn rise_of_the_configured_learning_rate_refuses_only_sites_that_exceed_it() {
+    let create_config = |rate: f64| instructions::TrainingConfig::from([("learning_rate".into(), rate.into())]);
+    for (site_count, faulty_sites) in [(3, vec![]), (4, vec![]), (SITE_COUNT, vec![0, 9])] {
+        let mut harness = create_configured_federation(&[USUAL; SITE_COUNT][..site_count], create_config(1e-5));
+        harness.update_settings(|settings| settings.training_config = Some(create_config(1e-3)));
+        assert_eq!(run_round(&mut harness, &scale_sites([USUAL; SITE_COUNT], [0], 100.0)[..site_count]), [0]);
+        let sizes = scale_sites([USUAL.scale_deltas(100.0); SITE_COUNT], faulty_sites.clone(), 100.0);
+        assert_eq!(run_round(&mut harness, &sizes[..site_count]), faulty_sites);
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+    }
+}
