@@ -28,7 +28,7 @@ impl Ledger {
         let history = self.get_history_mut(site, base_version);
         if feature_level >= FeatureLevel::V3
             && history.pending.len() == MAX_PENDING_PER_BASE
-            && history.has_reached_refusal_limit()
+            && history.has_reached_refusal_limit(feature_level)
         {
             // No stripe's epoch changes, because that would make other sites repeat their commits.
             history.min_commit_epoch = next_epoch;

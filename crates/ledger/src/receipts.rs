@@ -1,13 +1,13 @@
 //! What the ledger remembers of each site's submissions for each base version.
 //!
 //! A decision is final: an id that has a receipt gets the same receipt for ever. Refusals for `duplicate` and
-//! `stale_base` follow from facts that never change, so they may go unrecorded. All other refusals are recorded, and a
-//! site that has exhausted its limit of them gets an error instead of a refusal. A valid submission is still
-//! acknowledged.
+//! `stale_base` follow from facts that never change, so below feature level 4 they may go unrecorded. From that level on
+//! their rate is limited instead. All other refusals are recorded, and a site that has exhausted its limit of them gets
+//! an error instead of a refusal. A valid submission is still acknowledged.
 
 use std::collections::BTreeMap;
 
-use moefed_protocol::{Receipt, RefusalReason, SubmissionId, Verdict, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Receipt, RefusalReason, SubmissionId, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -17,6 +17,8 @@ use crate::archive::{ArchiveRecords, SiteHistories, encode_value, format_history
 pub const MAX_REFUSALS_PER_BASE: usize = 32;
 /// The limit on one site's recorded refusals for bases that are not published.
 pub const MAX_UNKNOWN_BASE_COUNT: usize = 8;
+/// Beyond `MAX_REFUSALS_PER_BASE` derivable refusals, a history takes one more in this interval.
+const MIN_REFUSAL_INTERVAL_MS: u64 = 30_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseHistory {
@@ -31,6 +33,9 @@ pub struct BaseHistory {
     /// A commit whose chunks were checked under an earlier placement epoch may rest on those of a forgotten submission.
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub min_commit_epoch: u64,
+    /// The time of the latest derivable refusal that the rate limit admitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_limited_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +67,10 @@ pub(crate) fn create_duplicate_refusal(id: SubmissionId, original: Box<Receipt>)
     Receipt { original: Some(original), ..refusal }
 }
 
+fn is_derivable(refusal: &Receipt) -> bool {
+    matches!(refusal.reason, Some(RefusalReason::Duplicate | RefusalReason::StaleBase))
+}
+
 impl BaseHistory {
     pub fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.acknowledged.iter().chain(&self.refusals)
@@ -88,18 +97,42 @@ impl BaseHistory {
             && self.acknowledged.as_ref().is_none_or(|receipt| receipt.base_version != refusal.base_version)
     }
 
-    pub(crate) fn has_reached_refusal_limit(&self) -> bool {
-        self.refusals.iter().filter(|refusal| !self.is_late_duplicate(refusal)).count() >= MAX_REFUSALS_PER_BASE
+    pub(crate) fn has_reached_refusal_limit(&self, feature_level: FeatureLevel) -> bool {
+        let is_exempt = |refusal: &Receipt| match feature_level >= FeatureLevel::V4 {
+            true => is_derivable(refusal),
+            false => self.is_late_duplicate(refusal),
+        };
+        self.refusals.iter().filter(|refusal| !is_exempt(refusal)).count() >= MAX_REFUSALS_PER_BASE
     }
 
-    /// Records a refusal that can be derived again, unless it is recorded already or the history is full.
-    pub(crate) fn record_derivable_refusal(&mut self, refusal: Receipt) {
+    /// Records a new refusal that can be derived again. Below feature level 4, a full history omits it.
+    pub(crate) fn record_derivable_refusal(
+        &mut self,
+        refusal: Receipt,
+        feature_level: FeatureLevel,
+        time_ms: u64,
+    ) -> Result<(), ApiError> {
         let is_late = self.is_late_duplicate(&refusal);
-        let recorded_count = self.refusals.iter().filter(|it| self.is_late_duplicate(it) == is_late).count();
+        let same_kind = self.refusals.iter().filter(|it| self.is_late_duplicate(it) == is_late);
         // Half of the limit stays free for superseded submissions, which must be recorded.
-        if recorded_count < MAX_REFUSALS_PER_BASE / 2 && self.find_receipt(refusal.submission_id).is_none() {
-            self.refusals.push(refusal);
+        let is_omitted = feature_level < FeatureLevel::V4 && same_kind.clone().count() >= MAX_REFUSALS_PER_BASE / 2;
+        if is_omitted || self.find_receipt(refusal.submission_id).is_some() {
+            return Ok(());
         }
+        if same_kind.filter(|it| is_derivable(it)).count() >= MAX_REFUSALS_PER_BASE {
+            // The proposers' clocks differ, so `time_ms` can decrease.
+            if self.rate_limited_at_ms.is_some_and(|last_ms| last_ms.abs_diff(time_ms) < MIN_REFUSAL_INTERVAL_MS) {
+                let message = format!(
+                    "site {} has over {MAX_REFUSALS_PER_BASE} duplicate or stale submissions, so it gets one such \
+                     refusal in {MIN_REFUSAL_INTERVAL_MS} ms: repeat this request for base version {} later",
+                    refusal.site, refusal.base_version
+                );
+                return Err(ApiError::new(ErrorCode::Overloaded, message));
+            }
+            self.rate_limited_at_ms = Some(time_ms);
+        }
+        self.refusals.push(refusal);
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 //! histories are archived. Until then its refusals are recorded, because they must stay final.
 
 use moefed_protocol::limits::MAX_STALENESS;
-use moefed_protocol::{FeatureLevel, Receipt, RefusalReason, SubmissionId, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Receipt, RefusalReason, SubmissionId, Version};
 
 use crate::archive::ArchiveRecords;
 use crate::receipts::create_refusal;
@@ -44,22 +44,31 @@ impl Ledger {
     }
 
     /// The base must not be archived.
-    pub(crate) fn refuse_stale_base(&mut self, site: &str, id: SubmissionId, base_version: Version) -> Receipt {
-        let refusal = create_refusal(site, id, base_version, RefusalReason::StaleBase);
+    pub(crate) fn refuse_stale_base(
+        &mut self,
+        site: &str,
+        id: SubmissionId,
+        base_version: Version,
+        time_ms: u64,
+    ) -> Result<Receipt, ApiError> {
+        let (refusal, feature_level) =
+            (create_refusal(site, id, base_version, RefusalReason::StaleBase), self.feature_level);
         let history = self.get_history_mut(site, base_version);
-        history.record_derivable_refusal(refusal.clone());
+        history.record_derivable_refusal(refusal.clone(), feature_level, time_ms)?;
         history.has_unrecorded_stale_refusal |= history.find_receipt(id).is_none();
-        refusal
+        Ok(refusal)
     }
 
     /// Lists a refusal for an archived base among the receipts of the latest version.
-    pub(crate) fn record_late_refusal(&mut self, refusal: Receipt) -> Response {
+    pub(crate) fn record_late_refusal(&mut self, refusal: Receipt, time_ms: u64) -> Response {
         let (site, id, base_version) = (&refusal.site.clone(), refusal.submission_id, refusal.base_version);
         self.accounts.get_account(site)?;
         let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
         if base_version < self.min_base && !is_recorded {
-            self.new_refusals.push(refusal.clone());
-            self.get_history_mut(site, self.latest_version.max(self.min_base)).record_derivable_refusal(refusal);
+            let feature_level = self.feature_level;
+            let history = self.get_history_mut(site, self.latest_version.max(self.min_base));
+            history.record_derivable_refusal(refusal.clone(), feature_level, time_ms)?;
+            self.new_refusals.push(refusal);
         }
         Ok(Outcome::Applied)
     }

@@ -142,16 +142,16 @@ impl Ledger {
             Operation::ImportArchiveRecords(records) => self.import_archive_records(records, archive),
             Operation::IndexArchiveRecords(records) => self.index_archive_records(records),
             Operation::OpenCluster => self.open_cluster(time_ms, archive),
-            Operation::BeginSubmission(manifest) => self.begin_submission(manifest.compute_id(), manifest),
-            Operation::RegisterSubmission { id, manifest } => self.begin_submission(id, manifest),
+            Operation::BeginSubmission(manifest) => self.begin_submission(manifest.compute_id(), manifest, time_ms),
+            Operation::RegisterSubmission { id, manifest } => self.begin_submission(id, manifest, time_ms),
             Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, magnitude, time_ms)
             }
             Operation::RecordStaleRefusal { site, id, base_version } => {
-                self.record_late_refusal(create_refusal(&site, id, base_version, RefusalReason::StaleBase))
+                self.record_late_refusal(create_refusal(&site, id, base_version, RefusalReason::StaleBase), time_ms)
             }
             Operation::RecordDuplicateRefusal { id, original } => {
-                self.record_late_refusal(create_duplicate_refusal(id, original))
+                self.record_late_refusal(create_duplicate_refusal(id, original), time_ms)
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
             Operation::ArchiveManifests(ids) => self.archive_manifests(&ids, archive),

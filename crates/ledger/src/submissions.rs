@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipts::create_refusal;
 use crate::state::create_conflict;
-use crate::{BaseHistory, Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
+use crate::{Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Response, SubmissionLookup};
 
 /// A submission whose manifest is in the state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,18 +32,18 @@ pub struct SubmissionRecord {
     pub magnitude: Option<Magnitude>,
 }
 
-/// A refusal that cannot be recorded would not be final.
-fn check_refusal_limit(history: &BaseHistory, site: &str, base_version: Version) -> Result<(), ApiError> {
-    if !history.has_reached_refusal_limit() {
-        return Ok(());
-    }
-    Err(create_conflict(format!(
-        "site {site} has reached the limit of {MAX_REFUSALS_PER_BASE} refused submissions for base version \
-         {base_version}: submit one that is no outlier and has no reserved expert, or use a later base"
-    )))
-}
-
 impl Ledger {
+    /// A refusal that cannot be recorded would not be final.
+    fn check_refusal_limit(&self, site: &str, base_version: Version) -> Result<(), ApiError> {
+        if self.get_history(site, base_version).is_none_or(|it| !it.has_reached_refusal_limit(self.feature_level)) {
+            return Ok(());
+        }
+        Err(create_conflict(format!(
+            "site {site} has reached the limit of {MAX_REFUSALS_PER_BASE} refused submissions for base version \
+             {base_version}: submit one that is no outlier and has no reserved expert, or use a later base"
+        )))
+    }
+
     /// Returns `None` once the manifest is archived, which is soon after the publication of its round.
     pub fn get_submission(&self, id: &SubmissionId) -> Option<&SubmissionRecord> {
         self.submissions.get(id)
@@ -85,7 +85,7 @@ impl Ledger {
             && self.get_history(site, base_version).is_none_or(|history| history.acknowledged.is_none())
     }
 
-    pub(crate) fn begin_submission(&mut self, id: SubmissionId, manifest: Arc<Manifest>) -> Response {
+    pub(crate) fn begin_submission(&mut self, id: SubmissionId, manifest: Arc<Manifest>, time_ms: u64) -> Response {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.accounts.check_role(site, Role::Site)?;
         let lookup = self.look_up_submission(site, id, base_version);
@@ -95,18 +95,22 @@ impl Ledger {
         self.validate_manifest(&manifest)?;
         let history = self.get_history(site, base_version);
         let lookup = if let Some(refusal) = history.and_then(|history| history.create_duplicate_refusal(id)) {
-            self.get_history_mut(site, base_version).record_derivable_refusal(refusal.clone());
+            let feature_level = self.feature_level;
+            self.get_history_mut(site, base_version).record_derivable_refusal(
+                refusal.clone(),
+                feature_level,
+                time_ms,
+            )?;
             SubmissionLookup::Decided(refusal)
         } else if self.is_base_stale(site, base_version) {
-            SubmissionLookup::Decided(self.refuse_stale_base(site, id, base_version))
+            SubmissionLookup::Decided(self.refuse_stale_base(site, id, base_version, time_ms)?)
         } else if base_version > self.latest_version {
             SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
         } else if self.is_finished || self.violates_reservations(&manifest) {
             let reason = if self.is_finished { RefusalReason::StudyFinished } else { RefusalReason::ReservedExpert };
-            let history = self.get_history_mut(site, base_version);
-            check_refusal_limit(history, site, base_version)?;
+            self.check_refusal_limit(site, base_version)?;
             let refusal = create_refusal(site, id, base_version, reason);
-            history.refusals.push(refusal.clone());
+            self.get_history_mut(site, base_version).refusals.push(refusal.clone());
             SubmissionLookup::Decided(refusal)
         } else {
             self.register_submission(id, &manifest)?;
@@ -143,10 +147,11 @@ impl Ledger {
     fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<Manifest>) -> Result<(), ApiError> {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.forget_unrecordable_submission(site, base_version);
+        let limit_check = self.check_refusal_limit(site, base_version);
         let history = self.get_history_mut(site, base_version);
         let mut superseded_id = None;
         if history.pending.len() == MAX_PENDING_PER_BASE {
-            check_refusal_limit(history, site, base_version)?;
+            limit_check?;
             let oldest_id = *superseded_id.insert(history.pending.remove(0));
             history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded));
         }
@@ -168,8 +173,8 @@ impl Ledger {
     }
 
     fn refuse_outlier(&mut self, site: &str, id: SubmissionId, base_version: Version, outlier: Outlier) -> Response {
+        self.check_refusal_limit(site, base_version)?;
         let history = self.get_history_mut(site, base_version);
-        check_refusal_limit(history, site, base_version)?;
         let refusal = create_refusal(site, id, base_version, RefusalReason::Outlier);
         let refusal = Receipt { outlier: Some(Box::new(outlier)), ..refusal };
         history.pending.retain(|pending_id| *pending_id != id);

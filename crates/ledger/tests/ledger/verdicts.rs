@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use moefed_ledger::{MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::admin::{AccountState, AdminAction};
-use moefed_protocol::{ErrorCode, ExpertIndex, Manifest, Receipt, RefusalReason, Verdict, Version};
+use moefed_protocol::{ErrorCode, ExpertIndex, FeatureLevel, Manifest, Receipt, RefusalReason, Verdict, Version};
 
 use crate::harness::{Harness, assert_error, create_node};
 
@@ -118,9 +118,14 @@ fn base_is_stale_exactly_beyond_max_staleness_also_after_the_limit_is_raised() {
 
 #[test]
 fn higher_max_staleness_applies_at_once_to_the_recent_bases_and_earlier_refusals_stay() {
-    let mut harness = Harness::new();
+    for feature_level in [FeatureLevel::V3, FeatureLevel::LATEST] {
+        check_higher_max_staleness(Harness::with_feature_level(feature_level));
+    }
+}
+
+fn check_higher_max_staleness(mut harness: Harness) {
     harness.run_rounds(4);
-    // Site 1 has more refusals than the ledger records.
+    // Site 1 has more refusals than feature level 3 records.
     let refusals = Vec::from_iter((0..=MAX_REFUSALS_PER_BASE).map(|index| harness.submit(index.min(1), 1)));
     assert_eq!(harness.submit(0, 3).1.status, Verdict::Deferred);
     harness.update_settings(|settings| settings.max_staleness = 5);
@@ -224,18 +229,24 @@ fn invalid_manifest_is_an_error_and_a_submission_keeps_the_limits_of_its_begin()
 #[test]
 fn flooding_site_adds_bounded_state_and_can_still_commit() {
     let mut harness = Harness::new();
-    let mut pending = Vec::new();
+    let (mut pending, mut duplicate_count) = (Vec::new(), 0);
     for index in 0..200 {
         let (current, future) = (harness.create_manifest(0, 0), harness.create_manifest(0, 10 + index));
         pending.extend(harness.begin(&current).is_ok().then_some(current));
         let _ = harness.begin(&future);
-        harness.submit(1, 0);
+        let repeated = harness.create_manifest(1, 0);
+        match harness.begin(&repeated) {
+            Ok(None) => assert_eq!(harness.commit(&repeated).unwrap().status, Verdict::Accepted),
+            Ok(Some(receipt)) => duplicate_count += usize::from(receipt.reason == Some(RefusalReason::Duplicate)),
+            Err(error) => assert_eq!(error.code, ErrorCode::Overloaded),
+        }
     }
     let count_receipts = |site| {
         harness.ledger.iterate_histories(site).map(|(_, history)| history.iterate_receipts().count()).sum::<usize>()
     };
     assert_eq!(count_receipts("site-0"), MAX_REFUSALS_PER_BASE + MAX_UNKNOWN_BASE_COUNT);
-    assert!(count_receipts("site-1") <= MAX_REFUSALS_PER_BASE);
+    // The rate limit admits one duplicate at once.
+    assert_eq!((duplicate_count, count_receipts("site-1")), (MAX_REFUSALS_PER_BASE + 1, duplicate_count + 1));
     assert_eq!(harness.commit(pending.last().unwrap()).unwrap().status, Verdict::Accepted);
 }
 
@@ -252,6 +263,6 @@ fn unused_tensors_must_be_shared_ones_in_canonical_ranges_at_feature_level_3() {
         assert_error(begin_with_ranges(&mut harness, ranges), ErrorCode::InvalidInput, "has the range");
     }
     assert_eq!(begin_with_ranges(&mut harness, &[[1, 2]]), Ok(None));
-    let mut harness = Harness::with_feature_level(moefed_protocol::FeatureLevel::V2);
+    let mut harness = Harness::with_feature_level(FeatureLevel::V2);
     assert_error(begin_with_ranges(&mut harness, &[[1, 2]]), ErrorCode::Conflict, "feature level 3");
 }

@@ -1,7 +1,10 @@
 //! The list of a site's receipts.
 
-use moefed_protocol::{Receipt, RefusalReason};
+use std::time::Duration;
+
+use moefed_protocol::{ErrorCode, Receipt, RefusalReason};
 use moefed_test_cluster::{ClusterOptions, run_with_cluster};
+use tokio::time::sleep;
 
 use crate::requests::RawSubmission;
 
@@ -42,5 +45,37 @@ fn duplicates_of_archived_bases_leave_room_for_the_latest_versions_refusals() {
         let listed: Vec<Receipt> = node.call_json("site-3", "GET /v1/receipts", ()).await.unwrap();
         assert!(expected.iter().all(|receipt| receipt.reason == Some(RefusalReason::Duplicate)));
         assert_eq!(listed.iter().filter(|receipt| expected.contains(receipt)).count(), 17);
+    });
+}
+
+#[test]
+fn every_refusal_is_listed_and_a_flood_of_them_is_rate_limited() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let node = cluster.get_node(0);
+        cluster.close_and_verify_round(&[cluster.submit_accepted(3).await]).await;
+        for _ in 0..6 {
+            cluster.run_round().await;
+        }
+        let latest_base = cluster.submit_accepted(3).await.base_version.0;
+        let mut expected = Vec::new();
+        // Archived duplicates, archived stale bases, a recent stale base, and current duplicates.
+        for base_version in [0, 1, latest_base - 2, latest_base] {
+            let mut error_count = 0;
+            for _ in 0..36 {
+                let submission = RawSubmission::new(&cluster, 3, base_version, &[0]);
+                expected.push(loop {
+                    sleep(Duration::from_millis(100)).await;
+                    match submission.submit(&node).await {
+                        Ok(receipt) => break receipt,
+                        Err(error) => assert_eq!(error.code, ErrorCode::Overloaded),
+                    }
+                    error_count += 1;
+                    sleep(Duration::from_secs(10)).await;
+                });
+            }
+            let listed: Vec<Receipt> = node.call_json("site-3", "GET /v1/receipts", ()).await.unwrap();
+            assert!(expected.iter().all(|receipt| listed.contains(receipt)), "base_version = {base_version}");
+            assert!(error_count >= 3, "base_version = {base_version}, error_count = {error_count}");
+        }
     });
 }
