@@ -38,9 +38,9 @@ Two smaller rules: a polled floor is computed again while there is no leader, be
 flushed. And a log that lacks a membership known to be committed gives no floor, or a node restored to the time when it was
 the only voter would resume alone.
 
-One liveness gap is known from reasoning and has not been seen in a run. The most recent voter's log ends in a joint
+One liveness gap remained. The most recent voter's log ends in a joint
 membership whose new side is mostly learners, and those learners hold an unflushed entry of a later leader that never had
-that membership. They refuse the only candidate at the floor. `moefed cluster resume` clears it.
+that membership. They refuse the only candidate at the floor. [V3](bug-V3-no-leader-after-power-loss.md) has the fix.
 
 ## Model checking
 

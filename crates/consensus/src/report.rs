@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft_types::{Ballot, LogId, Types, list_electable_nodes};
 
+const MAX_BALLOT_END_COUNT: usize = 16;
+
 /// A node's Raft state, including what it has not flushed yet: a leader replicates an entry before flushing it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
@@ -20,6 +22,22 @@ pub(crate) struct LogSummary {
     pub electable_nodes: BTreeMap<u32, String>,
     /// The voters of the latest membership: two sets during a change.
     pub voter_sets: Vec<BTreeSet<u32>>,
+    /// The log's last entry of each recent ballot, latest first. Releases up to 0.3.0 report none.
+    #[serde(default)]
+    pub ballot_ends: Vec<LogId>,
+}
+
+/// Returns the last entry whose ballot is lower than that of `log_id`, unless it has been purged.
+fn find_previous_ballot_end(state: &RaftState<Types>, log_id: &LogId) -> Option<LogId> {
+    let (mut low_index, mut high_index) = (0, log_id.index);
+    while low_index < high_index {
+        let index = low_index.midpoint(high_index);
+        match state.log_ids.get(index).is_some_and(|id| id.leader_id == log_id.leader_id) {
+            true => high_index = index,
+            false => low_index = index + 1,
+        }
+    }
+    state.log_ids.get(low_index.checked_sub(1)?)
 }
 
 impl LogSummary {
@@ -40,13 +58,19 @@ impl LogSummary {
             committed_membership_log_id: *membership.committed().log_id(),
             electable_nodes,
             voter_sets: effective.get_joint_config().clone(),
+            ballot_ends: Vec::new(),
         }
     }
 
     pub fn from_raft_state(node_id: u32, state: &RaftState<Types>) -> Self {
         let summary =
             Self::new(node_id, state.vote_ref().leader_id, state.log_ids.last().copied(), &state.membership_state);
-        Self { can_lead: summary.can_lead || state.server_state == ServerState::Leader, ..summary }
+        let ballot_ends = std::iter::successors(summary.last_log_id, |log_id| find_previous_ballot_end(state, log_id));
+        Self {
+            can_lead: summary.can_lead || state.server_state == ServerState::Leader,
+            ballot_ends: ballot_ends.take(MAX_BALLOT_END_COUNT).collect(),
+            ..summary
+        }
     }
 
     /// For a node that does not lead and cannot write. It cannot be elected, so no log could reach a floor that only its

@@ -38,8 +38,19 @@ pub(crate) fn compute_bounds(reports: &Reports) -> Option<PromiseBounds> {
     Some(PromiseBounds {
         incarnation_id: find_common_incarnation(reports)?,
         ballot: logs.map(|log| log.ballot).max()?,
-        floor,
+        floor: lower_floor(reports, floor),
     })
+}
+
+/// Excludes the entries that a later leader lacked, since they can never commit. Their holder may need the votes of
+/// learners that have stored an entry of that leader, and then nobody who reaches `floor` could be elected.
+fn lower_floor(reports: &Reports, floor: LogId) -> LogId {
+    let learner_logs = reports.values().map(|report| &report.log).filter(|log| !log.can_lead);
+    let latest_ends = learner_logs.map(|log| log.ballot_ends.as_slice()).max().unwrap_or_default();
+    match latest_ends.iter().position(|end| end.leader_id <= floor.leader_id) {
+        Some(index) if index > 0 => floor.min(latest_ends[index]),
+        _ => floor,
+    }
 }
 
 /// Returns `None` if the logs are of several incarnations, which only a node with an empty directory can observe.

@@ -61,6 +61,17 @@ const SINGLE_VOTER_CHANGES: Protocol = Protocol {
     ..VOTER_REPLACEMENT
 };
 
+/// Node 3 replaces nodes 1 and 2, so the joint membership has no quorum without it.
+const INDISPENSABLE_LEARNER: Protocol = Protocol {
+    memberships: &[
+        Membership { voter_sets: [0b0111; 2], electable: 0b1111, successors: &[1] },
+        Membership { voter_sets: [0b0111, 0b1001], electable: 0b1111, successors: &[2] },
+        Membership { voter_sets: [0b1001; 2], electable: 0b1111, successors: &[] },
+    ],
+    initial_membership: 0,
+    ..VOTER_REPLACEMENT
+};
+
 /// Explores every state within the bounds.
 fn assert_safe(protocol: Protocol) {
     let checker = protocol.checker().threads(THREAD_COUNT).spawn_dfs().join();
@@ -119,6 +130,7 @@ fn fixed_memberships_are_safe_within_larger_bounds() {
 #[test]
 #[ignore = "takes minutes"]
 fn voter_replacement_is_safe_within_larger_bounds() {
+    assert_safe(Protocol { restart_limit: 2, ..INDISPENSABLE_LEARNER });
     assert_safe(Protocol { restart_limit: 2, ..VOTER_REPLACEMENT });
     assert_safe(Protocol { initial_membership: 2, restart_limit: 2, ..VOTER_REPLACEMENT });
     assert_safe(Protocol { initial_membership: 0, append_limit: 4, ..VOTER_REPLACEMENT });
@@ -169,6 +181,12 @@ fn resuming_beside_a_running_leader_without_the_third_voter_loses_an_entry_after
 #[test]
 fn comparing_the_logs_of_learners_blocks_elections() {
     assert_search_finds_violation(VOTER_REPLACEMENT, Weakening::CompareLearnerLogs, REACHABLE_FLOOR);
+}
+
+#[test]
+fn floor_is_reachable_only_without_the_entries_that_a_later_leader_lacked() {
+    assert_safe(INDISPENSABLE_LEARNER);
+    assert_search_finds_violation(INDISPENSABLE_LEARNER, Weakening::IgnoreLearnerLogs, REACHABLE_FLOOR);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub enum Weakening {
     KeepOldBallot,
     /// Take the floor from any log, even that of a node that cannot campaign. Safe, but blocks all elections.
     CompareLearnerLogs,
+    /// Keep an entry in the floor although a learner shows that a later leader lacked it. Safe, but blocks all elections.
+    IgnoreLearnerLogs,
     VoteBelowFloor,
     CampaignBelowFloor,
 }
@@ -205,10 +207,21 @@ impl Protocol {
             || self.is_weakened(Weakening::CompareLearnerLogs)
     }
 
+    fn lower_floor(&self, floor: LogId, learner_log: &Log) -> LogId {
+        let length = learner_log.get_entries().partition_point(|entry| entry.ballot <= floor.0) as u8;
+        match length < learner_log.length && !self.is_weakened(Weakening::IgnoreLearnerLogs) {
+            true => floor.min(learner_log.get_prefix(length).get_last_log_id()),
+            false => floor,
+        }
+    }
+
     fn has_reachable_floor(&self, state: &State) -> bool {
         let logs = || state.nodes[..self.node_count].iter().map(|node| node.log).enumerate();
         let compared_logs = logs().filter(|(node, log)| self.is_log_compared(state, *node, log));
         let floor = compared_logs.map(|(_, log)| log.get_last_log_id()).max();
+        let learner_logs = logs().filter(|(node, log)| !self.is_log_compared(state, *node, log)).map(|(_, log)| log);
+        let learner_log = learner_logs.max_by_key(Log::get_last_log_id).unwrap_or_default();
+        let floor = floor.map(|floor| self.lower_floor(floor, &learner_log));
         let unweakened = Self { weakening: None, ..*self };
         logs().any(|(node, log)| {
             let granting_nodes = logs().filter(|(_, other)| other.get_last_log_id() <= log.get_last_log_id());
@@ -227,17 +240,27 @@ impl Protocol {
         let campaign = &state.campaigns[reported_ballot as usize];
         let is_leader = campaign.is_active && campaign.has_won && campaign.owner == Some(reporter as u8);
         let is_compared = is_leader || self.is_log_compared(state, reporter, &log);
-        if let Phase::Polling { reporters, ballot, floor, required, .. } = &mut state.nodes[node].phase {
+        if let Phase::Polling { reporters, ballot, floor, required, learner_log, .. } = &mut state.nodes[node].phase {
             *reporters |= 1 << reporter;
             *ballot = reported_ballot.max(*ballot);
             if is_compared && log.get_last_log_id() >= *floor {
                 (*floor, *required) = (log.get_last_log_id(), reported_nodes);
             }
+            if !is_compared && log.get_last_log_id() > learner_log.get_last_log_id() {
+                *learner_log = log;
+            }
         }
     }
 
     fn start_poll(&self, state: &mut State, node: usize, reporters: NodeSet) {
-        state.nodes[node].phase = Phase::Polling { reporters: 0, excluded: 0, ballot: 0, floor: (0, 0), required: 0 };
+        state.nodes[node].phase = Phase::Polling {
+            reporters: 0,
+            excluded: 0,
+            ballot: 0,
+            floor: (0, 0),
+            required: 0,
+            learner_log: Log::default(),
+        };
         for reporter in (0..self.node_count).filter(|reporter| contains_node(reporters, *reporter)) {
             self.add_report(state, node, reporter);
         }
@@ -253,7 +276,9 @@ impl Protocol {
     }
 
     fn resume_on_poll(&self, state: &mut State, node: usize) -> Option<()> {
-        let Phase::Polling { reporters, ballot, floor, required, .. } = state.nodes[node].phase else { return None };
+        let Phase::Polling { reporters, ballot, floor, required, learner_log, .. } = state.nodes[node].phase else {
+            return None;
+        };
         let missing_limit = u32::from(self.is_weakened(Weakening::PollAllButOne));
         let campaign = &state.campaigns[ballot as usize];
         let matches_leader = self.is_weakened(Weakening::TrustRunningLeader)
@@ -262,7 +287,7 @@ impl Protocol {
             && campaign.owner.is_some_and(|leader| contains_node(reporters, leader as usize))
             && (state.nodes[node].ballot, state.nodes[node].log) == (ballot, campaign.log);
         (matches_leader || (required != 0 && (required & !reporters).count_ones() <= missing_limit))
-            .then(|| self.resume_node(state, node, ballot, floor))
+            .then(|| self.resume_node(state, node, ballot, self.lower_floor(floor, &learner_log)))
     }
 
     fn resume_node(&self, state: &mut State, node: usize, ballot: Ballot, floor: LogId) {

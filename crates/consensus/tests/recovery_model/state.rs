@@ -93,7 +93,8 @@ pub enum Phase {
     /// An entry whose serial number exceeds `append_count` was appended after the restart, and can be the fence.
     Restarted { append_count: u8 },
     /// Between the two polls, or in the second. `excluded` have restarted since they answered the first.
-    Polling { reporters: NodeSet, excluded: NodeSet, ballot: Ballot, floor: LogId, required: NodeSet },
+    /// `learner_log` is the most recent log of a reporter that cannot lead.
+    Polling { reporters: NodeSet, excluded: NodeSet, ballot: Ballot, floor: LogId, required: NodeSet, learner_log: Log },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
