@@ -3,7 +3,10 @@
 - **Found by** a model, in the review of documented limits.
 - **Symptom.** After intermittent disk stalls in a round of 35 kB, each site's limit was 1.6 kB, and the plan asked for two more
   nodes. Large bursts that had fitted also get a limit: see [load-plan.md](load-plan.md).
-- **Cause.** The plan takes the throughput during any long saturation for the capacity.
-- **Still open.** No fix was attempted, for lack of time.
-- **Test.** tests/known_bugs/recovery/transient_stalls_cause_byte_limit.py is expected to fail. The bursts of 6.6 GB are too large
-  for a test.
+- **Cause.** The first 0.4 s of every stall counted as saturation, although no byte was stored in it. Repeated stalls added up to
+  a quarter of a period at almost no throughput.
+- **Fix.** Time without a stored chunk counts as saturation only if requests still wait after the next chunks are stored. Otherwise it
+  is an outage. The close waits for it as before.
+- **What remains.** A stall of one replica set, while others store chunks, still counts as saturation. The limit of large bursts is
+  the trade that load-plan.md measures; those experiments were not repeated.
+- **Tests.** Case N16, and `short_stalls_give_no_schedule` in crates/server/src/load/plan.rs.

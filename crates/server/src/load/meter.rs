@@ -22,7 +22,7 @@ pub(super) struct RoundMeter {
     pub peak_bytes_per_second: f64,
     /// The time since the cluster was last saturated.
     pub unsaturated_seconds: f64,
-    /// The time for which requests have waited while no chunk was stored.
+    /// The time for which requests have waited while no chunk was stored. It is an outage unless the queue outlasts it.
     stalled_seconds: f64,
     /// The outages that the cluster has not yet made up for in healthy time.
     pub outage_seconds: f64,
@@ -31,10 +31,22 @@ pub(super) struct RoundMeter {
 impl RoundMeter {
     pub fn record_interval(&mut self, elapsed: Duration, condition: Condition, byte_count: u64) {
         let (seconds, bytes) = (elapsed.as_secs_f64(), byte_count as f64);
-        self.stalled_seconds =
-            if byte_count == 0 && condition == Condition::Saturated { self.stalled_seconds + seconds } else { 0.0 };
+        let is_stalled = byte_count == 0 && condition == Condition::Saturated;
+        let stalled_seconds = std::mem::take(&mut self.stalled_seconds);
+        if is_stalled {
+            self.stalled_seconds = stalled_seconds + seconds;
+        } else if condition == Condition::Saturated {
+            // Requests still wait although chunks were stored, so the preceding wait was for capacity too.
+            let queued_seconds = stalled_seconds.min(MAX_STALLED_SECONDS);
+            self.saturated_seconds += queued_seconds;
+            self.outage_seconds -= queued_seconds;
+        }
         match condition {
             _ if self.stalled_seconds > MAX_STALLED_SECONDS => return self.outage_seconds += seconds,
+            _ if is_stalled => {
+                self.outage_seconds += seconds;
+                self.unsaturated_seconds = 0.0;
+            }
             Condition::Outage => return self.outage_seconds += seconds,
             Condition::Saturated => {
                 self.saturated_seconds += seconds;

@@ -237,6 +237,19 @@ mod tests {
     }
 
     #[test]
+    fn short_stalls_give_no_schedule() {
+        let (mut meter, tick) = (RoundMeter::default(), Duration::from_millis(150));
+        for _ in 0..100 {
+            (0..3).for_each(|_| meter.record_interval(tick, Condition::Saturated, 0));
+            meter.record_interval(tick, Condition::Healthy, 1000);
+            meter.record_interval(tick, Condition::Healthy, 0);
+        }
+        let (round, period_seconds, site_bytes) = (Version(1), 75.0, vec![1000; 100]);
+        let load = RoundLoad { round, period_seconds, close_delay_seconds: 0.0, site_bytes, node_count: 5, meter };
+        assert_eq!(LoadPlan::default().compute_next(&load).get_schedule("north", Version(2)), None);
+    }
+
+    #[test]
     fn every_site_gives_up_about_half_the_window_over_ten_rounds() {
         let plan = LoadPlan(Some(LoadStatus { upload_window_ms: 1000, ..LoadStatus::default() }));
         let get_lead_ms =
