@@ -41,6 +41,8 @@ pub(crate) struct Components {
     pub hold_requests: HoldRequests,
     pub metrics: RequestMetrics,
     pub known_expiries: KnownExpiries,
+    /// See [`crate::settings_updates`].
+    pub settings_lock: tokio::sync::Mutex<()>,
 }
 
 impl Components {

@@ -22,6 +22,7 @@ use crate::links::{LIST_LINKS, PING, PING_NODE, list_linked_nodes, ping_node};
 use crate::node::NodeContext;
 use crate::peer_filter::parse_incarnation;
 use crate::probes::{BUILD_STATUS, HEARTBEAT, HeartbeatRequest, PROBE, build_probe, build_report};
+use crate::settings_updates::{UPDATE_SETTINGS, execute_update};
 use crate::{fencing, status};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,6 +42,9 @@ pub(crate) fn register_handlers(context: &NodeContext) {
     rpc.register_handler(LIST_LINKS, context, async |context, (), _| Ok(list_linked_nodes(&context, true).await));
     rpc.register_handler(PING_NODE, context, async |context, node, _| Ok(ping_node(&context, node).await));
     rpc.register_handler(PING, context, async |_, (), _| Ok(()));
+    rpc.register_handler(UPDATE_SETTINGS, context, |context, (operator, request), _| {
+        execute_update(context, operator, request)
+    });
 }
 
 pub(crate) fn build_router(context: NodeContext) -> Router {

@@ -94,6 +94,7 @@ impl Node {
             hold_requests: Default::default(),
             metrics: Default::default(),
             known_expiries: Default::default(),
+            settings_lock: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,
             config,

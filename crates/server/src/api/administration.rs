@@ -23,6 +23,7 @@ use crate::node::NodeContext;
 use crate::probes::NodeProbes;
 use crate::problems::describe_missing_majority;
 use crate::replicated_ledger::convert_consensus_error;
+use crate::settings_updates::forward_update;
 
 const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -113,7 +114,7 @@ pub(super) async fn execute_action(
     body: Body,
 ) -> HttpResult<Json<ActionRecord>> {
     let (body, _reservation) = read_json::<Box<RawValue>>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
-    let mut request: ActionRequest = serde_json::from_str(body.get()).map_err(convert_json_error)?;
+    let request: ActionRequest = serde_json::from_str(body.get()).map_err(convert_json_error)?;
     if !matches!(request.action, AdminAction::AddNode { .. }) {
         check_configured_nodes(&context)?;
     }
@@ -138,16 +139,19 @@ pub(super) async fn execute_action(
             check_omitted_settings(body.get(), settings, &current_settings)?;
         }
     }
+    let uses_settings =
+        request.expected_settings.is_some() || matches!(request.action, AdminAction::UpdateSettings { .. });
     if request.expected_settings.is_some() {
         context.ledger.wait_for_barrier().await?;
-        // An entry at level 1 cannot carry the condition, so there it is checked before the proposal.
-        context.ledger.read(|ledger| {
-            let expected = request.expected_settings.take_if(|_| ledger.get_feature_level() == FeatureLevel::V1);
-            ledger.check_expected_settings(expected.as_deref())
-        })?;
     }
-    let operation = Operation::ExecuteAction { operator: caller.name.to_string(), request };
-    let Outcome::Action(record) = caller.credential.propose_operation(&context, operation).await? else {
+    let operator = caller.name.to_string();
+    let outcome = if uses_settings && context.ledger.read(Ledger::get_feature_level) == FeatureLevel::V1 {
+        caller.credential.check_token(&context)?;
+        forward_update(&context, operator, request).await?
+    } else {
+        caller.credential.propose_operation(&context, Operation::ExecuteAction { operator, request }).await?
+    };
+    let Outcome::Action(record) = outcome else {
         unreachable!("the ledger answers an action with its record");
     };
     // The parameters include token hashes, so only the action's name is logged.
