@@ -14,7 +14,7 @@ use moefed_platform::process::spawn;
 use moefed_protocol::limits::MAX_BATCHED_CHUNK_BYTES;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, StripePlacement};
 use tokio::sync::{SetOnce, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::batching::CopyBatcher;
 use crate::blob_id::BlobId;
@@ -117,17 +117,27 @@ impl Replication {
     ) -> Result<BTreeSet<NodeId>, ApiError> {
         let Self { replicator: Replicator { peers, delays, .. }, placement, .. } = self;
         let (mut stored, mut failed, mut rejected) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let mut last_error = None;
+        let (mut last_error, mut has_timely_peer, mut is_blocked) = (None, false, false);
         loop {
             let copy = tokio::select! {
                 biased;
                 copy = copies.next() => copy,
                 () = self.wait_for_changed_majority(&stored), if placement.replica_move.is_some() => return Ok(BTreeSet::new()),
+                () = sleep_until(self.started_at + MAX_MAJORITY_DURATION + LATE_DELAY), if has_timely_peer && !is_blocked => {
+                    is_blocked = true;
+                    let holders = placement.iterate_holders().filter(|node| !failed.contains(node) && !peers.is_down(*node));
+                    holders.for_each(|node| delays.record_blocking_copy(node, !stored.contains(&node)));
+                    continue;
+                }
             };
             let Some((node, result)) = copy else { break };
             let Err(error) = result else {
                 stored.insert(node);
+                has_timely_peer |= node != peers.node_id && self.started_at.elapsed() <= MAX_MAJORITY_DURATION;
                 if placement.has_majority(|node| stored.contains(&node)) {
+                    if has_timely_peer && !is_blocked {
+                        placement.iterate_holders().for_each(|node| delays.record_blocking_copy(node, false));
+                    }
                     delays.record_majority(self.started_at.elapsed() > MAX_MAJORITY_DURATION);
                     stored.iter().for_each(|node| delays.record_copy(*node, false));
                     let is_outstanding = |node: &NodeId| !stored.contains(node) && !failed.contains(node);

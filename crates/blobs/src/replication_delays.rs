@@ -34,9 +34,15 @@ impl LateFraction {
     }
 }
 
+fn list_mostly_late(fractions: &BTreeMap<NodeId, LateFraction>) -> BTreeSet<NodeId> {
+    fractions.iter().filter(|(_, fraction)| fraction.is_mostly_late()).map(|(node, _)| *node).collect()
+}
+
 #[derive(Default)]
 pub struct ReplicationDelays {
     copies: Mutex<BTreeMap<NodeId, LateFraction>>,
+    /// Sampled only for chunks that another node stored in time, which shows that the sender is not the cause.
+    blocking_copies: Mutex<BTreeMap<NodeId, LateFraction>>,
     majorities: Mutex<LateFraction>,
     overloaded_at: Mutex<Option<Instant>>,
 }
@@ -44,6 +50,15 @@ pub struct ReplicationDelays {
 impl ReplicationDelays {
     pub fn record_copy(&self, node: NodeId, is_late: bool) {
         self.copies.lock().entry(node).or_default().record_sample(is_late);
+    }
+
+    pub fn record_blocking_copy(&self, node: NodeId, is_blocking: bool) {
+        self.blocking_copies.lock().entry(node).or_default().record_sample(is_blocking);
+    }
+
+    /// Returns the replicas for which most majorities currently wait, although another replica is timely.
+    pub fn list_blocking_replicas(&self) -> BTreeSet<NodeId> {
+        list_mostly_late(&self.blocking_copies.lock())
     }
 
     pub fn record_majority(&self, is_late: bool) {
@@ -60,7 +75,7 @@ impl ReplicationDelays {
         if self.overloaded_at.lock().is_some_and(|time| time.elapsed() < OVERLOAD_LIFETIME) {
             return BTreeSet::new();
         }
-        self.copies.lock().iter().filter(|(_, fraction)| fraction.is_mostly_late()).map(|(node, _)| *node).collect()
+        list_mostly_late(&self.copies.lock())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
 use moefed_blobs::PeerHealth;
@@ -11,6 +12,7 @@ use moefed_protocol::{NodeId, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::digest::DigestComparison;
 use crate::failure_detector::FailureDetector;
@@ -28,6 +30,8 @@ pub(crate) struct ClusterView {
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
+    /// The replicas for which majorities wait. Sites cannot avoid them, so only the status uses this.
+    pub blocking_nodes: SlowNodes,
     /// Each reporting node's disk space for new submissions.
     pub unreserved_bytes: BTreeMap<NodeId, i64>,
     /// The reserved space that a site without a pending submission may reserve again: other sites' surplus
@@ -64,11 +68,17 @@ struct TrackedView {
     view: Arc<ClusterView>,
     slow_nodes_header: Option<HeaderValue>,
     leader: FailureDetector,
+    down_since: BTreeMap<NodeId, Instant>,
 }
 
 impl ViewTracker {
     pub fn get_current(&self) -> Arc<ClusterView> {
         self.tracked.lock().view.clone()
+    }
+
+    /// Returns for how long every view has listed `node` as down.
+    pub fn get_down_duration(&self, node: NodeId) -> Duration {
+        self.tracked.lock().down_since.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     pub fn insert_slow_nodes_header(&self, headers: &mut HeaderMap) {
@@ -108,6 +118,8 @@ impl ViewTracker {
     fn publish_view(&self, tracked: &mut TrackedView, view: Arc<ClusterView>) {
         let health = PeerHealth { down_nodes: view.down_nodes.clone(), slow_nodes: view.slow_nodes.nodes.clone() };
         self.health.send_if_modified(|current| std::mem::replace(current, health) != *current);
+        let get_down_time = |node: &NodeId| (*node, tracked.down_since.get(node).copied().unwrap_or_else(Instant::now));
+        tracked.down_since = view.down_nodes.iter().map(get_down_time).collect();
         (tracked.slow_nodes_header, tracked.view) = (view.format_slow_nodes(), view);
     }
 }

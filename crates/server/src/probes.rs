@@ -85,6 +85,9 @@ pub(crate) struct NodeReport {
     pub digest: Option<StateDigest>,
     #[serde(default)]
     pub load: LoadReport,
+    /// The replicas for which most majorities of this node's chunks wait, although another replica is timely.
+    #[serde(default)]
+    pub blocking_replicas: BTreeSet<NodeId>,
 }
 
 impl NodeReport {
@@ -116,7 +119,7 @@ pub(crate) struct Probe {
     pub certificates: Vec<CertificateExpiry>,
     #[serde(default)]
     pub exceeded_connection_limit: Option<usize>,
-    /// Release 0.1.0 reports none.
+    /// Release 0.1.0 reports none, nor does a node that has just started.
     #[serde(default)]
     pub uploading_sites: Option<BTreeSet<String>>,
 }
@@ -217,6 +220,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),
         load: context.ledger.read(|ledger| context.load.build_report(ledger)),
+        blocking_replicas: context.shard.list_blocking_replicas(),
     }
 }
 
@@ -229,7 +233,7 @@ pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
     Probe {
         has_quorum,
         exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
-        uploading_sites: Some(context.load.uploads.list_sites()),
+        uploading_sites: context.load.uploads.list_sites(),
         certificates: read_expiries(context).await,
         report: build_report(context),
     }

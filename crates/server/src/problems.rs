@@ -60,6 +60,11 @@ pub(crate) fn list_problems(
                 "{} stores chunks later than the other replicas, so sites avoid it: check its network and disk.",
                 node.name
             ));
+        } else if result.is_ok() && view.blocking_nodes.nodes.contains(&node.id) {
+            problems.push(format!(
+                "{} stores chunks later than another replica, and submissions wait for it: check its network and disk.",
+                node.name
+            ));
         }
         let certificates = result.iter().flat_map(|probe| &probe.certificates);
         problems.extend(certificates.filter_map(|certificate| certificate.format_warning(&node.name)));
@@ -195,8 +200,8 @@ fn describe_ledger(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
     } else {
         format!(
             "The ledger has no leader, so rounds are blocked: the restarted voters wait for {}. Start the missing \
-             nodes or, if no disk was restored from an older image, run `moefed cluster resume` (runbook \
-             MoefedNoQuorum).",
+             nodes or, if no disk was restored from an older image, run `moefed cluster resume \
+             --no-disk-was-restored` (runbook MoefedNoQuorum).",
             format_list(awaited_nodes.into_iter().map(|node| probes.get_name(node)))
         )
     })

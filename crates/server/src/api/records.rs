@@ -178,7 +178,7 @@ pub(super) async fn get_round_activity(
     Path(round): Path<Version>,
 ) -> HttpResult<Json<RoundActivity>> {
     let record = load_round_record(&context, round).await?;
-    Ok(Json(build_activity(&context, &record).await))
+    Ok(Json(build_activity(&context, &record).await?))
 }
 
 async fn load_round_record(context: &NodeContext, round: Version) -> Result<RoundRecord, ApiError> {

@@ -74,6 +74,7 @@ impl Controller {
             }
         }
         let reports = health_by_node.values().filter_map(NodeHealth::get_current_report);
+        let blocking_replicas: Vec<_> = reports.clone().flat_map(|report| report.blocking_replicas.clone()).collect();
         let late_replicas: Vec<_> = reports.flat_map(|report| report.shard.late_replicas.iter().copied()).collect();
         let digests = health_by_node
             .iter()
@@ -84,6 +85,7 @@ impl Controller {
         view.slow_nodes = self.context.ledger.read(|ledger| {
             previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
         });
+        view.blocking_nodes = previous_view.blocking_nodes.compute_next(blocking_replicas.into_iter(), &[]);
         if view.slow_nodes.nodes != previous_view.slow_nodes.nodes {
             tracing::info!(nodes = ?view.slow_nodes.nodes, "the slow nodes changed");
         }

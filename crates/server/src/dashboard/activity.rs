@@ -1,18 +1,19 @@
 //! One round as the dashboard shows it: every site's state and delta size, and every expert's contributors.
 //!
-//! A closed round is described by its record alone, so later events never change it.
+//! A closed round is described by its record and its receipts alone, so later events never change it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_ledger::Ledger;
+use moefed_ledger::{Ledger, SubmissionLookup};
 use moefed_merge::list_capped_tokens;
 use moefed_protocol::admin::{AccountState, Role};
 use moefed_protocol::round::{Contribution, RoundRecord};
-use moefed_protocol::{FeatureLevel, RefusalReason, TokenCounts, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, RefusalReason, TokenCounts, Version};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::load::STALL_TIMEOUT;
 use crate::node::NodeContext;
 use crate::probes::NodeProbes;
 
@@ -73,18 +74,41 @@ pub(crate) struct RoundActivity {
     outlier_factor: f32,
 }
 
-pub(crate) async fn build_activity(context: &NodeContext, record: &RoundRecord) -> RoundActivity {
+pub(crate) async fn build_activity(context: &NodeContext, record: &RoundRecord) -> Result<RoundActivity, ApiError> {
+    let private_sites = list_private_sites(context, record).await?;
     let mut activity = context.ledger.read(|ledger| summarize_round(ledger, record));
+    activity.median_delta = mark_outliers(&mut activity.sites, &private_sites);
     if activity.sites.iter().any(|site| site.state == SiteState::Uploading) {
         let probes = NodeProbes::probe_nodes(context).await;
         for site in activity.sites.iter_mut().filter(|site| site.state == SiteState::Uploading) {
-            let mut reports = probes.iterate_probes().map(|(_, probe)| probe.uploading_sites.as_ref());
-            if reports.all(|sites| sites.is_some_and(|sites| !sites.contains(&site.name))) {
+            let is_stalled = probes.0.iter().all(|(node, (_, result))| match result {
+                Ok(probe) => probe.uploading_sites.as_ref().is_some_and(|sites| !sites.contains(&site.name)),
+                Err(_) => context.view.get_down_duration(*node) >= STALL_TIMEOUT,
+            });
+            if is_stalled {
                 site.state = SiteState::Stalled;
             }
         }
     }
-    activity
+    Ok(activity)
+}
+
+/// Returns the sites whose contribution to `record` declared noise. One whose receipt is lost counts as without noise.
+async fn list_private_sites<'a>(context: &NodeContext, record: &'a RoundRecord) -> Result<BTreeSet<&'a str>, ApiError> {
+    let mut sites = BTreeSet::new();
+    for Contribution { site, submission_id, base_version, .. } in &record.contributions {
+        let lookup = context.ledger.read(|ledger| ledger.look_up_submission(site, *submission_id, *base_version));
+        let max_epsilon = match lookup {
+            SubmissionLookup::Decided(receipt) => receipt.max_epsilon,
+            SubmissionLookup::Archived => match context.ledger.read_histories(*base_version).await {
+                Err(error) if error.code == ErrorCode::Released => None,
+                result => result?.get(site).and_then(|history| history.find_receipt(*submission_id)?.max_epsilon),
+            },
+            SubmissionLookup::Pending | SubmissionLookup::Unknown => None,
+        };
+        sites.extend(max_epsilon.map(|_| site.as_str()));
+    }
+    Ok(sites)
 }
 
 fn list_account_states<'a>(ledger: &'a Ledger, record: &'a RoundRecord) -> BTreeMap<&'a str, AccountState> {
@@ -121,7 +145,7 @@ fn summarize_round(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
         duration_ms: ledger.get_round(record.round).map(|round| round.duration_ms),
         deadline_extension_ms: record.deadline_extension_ms,
         has_all_sites: record.feature_level >= FeatureLevel::V2,
-        median_delta: mark_outliers(ledger, &mut sites),
+        median_delta: None,
         outlier_factor: OUTLIER_FACTOR,
         sites,
         experts,
@@ -161,9 +185,8 @@ fn summarize_site(
 }
 
 /// Returns the median of the sites' largest deltas. A private step's size follows from its noise, so it is left out.
-fn mark_outliers(ledger: &Ledger, sites: &mut [SiteActivity]) -> Option<f32> {
-    let has_noise = |name: &str| ledger.get_site_privacy().get(name).is_some_and(|privacy| privacy.charge_count > 0);
-    let sites = Vec::from_iter(sites.iter_mut().filter(|site| !has_noise(&site.name)));
+fn mark_outliers(sites: &mut [SiteActivity], private_sites: &BTreeSet<&str>) -> Option<f32> {
+    let sites = Vec::from_iter(sites.iter_mut().filter(|site| !private_sites.contains(site.name.as_str())));
     let mut magnitudes: Vec<_> = sites.iter().filter_map(|site| site.largest_delta).collect();
     magnitudes.sort_by(f32::total_cmp);
     let median = *magnitudes.get(magnitudes.len() / 2)?;

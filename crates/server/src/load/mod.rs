@@ -31,6 +31,7 @@ use self::delay::DelayClock;
 use self::meter::RoundMeter;
 use self::plan::{LoadPlan, RoundLoad};
 use self::queue::{QueueEntry, ServiceQueue};
+pub(crate) use self::uploads::STALL_TIMEOUT;
 use self::uploads::{UploadReport, UploadTracker};
 use crate::failure_detector::{DOWN_TICK_COUNT, TICK_INTERVAL};
 

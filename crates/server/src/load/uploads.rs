@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// A pending submission without a request for this long is shown as stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Uploads are reported from this long before the deadline on.
 const REPORT_LEAD_MS: u64 = 2000;
 
@@ -40,30 +40,39 @@ impl UploadReport {
     }
 }
 
-/// With the time of the latest request.
-#[derive(Default)]
-pub(crate) struct UploadTracker(Mutex<BTreeMap<Arc<str>, (UploadReport, Instant)>>);
+pub(crate) struct UploadTracker {
+    /// With the time of the latest request.
+    uploads: Mutex<BTreeMap<Arc<str>, (UploadReport, Instant)>>,
+    started_at: Instant,
+}
+
+impl Default for UploadTracker {
+    fn default() -> Self {
+        Self { uploads: Mutex::default(), started_at: Instant::now() }
+    }
+}
 
 impl UploadTracker {
     pub fn record_request(&self, upload: UploadReport) {
-        let (mut uploads, now) = (self.0.lock(), Instant::now());
+        let (mut uploads, now) = (self.uploads.lock(), Instant::now());
         match uploads.get_mut(&upload.site).filter(|(known, _)| known.id == upload.id) {
             Some((known, time)) => (known.lateness, *time) = (known.lateness.max(upload.lateness), now),
             None => drop(uploads.insert(upload.site.clone(), (upload, now))),
         }
     }
 
-    pub fn list_sites(&self) -> BTreeSet<String> {
-        let uploads = self.0.lock();
+    /// Returns `None` while an earlier process may have served a request within `STALL_TIMEOUT`.
+    pub fn list_sites(&self) -> Option<BTreeSet<String>> {
+        let uploads = self.uploads.lock();
         let recent_uploads = uploads.iter().filter(|(_, (_, time))| time.elapsed() < STALL_TIMEOUT);
-        recent_uploads.map(|(site, _)| site.to_string()).collect()
+        (self.started_at.elapsed() >= STALL_TIMEOUT).then(|| recent_uploads.map(|(site, _)| site.to_string()).collect())
     }
 
     pub(super) fn list_undecided(&self, ledger: &Ledger) -> Vec<UploadReport> {
         if ledger.get_remaining_ms(get_unix_millis()).is_none_or(|remaining_ms| remaining_ms > REPORT_LEAD_MS) {
             return Vec::new();
         }
-        let uploads = self.0.lock();
+        let uploads = self.uploads.lock();
         let undecided = uploads.values().filter(|(upload, _)| upload.is_undecided(ledger));
         undecided.map(|(upload, time)| UploadReport { idle_duration: time.elapsed(), ..upload.clone() }).collect()
     }

@@ -12,6 +12,7 @@ mod rounds;
 mod uploads;
 mod version_check;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -24,6 +25,7 @@ use moefed_blobs::{
     Scrubber, run_release,
 };
 use moefed_platform::process::spawn_essential;
+use moefed_protocol::NodeId;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::ShardReport;
 use moefed_rpc::Rpc;
@@ -130,6 +132,10 @@ impl Shard {
             hash_mismatch_count: self.rounds.publisher.hash_mismatch_count.load(Ordering::Relaxed),
             ..self.repairer.get_report()
         }
+    }
+
+    pub fn list_blocking_replicas(&self) -> BTreeSet<NodeId> {
+        self.uploads.replicator.delays.list_blocking_replicas()
     }
 
     fn register_handlers(&self, rpc: &Rpc) {

@@ -123,3 +123,22 @@ fn upload_is_stalled_while_no_node_receives_a_chunk_of_it() {
         assert_eq!(read_state().await, "uploading");
     });
 }
+
+#[test]
+fn upload_is_stalled_only_60_seconds_after_its_node_crashed_or_restarted() {
+    for should_restart in [false, true] {
+        run_with_cluster(ClusterOptions::default(), async |cluster| {
+            let read_state = async || read_site_activities(&cluster.get_node(0), 1).await[0]["state"].clone();
+            tokio::time::sleep(Duration::from_secs(61)).await;
+            RawSubmission::new(&cluster, 0, 0, &[1]).begin(&cluster.get_node(1)).await.unwrap();
+            cluster.get_node(1).process.crash();
+            if should_restart {
+                cluster.start_node(1).await;
+            }
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            assert_eq!(read_state().await, "uploading");
+            tokio::time::sleep(Duration::from_secs(61)).await;
+            assert_eq!(read_state().await, "stalled");
+        });
+    }
+}
