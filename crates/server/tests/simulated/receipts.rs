@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use moefed_protocol::{ErrorCode, Receipt, RefusalReason};
-use moefed_test_cluster::{ClusterOptions, run_with_cluster};
+use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::sleep;
 
 use crate::requests::RawSubmission;
@@ -29,15 +29,20 @@ fn repeated_refusal_for_an_archived_base_is_listed_once() {
     });
 }
 
+/// Returns the latest version. Site 3 then has an acknowledged submission for that base and for base 0.
+async fn submit_for_archived_and_latest_base(cluster: &TestCluster) -> u64 {
+    cluster.close_and_verify_round(&[cluster.submit_accepted(3).await]).await;
+    for _ in 0..6 {
+        cluster.run_round().await;
+    }
+    cluster.submit_accepted(3).await.base_version.0
+}
+
 #[test]
 fn duplicates_of_archived_bases_leave_room_for_the_latest_versions_refusals() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let node = cluster.get_node(0);
-        cluster.close_and_verify_round(&[cluster.submit_accepted(3).await]).await;
-        for _ in 0..6 {
-            cluster.run_round().await;
-        }
-        let latest_base = cluster.submit_accepted(3).await.base_version.0;
+        let latest_base = submit_for_archived_and_latest_base(&cluster).await;
         let mut expected = Vec::new();
         for base_version in [0; 16].into_iter().chain([latest_base]) {
             expected.push(RawSubmission::new(&cluster, 3, base_version, &[0]).submit(&node).await.unwrap());
@@ -52,11 +57,7 @@ fn duplicates_of_archived_bases_leave_room_for_the_latest_versions_refusals() {
 fn every_refusal_is_listed_and_a_flood_of_them_is_rate_limited() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         let node = cluster.get_node(0);
-        cluster.close_and_verify_round(&[cluster.submit_accepted(3).await]).await;
-        for _ in 0..6 {
-            cluster.run_round().await;
-        }
-        let latest_base = cluster.submit_accepted(3).await.base_version.0;
+        let latest_base = submit_for_archived_and_latest_base(&cluster).await;
         let mut expected = Vec::new();
         // Archived duplicates, archived stale bases, a recent stale base, and current duplicates.
         for base_version in [0, 1, latest_base - 2, latest_base] {
