@@ -1,0 +1,16 @@
+# SA3: row augmentation after tolist is refused
+
+**Found by.** A model, as tester.
+
+**Symptom.** A model reads its input with `tolist` or `numpy`, and masks 15% of each note's words in `forward`. The first step raises
+`ModelMismatchError`, "their tokens are not in the order of the rows", although no row moves. It was accepted before the fix of L6b. So were
+noise that is drawn for each row's length, a layer with dropout that is called on each row, and an argument that has the batch's length by chance.
+
+**Broken promise.** docs/model-description.md: verification refuses a model whose tokens are not in the order of its rows.
+
+**Cause.** `Examiner._examine_claims` in `examination.py` now applies `contradicts_row_order` of `row_swaps.py` to such a model. A permuted
+row of another length consumes another number of random values, so the later rows get other masks, and that change is taken for a move.
+
+**Script.** tests/known_bugs/training/row_augmentation_after_tolist_is_refused.py
+
+Open: not yet attempted.
