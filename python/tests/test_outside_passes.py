@@ -160,6 +160,28 @@ def test_validation_of_a_module_that_only_a_later_callback_uses_is_hidden(model,
     assert criterion[0].peak == 300 and "forward" not in vars(criterion[0])
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a store to a dictionary cannot be observed")
+def test_item_that_is_stored_again_after_a_validation_is_visible(model):
+    model.options = {"task": "mortality"}
+    model.register_forward_pre_hook(lambda module, _: module.options.update(task="sepsis"))
+    with closing(OutsidePasses(model)) as outside_passes:
+        model(RECORDS)
+        model.options["task"] = "sepsis"
+        with outside_passes.hide_changes(None):
+            assert model.options["task"] == "sepsis"
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a large module is observed only after a callback used it"
+)
+def test_validation_of_a_large_external_module_is_hidden(model):
+    criterion = torch.nn.Sequential(Scaler(), torch.nn.Linear(WIDTH, 2**16))
+    with closing(OutsidePasses(model)) as outside_passes:
+        criterion(RECORDS)
+        with outside_passes.hide_changes(criterion):
+            assert criterion[0].peak == 4
+
+
 def test_unused_external_modules_are_released(model):
     deleted, kept = Scaler(), Scaler()
     with closing(OutsidePasses(model)):
