@@ -1,6 +1,7 @@
 """The checks of the workload in `training.py`. Each yields the evidence of its violations."""
 
 import math
+import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
@@ -53,11 +54,26 @@ def get_marker_weight(analysis, name, contribution):
     return get_merge_weight(name, contribution["tokens"])
 
 
+def list_sent_sizes(analysis, name, record_trainings):
+    """Return the record counts of the rounds that may set the size of a sum. It takes each record's `training` event.
+
+    An earlier round may do so only if it is twice as large as each later one, and no version has changed tensor `name`
+    since. It need not, because another download format also changes the site's copy.
+    """
+    changed_versions = [it["version"] for it in analysis.select_events("markers") if it["changes"].get(name)]
+    counts = Counter((it["first_record"], it["base_version"]) for it in record_trainings)
+    sizes, previous_base = [], 0
+    for (_, base), count in sorted(counts.items()):
+        is_unchanged = not any(previous_base < version <= base for version in changed_versions)
+        sizes, previous_base = [count, *(it for it in sizes if is_unchanged and it >= 2 * count)], base
+    return sizes
+
+
 def list_merged_records(analysis):
     """Decode the published markers. Of a site's two contributions to one round, each has records of its own.
 
     The rounds' updates are orthogonal, so the multiple of a carried sum that is closest to the last round's update is
-    that round's share of the records.
+    that round's share of the records. `list_sent_sizes` has the exception.
     """
     merged, trainings = [], index_trainings(analysis)
     for event in analysis.select_events("markers"):
@@ -82,7 +98,10 @@ def list_merged_records(analysis):
             )
             for index, own_changes in changes_by_index.items():
                 last_records = {it for it in own_changes if it >= trainings[max(own_changes)][0]["first_record"]}
-                expected = LEARNING_RATE * len(last_records) / len(own_changes) * weights[index] / sum(weights)
+                step = LEARNING_RATE / len(own_changes) * weights[index] / sum(weights)
+                sizes = list_sent_sizes(analysis, name, [trainings[it][0] for it in own_changes])
+                median_change = statistics.median(own_changes.values())
+                expected = min((size * step for size in sizes), key=lambda it: abs(it - median_change))
                 for record, change in own_changes.items():
                     flags = math.isclose(change, expected, rel_tol=MARKER_TOLERANCE), record in last_records
                     merged.append(MergedRecord(event["version"], name, record, contributions[index], *flags))
