@@ -6,6 +6,9 @@
 
 **Cause, by reading.** python/moefed/torch/model/tensors.py `get_unbound_buffers` has only persistent floating-point buffers.
 
-**Fix.** There was no time to try one.
+**Fix.** Comparing every buffer that the layout lacks was tried. It refuses this case, but also a non-persistent cache that
+changes, which `test_changed_tensor_is_refused_and_the_round_can_be_repeated` requires to be accepted. A test of the buffer's
+effect on the output would still refuse a temperature schedule or an integer step counter, which work now. Those make the same
+writes and reads as this offset, so no rule separates them. Such a buffer is treated like a plain attribute.
 
 **Test.** Case G15 of tests/known_bugs, expected to fail.

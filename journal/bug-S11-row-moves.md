@@ -9,5 +9,7 @@
   has seen now adds no rows, unless it reads as many rows as the batch has records:
   `test_bare_matrix_that_one_row_of_a_large_batch_reaches_is_withheld`. One patient's rows in many different batches still add up.
 - **Limits.** Still open: mixing before the call without partner identifiers, and a second input that `forward` shuffles. A
-  refusal of the latter was tried; it also refused valid ragged inputs, and 42 of 202 random models failed.
+  refusal of the latter was tried; it also refused valid ragged inputs, and 42 of 202 random models failed. No other rule
+  can separate them: the test's call is also that of a valid model whose image `i` belongs to row `row[i]`, and only the caller
+  knows whose the image is. Mixing before the call leaves no trace in it either.
 - **Cost.** It adds work to training steps, which was not measured.

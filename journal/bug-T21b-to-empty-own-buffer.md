@@ -6,6 +6,8 @@
 
 **Cause, by reading.** `computed_buffers.py` recomputes only the buffers of transformers' modules, as docs/training.md says.
 
-**Fix.** There was no time to try one.
+**Fix.** None is possible at the site. After `to_empty` and zeroed memory, the model is identical, bit for bit, to one whose
+constructor registers a buffer of zeros, which is valid. Neither the checkpoint nor the cluster has the intended values, and a
+site's own module has no initializer to repeat. Refusing non-persistent buffers would refuse valid masks and caches.
 
 **Test.** Case T21b of tests/known_bugs, expected to fail.
