@@ -13,6 +13,7 @@ Invariants:
 
 import math
 import re
+import shutil
 import uuid
 import zipfile
 import zlib
@@ -211,6 +212,12 @@ class CarryStore:
                     "discarding the carried progress: version %d is a revert or restore", republished_version
                 )
                 self._write_index({}, {}, self.pending_base_version)
+
+    def check_free_space(self, byte_count: int) -> None:
+        with convert_os_errors():
+            free_count = shutil.disk_usage(self._directory.parent).free
+        if free_count < byte_count:
+            raise StorageError(f"{self._directory.parent} has {free_count} free bytes, expected at least {byte_count}")
 
     def write_progress(self, updates: Iterable[tuple[Key, Progress | None]], base_version: int | None = None) -> None:
         """Replace the progress of each key, or remove it for None, atomically. `updates` is consumed one at a time.

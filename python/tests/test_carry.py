@@ -179,7 +179,7 @@ def test_submit_that_was_interrupted_during_the_upload_still_carries_the_withhel
         assert site._session.carry.get_token_counts() == {2: 6}
 
 
-def test_expert_that_waits_for_its_turn_carries_only_the_rounds_that_met_the_floor(start_cluster, model):
+def test_expert_that_waits_for_its_turn_carries_every_round(start_cluster, model):
     cluster, outcomes = start_cluster(create_plain_model(seed=0), has_floors=True), []
     with moefed.torch.Site(cluster.get_site_config(0), model, moefed.torch.UploadPolicy(max_experts=1)) as site:
         for round_index, training_round in enumerate(site.iterate_rounds(4)):
@@ -191,9 +191,28 @@ def test_expert_that_waits_for_its_turn_carries_only_the_rounds_that_met_the_flo
     assert outcomes == [
         ({1: 150}, {2: 40}, {}),
         ({1: 150}, {2: 80}, {}),
-        ({1: 150}, {2: 80}, {2: 40}),
-        ({2: 40}, {}, {1: 150}),
+        ({1: 150}, {2: 120}, {}),
+        ({2: 40}, {1: 150}, {}),
     ]
+
+
+@pytest.mark.parametrize("has_free_space", [False, True])
+def test_training_without_a_turn_is_published_later_if_the_disk_has_room(cluster, model, monkeypatch, has_free_space):
+    if not has_free_space:
+        monkeypatch.setattr("moefed.carry.shutil.disk_usage", lambda _: Mock(free=0))
+    with moefed.torch.Site(cluster.get_site_config(0), model, moefed.torch.UploadPolicy(max_experts=1)) as site:
+        rounds = site.iterate_rounds()
+        training_round = next(rounds)
+        run_training_step(model, [1, 1, 1, 2, 2])
+        selection, trained = training_round.submit().selection, model.experts[2][0].weight.detach().clone()
+        expected_tokens = ({2: 2}, {}) if has_free_space else ({}, {2: 2})
+        assert (selection.carried_tokens, selection.omitted_tokens) == expected_tokens
+        cluster.close_round()
+        training_round = next(rounds)
+        run_training_step(model, [1])
+        assert training_round.submit().selection.tokens == ({2: 2} if has_free_space else {1: 1})
+    published = export_tensors(cluster, cluster.close_round())["experts.2.0.weight"]
+    assert torch.allclose(published, trained, atol=1e-6) == has_free_space
 
 
 def test_withheld_round_waits_only_for_the_deadline_that_it_trained_for(start_cluster, model, monkeypatch):

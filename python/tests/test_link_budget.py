@@ -129,7 +129,7 @@ def test_site_follows_the_clusters_schedule_and_byte_budget(start_cluster, clock
             clock.seconds += 2
         add_noise(model, 4e-4)
         selection = training_round.submit().selection
-    assert selection.tokens.keys() | selection.omitted_tokens.keys() == set(range(40))
+    assert selection.tokens.keys() | selection.carried_tokens.keys() == set(range(40))
     assert 32_000 < training_round.upload.encoded_bytes < 41_000
     assert 195 < deadline - clock.seconds - SECONDS_PER_BYTE * training_round.upload.encoded_bytes < 215
 

@@ -62,8 +62,9 @@ def test_upload_limits_keep_the_most_used_experts(cluster, model, caplog, policy
         run_training_step(model, [0, 1, 1, 2, 2, 4, 4, 4])
         selection = training_round.submit().selection
     assert selection.tokens == expected_tokens
-    assert selection.tokens | selection.omitted_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
-    assert str(selection.omitted_tokens) in caplog.text
+    assert selection.tokens | selection.carried_tokens | selection.omitted_tokens == {0: 1, 1: 2, 2: 2, 4: 3}
+    assert selection.omitted_tokens.keys() == set(policy.excluded_experts)
+    assert (str(selection.omitted_tokens) in caplog.text) == bool(policy.excluded_experts)
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
     changed_names = [name for name in base if name.startswith("experts") and not torch.equal(base[name], merged[name])]
     assert {int(name.split(".")[1]) for name in changed_names} == expected_tokens.keys()

@@ -206,3 +206,8 @@ class SubmissionBuilder:
         for expert in selection.carried_tokens.keys() & self._token_counts.keys() - discarded_experts:
             if self._withholding.approaches_floors(expert):
                 yield expert, self._read_progress(expert)
+
+    def iterate_changed_progress(self, experts: Iterable[int]) -> Iterator[tuple[Key, Progress]]:
+        for expert in sorted(experts):
+            if (progress := self._read_progress(expert)).has_changes():
+                yield expert, progress

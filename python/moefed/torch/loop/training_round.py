@@ -4,7 +4,7 @@ import functools
 import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from typing import Any, SupportsFloat
@@ -14,7 +14,7 @@ from torch import Tensor
 
 from moefed._arguments import Encoding, InputArgument, WeightsFormat, convert_delta
 from moefed._state_files import LOGGER
-from moefed.errors import DivergenceError, InvalidInputError, VersionReleasedError
+from moefed.errors import DivergenceError, InvalidInputError, StorageError, VersionReleasedError
 from moefed.receipts import Receipt, Status
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.batches import BatchSource, RankContext
@@ -241,8 +241,6 @@ class TrainingRound(BatchSource):
         experts, examined_experts = sorted(plan.experts), unchanged_experts.union(plan.experts)
         total_tokens = carried_tokens + Counter(token_counts)
         outside_experts = token_counts.keys() - self.working_set
-        # Each round starts from the published weights, so a sum of many rounds overshoots. Progress is therefore added
-        # only until it meets the floors; an expert that then waits for its turn loses its further training.
         withheld_experts = candidates - eligible_experts
         withheld_experts |= {it for it in candidates if carried_tokens[it] and self._missing_tokens[it] > 0}
         omitted_experts = token_counts.keys() - outside_experts - examined_experts - withheld_experts
@@ -325,6 +323,10 @@ class TrainingRound(BatchSource):
                 self._input = self._input or self._build_input(is_background)
             except (DivergenceError, VersionReleasedError) as error:
                 return self._skip_round(str(error))
+            builder, waiting_experts = (
+                self._builder,
+                self.get_selection().omitted_tokens.keys() - self._excluded_experts,
+            )
             self._selection = self._carry_withheld_experts(self.get_selection())
             try:
                 self.upload = session.start_upload(self._input)
@@ -334,6 +336,8 @@ class TrainingRound(BatchSource):
             byte_counts = self.get_selection().delta_bytes, self.upload.encoded_bytes
             self._planner.record_preparation(self._input.encoding, *byte_counts, time.monotonic() - self._selected_at)
             self._input = None
+            if builder is not None and waiting_experts and self.get_selection().tokens:
+                self._selection = self._carry_waiting_experts(builder, waiting_experts, self.get_selection())
         selection = self.get_selection()
         session.passes.record_round(self._passes)
         served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._excluded_experts}
@@ -397,6 +401,24 @@ class TrainingRound(BatchSource):
         lost_experts = (expert for expert, count in selection.carried_tokens.items() if stored_tokens[expert] < count)
         omitted_tokens = selection.omitted_tokens | {expert: token_counts[expert] for expert in lost_experts}
         return replace(selection, carried_tokens=dict(sorted(stored_tokens.items())), omitted_tokens=omitted_tokens)
+
+    def _carry_waiting_experts(self, builder: SubmissionBuilder, experts: Set[int], selection: Selection) -> Selection:
+        """Store the training of `experts`, which have no turn. It follows the spool, so that it delays no upload."""
+        session, previous_tokens = self._session, self._session.get_carried_tokens()
+        byte_count = 4 * sum(session.client.layout.experts[expert].word_count for expert in experts)
+        try:
+            # The next sync and the next spool take precedence.
+            session.carry.check_free_space(byte_count + 2 * selection.delta_bytes)
+            session.carry.write_progress(builder.iterate_changed_progress(experts), self.base_version)
+        except (InvalidInputError, StorageError, VersionReleasedError) as error:
+            LOGGER.warning("discarding this round's training of the experts without a turn: %s", error)
+        tokens = session.get_carried_tokens()
+        omitted_tokens = {
+            expert: count
+            for expert, count in selection.omitted_tokens.items()
+            if tokens[expert] == previous_tokens[expert]
+        }
+        return replace(selection, carried_tokens=dict(sorted(tokens.items())), omitted_tokens=omitted_tokens)
 
     def _build_input(self, is_background: bool) -> InputArgument:
         """Select the experts, and take their progress from the carry store. The input may have no expert."""

@@ -48,9 +48,9 @@ class Selection:
     tokens: dict[int, int]
     """The experts to upload, with their token counts, which include those of carried progress."""
     carried_tokens: dict[int, int]
-    """The experts whose progress the privacy floors have withheld, in this round or earlier. It is sent later."""
+    """The experts whose progress of this or an earlier round is below the privacy floors or awaits its turn."""
     omitted_tokens: dict[int, int]
-    """The experts that trained but that the policy or the link leaves out. This round's training is discarded."""
+    """The experts that trained but that are neither sent nor carried. This round's training is discarded."""
     outside_tokens: dict[int, int]
     """The experts outside the working set. They ran on an older version, so their training is discarded."""
     unchanged_tokens: dict[int, int]
