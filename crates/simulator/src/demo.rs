@@ -79,13 +79,15 @@ async fn report_synthetic_losses(cluster: &LocalCluster) -> anyhow::Result<Infal
     }
     let mut version = Version(0);
     loop {
-        for (index, site) in (0u32..).zip(&sites) {
+        // Concurrent, because the metrics of `version` become final after `MAX_REPORT_AGE` short rounds.
+        let reports = (0u32..).zip(&sites).map(|(index, site)| {
             let (difficulty, round) = (f64::from(index * 7 % 11) / 10.0, version.0 as f64);
             let noise = 0.01 * (round * f64::from(index + 2)).sin();
             let loss = (0.3 + 0.3 * difficulty + 1.8 / (1.0 + round / (2.0 + 2.0 * difficulty))) * (1.0 + noise);
             let metrics = [("synthetic_loss".into(), loss)].into();
-            site.report_metrics(MetricReport { version, record_count: 100 * (index + 1), metrics }).await?;
-        }
+            site.report_metrics(MetricReport { version, record_count: 100 * (index + 1), metrics })
+        });
+        try_join_all(reports).await?;
         version = admin.wait_for_version(version.get_next()).await?.version;
     }
 }

@@ -240,7 +240,7 @@ fn demo_reports_metrics_survives_a_killed_node_and_leaves_nothing_behind_after_c
     let version = build_admin("status").expect_json(0)["open_round"].to_string();
     wait_until("every site's metrics of a later version", || {
         let page = build_admin("metrics").with_option("--from-version", &version).expect_json(0);
-        page["versions"][0]["means"]["synthetic_loss"]["site_count"] == 24
+        page["versions"].as_array().unwrap().iter().any(|it| it["means"]["synthetic_loss"]["site_count"] == 24)
     });
     // A terminal sends SIGINT to the whole foreground process group.
     kill_process_group(Pid::from_child(&demo.0), Signal::INT).unwrap();
