@@ -1,4 +1,4 @@
-# RA1: lowered limit ends private loop (open)
+# RA1: lowered limit ends private loop
 
 **Found by.** A model, as tester.
 
@@ -13,4 +13,9 @@ someone restarts it. The same change before the round only clamps the counts or 
 
 **Test.** tests/known_bugs/privacy/lowered_limit_ends_private_loop.py, also with `--delta`.
 
-Open: not yet attempted.
+**Fix.** The ledger still applies a lower limit at once, so that it stops a faulty site. After an `InvalidInputError`, the loop reads the
+current limits (python/moefed/torch/loop/lowered_limits.py). If one is lower than the input assumed, the upload returns the status
+`skipped`, and the site trains again on the same base unless a later version is published. The private step stays charged, as after a
+refusal: sending it again with lower counts would need a second release under one charge.
+
+**Regression test.** `test_limit_that_is_lowered_during_a_round_ends_no_loop` in python/tests/test_long_study.py covers the shared code.

@@ -1,4 +1,4 @@
-# RA2: lowered delta limit ends loop (open)
+# RA2: lowered delta limit ends loop
 
 **Found by.** A model, as tester.
 
@@ -12,4 +12,6 @@ native client apply a new one at once. `TrainingRound._start_upload` and `submit
 
 **Test.** tests/known_bugs/review/lowered_delta_limit_ends_loop.py.
 
-Open: not yet attempted.
+**Fix.** As for RA1. It covers `submit`, a background upload, and a spool that is resumed after a restart.
+
+**Regression test.** `test_limit_that_is_lowered_during_a_round_ends_no_loop` in python/tests/test_long_study.py.

@@ -15,7 +15,7 @@ class Status(StrEnum):
     WITHHELD = "withheld"
     """No expert could be sent in this round, as when all are below the privacy floors. Nothing was sent."""
     SKIPPED = "skipped"
-    """The PyTorch loop discarded the round's training, as when it produced a NaN. Nothing was sent."""
+    """The PyTorch loop discarded the round's training, as when it produced a NaN. The cluster merges nothing."""
 
 
 class RefusalReason(StrEnum):

@@ -6,7 +6,7 @@ from dataclasses import replace
 from datetime import timedelta
 
 from moefed import _native
-from moefed.errors import MoefedError, UnavailableError
+from moefed.errors import InvalidInputError, MoefedError, UnavailableError
 from moefed.receipts import Receipt, parse_receipt
 
 
@@ -25,6 +25,8 @@ class Upload:
         self._outcome: _native.Task | Receipt | MoefedError = task() if callable(task) else task
         self._has_raised_unavailable = False
         self._withheld_experts, self._withheld_tensors = withheld_experts, withheld_tensors or {}
+        self._handle_invalid_input: Callable[[InvalidInputError], Receipt | None] | None = None
+        """May return a receipt that replaces the error."""
         self.encoded_bytes = encoded_bytes
 
     def is_done(self, wait_seconds: float = 0) -> bool:
@@ -41,6 +43,9 @@ class Upload:
             self._outcome, self._has_raised_unavailable = start_task(), False
         while isinstance(outcome := self._outcome, _native.Task):
             self._poll_task(None)
+        if isinstance(outcome, InvalidInputError) and self._handle_invalid_input:
+            self._outcome = outcome = self._handle_invalid_input(outcome) or outcome
+        self._handle_invalid_input = self._handle_invalid_input if isinstance(outcome, UnavailableError) else None
         if isinstance(outcome, MoefedError):
             self._has_raised_unavailable = isinstance(outcome, UnavailableError)
             raise outcome

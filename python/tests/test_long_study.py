@@ -184,3 +184,34 @@ def test_loop_ends_with_the_final_version_when_the_study_finishes(start_cluster,
         assert (later_rounds.result(TIMEOUT_SECONDS) if is_idle else list(rounds)) == []
     expected = export_tensors(cluster, 2 if state == "waiting" else 1)
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("option", ["--max-abs-delta=1e-4", "--max-token-count=1"])
+@pytest.mark.parametrize("trigger", ["submit", "known limit", "background", "restart"])
+def test_limit_that_is_lowered_during_a_round_ends_no_loop(start_cluster, monkeypatch, option, trigger):
+    cluster = start_cluster(model := create_scaled_model(0), "--backbone=shared", "--round-duration=2s")
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(rounds := site.iterate_rounds())
+        cluster.run_command("settings", "set", option)
+        for _ in range(2):
+            run_step(model, optimizer)
+        if trigger == "known limit":
+            site.client.get_round()
+        if trigger == "restart":
+            monkeypatch.setattr(moefed.site, "Upload", Mock(side_effect=KeyboardInterrupt))
+            with pytest.raises(KeyboardInterrupt):
+                training_round.submit()
+            monkeypatch.undo()
+            rounds = site.iterate_rounds()
+        elif trigger == "background":
+            training_round.submit_in_background()
+        else:
+            receipt = training_round.submit()
+            assert receipt.status == Status.SKIPPED
+            assert option[2:].split("=")[0].replace("-", "_") in receipt.next_step
+        training_round = next(rounds)
+        assert (training_round.base_version, site.client.list_receipts()) == (0, [])
+        for _ in range(2):
+            run_step(model, torch.optim.Adam(model.parameters(), lr=1e-5))
+        assert training_round.submit().status == Status.ACCEPTED

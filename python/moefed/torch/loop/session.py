@@ -76,7 +76,12 @@ class ClusterSession:
 
     def resume_submissions(self) -> list[Receipt]:
         """Finish the interrupted submissions, and continue after the last version that the site contributed to."""
-        resumed_receipts = self.client.resume_submissions()
+        try:
+            resumed_receipts = self.client.resume_submissions()
+        except InvalidInputError as error:
+            # The operator may have lowered a limit. The client has removed that spool, and any other error recurs.
+            resumed_receipts = self.client.resume_submissions()
+            LOGGER.error("an interrupted submission was discarded: %s", error)
         self._resume_reports()
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
@@ -123,7 +128,6 @@ class ClusterSession:
                 snapshot = self.client._sync_experts([], round_number)
             round_info = self.client.get_round()
         check_is_running(round_info)
-        self.carry.max_abs_delta = round_info.max_abs_delta
         if round_info.republished_version <= snapshot.version:
             self.carry.discard_stale_progress(round_info.republished_version)
             if round_info.republished_version > (self._loaded_version or max(0, self._min_version - 1)):
@@ -260,7 +264,11 @@ class ClusterSession:
             receipt = self._upload.wait()
             self.carry.settle_submission(receipt.is_acknowledged, is_outlier=receipt.outlier is not None)
             self._upload = None
-            if not receipt.is_acknowledged:
+            if receipt.status == Status.SKIPPED:
+                # As after a withheld round, unless the site has loaded a later version during the upload.
+                if self._min_version == receipt.base_version + 1:
+                    self._min_version = self._withheld_version = receipt.base_version
+            elif not receipt.is_acknowledged:
                 message = "submission %s was refused (%s). %s"
                 LOGGER.warning(message, receipt.submission_id, receipt.reason, receipt.next_step)
         elif self.carry.pending_base_version is not None:

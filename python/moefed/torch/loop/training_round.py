@@ -21,6 +21,7 @@ from moefed.torch.loop.batches import BatchSource, RankContext
 from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.deadline import Deadline
 from moefed.torch.loop.floor_advice import describe_choices
+from moefed.torch.loop.lowered_limits import AppliedLimits
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.round import Bounds, PrivateRound
 from moefed.torch.loop.reservations import ReservedRouting
@@ -76,6 +77,7 @@ class TrainingRound(BatchSource):
         self._submitted_counts: dict[int, int] | None = None
         self._selection: Selection | None = None
         self._input: InputArgument | None = None
+        self._limits: AppliedLimits | None = None
         self._builder: SubmissionBuilder | None = None
         """Set until the withheld progress is in the carry store."""
         self._passes: list[DataPass] = []
@@ -86,6 +88,7 @@ class TrainingRound(BatchSource):
         self._checked_at: float | None = None
         self._step_seconds = 0.0
         self._reserved_routing, round_info = reserved_routing, self._deadline.round_info
+        session.carry.max_abs_delta = round_info.max_abs_delta
         self._excluded_experts = self._planner.excluded_experts | round_info.excluded_experts
         self.training_config = round_info.training_config
         """The operator's JSON object for this round."""
@@ -293,11 +296,13 @@ class TrainingRound(BatchSource):
         receipt = self._start_upload(bool(self._is_background)).wait()
         if self._session.snapshot is self.snapshot:
             self._session.finish_upload()
+            if self._limits and self._limits.lowered_limit == "max_abs_delta" and self._private.selection is None:
+                self._session.working_copy.has_diverged = True
         return RoundReceipt(
             **vars(replace(receipt, withheld_tensors=self._withheld_tensors)),
             selection=self.get_selection(),
             weights_format=self.snapshot.weights_format,
-            explanation=self._explanation,
+            explanation=self._explanation or (self._limits.explanation if self._limits else None),
         )
 
     def submit_in_background(self) -> Upload:
@@ -313,7 +318,9 @@ class TrainingRound(BatchSource):
             return self.upload
         self._check_is_current()
         if self._private.selection is not None:
+            self._limits = self._record_limits(self._private.selection)
             self.upload = self._private.start_upload()
+            self.upload._handle_invalid_input = self._limits.create_skipped_receipt
             return self.upload
         # An interrupted call may have spooled its input, so the next call repeats that input.
         if self._input is None:
@@ -328,11 +335,16 @@ class TrainingRound(BatchSource):
                 self.get_selection().omitted_tokens.keys() - self._excluded_experts,
             )
             self._selection = self._carry_withheld_experts(self.get_selection())
+            self._limits = self._record_limits(self._selection)
             try:
                 self.upload = session.start_upload(self._input)
-            except InvalidInputError:
+            except InvalidInputError as error:
                 self._input = self._selection = self._submitted_counts = None
-                raise
+                if (cause := self._limits.find_skip_cause(error)) is None:
+                    raise
+                session.finish_upload()
+                return self._skip_round(cause)
+            self.upload._handle_invalid_input = self._limits.create_skipped_receipt
             byte_counts = self.get_selection().delta_bytes, self.upload.encoded_bytes
             self._planner.record_preparation(self._input.encoding, *byte_counts, time.monotonic() - self._selected_at)
             self._input = None
@@ -352,6 +364,10 @@ class TrainingRound(BatchSource):
                 "these experts and token counts have a zero delta and are not sent: %s", selection.unchanged_tokens
             )
         return self.upload
+
+    def _record_limits(self, selection: Selection) -> AppliedLimits:
+        session = self._session
+        return AppliedLimits(session.client, self.base_version, selection.tokens, session.carry.max_abs_delta)
 
     def _skip_round(self, cause: str) -> Upload:
         """Send and carry nothing, and record `cause` in the privacy log."""
