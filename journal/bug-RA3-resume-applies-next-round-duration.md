@@ -1,4 +1,4 @@
-# RA3: resume applies next round's duration (open)
+# RA3: resume applies next round's duration
 
 **Found by.** A model, as tester.
 
@@ -12,4 +12,7 @@ reads `settings.round_duration`.
 
 **Test.** tests/known_bugs/nodes/resume_applies_next_round_duration.py.
 
-Open: not yet attempted.
+**Fix.** From feature level 4 on, a round with a submission keeps its duration in a new period. `moefed run` publishes such a round first if
+an earlier run left it with another duration.
+
+**Regression test.** `resumed_round_keeps_its_duration_unless_it_is_empty` in crates/ledger/tests/ledger/rounds.rs.

@@ -1,4 +1,4 @@
-# RA4: longer history releases oldest version (open)
+# RA4: longer history releases oldest version
 
 **Found by.** A model, as tester.
 
@@ -12,4 +12,6 @@ turn in the series. Under a longer history that version is neither expired nor r
 
 **Test.** tests/known_bugs/nodes/longer_history_releases_oldest_version.py.
 
-Open: not yet attempted.
+**Fix.** From feature level 4 on, the series stores the newest version that has expired, and keeps it until a newer one expires.
+
+**Regression test.** `longer_history_releases_no_version` in crates/ledger/tests/ledger/retention.rs.

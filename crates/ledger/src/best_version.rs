@@ -35,6 +35,9 @@ struct Search {
     final_best: Option<Version>,
     /// The best version that the last revert undid. It is retained, because the revert may be a mistake.
     reverted_best: Option<Version>,
+    /// From level 4 on, the best of the earlier values of `reverted_best`, since a series of reverts may be a mistake.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    earlier_reverted_best: Option<Version>,
     /// The best of the final versions that lose to `final_best` only for their few reporters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     sparse_best: Option<Version>,
@@ -239,8 +242,9 @@ impl Ledger {
         let searches = self.evaluations.best_versions.searches.iter();
         let summaries = self.find_current_result().into_iter().chain(self.evaluations.final_best.clone());
         let summaries = summaries.chain(self.find_best_version().filter(|_| self.feature_level >= FeatureLevel::V4));
-        let versions =
-            searches.flat_map(|it| [self.find_search_result(it), it.final_best, it.reverted_best, it.sparse_best]);
+        let versions = searches.flat_map(|it| {
+            [self.find_search_result(it), it.final_best, it.reverted_best, it.earlier_reverted_best, it.sparse_best]
+        });
         summaries.map(|best| best.version).chain(versions.flatten())
     }
 
@@ -303,13 +307,29 @@ impl Ledger {
         }
     }
 
+    /// Replaces the search's `reverted_best` with `version`, if there is one.
+    fn record_reverted_best(&self, search: &mut Search, version: Option<Version>) {
+        let Some(version) = version else { return };
+        let replaced_version = search.reverted_best.replace(version);
+        if let Ok(Some((_, sign))) = parse_best_metric(&search.criterion)
+            && self.feature_level >= FeatureLevel::V4
+        {
+            let candidates = [search.earlier_reverted_best, replaced_version];
+            let open_scores = self.list_open_scores(&search.criterion, Version(u64::MAX));
+            let best = (search.final_scores.values().chain(&open_scores))
+                .filter(|score| score.summary.version != version && candidates.contains(&Some(score.summary.version)))
+                .reduce(|best, score| if score.improves_on(best, sign, self.feature_level) { score } else { best });
+            search.earlier_reverted_best = best.map(|score| score.summary.version);
+        }
+    }
+
     /// Excludes the versions between `target` and `round`, which publishes the weights of `target`.
     pub(crate) fn exclude_reverted_versions(&mut self, round: Version, target: Version) {
         if self.feature_level < FeatureLevel::V3 {
             return;
         }
         self.update_searches(|ledger, search| {
-            search.reverted_best = ledger.find_search_result(search).filter(|it| *it > target).or(search.reverted_best);
+            ledger.record_reverted_best(search, ledger.find_search_result(search).filter(|it| *it > target));
         });
         self.evaluations.best_versions.reverts.insert(round, target);
         self.update_searches(|ledger, search| {
@@ -376,7 +396,7 @@ impl Ledger {
         let mut searches = self.evaluations.best_versions.searches.clone();
         for search in &mut searches {
             if search.final_best.is_none_or(|version| self.evaluations.best_versions.is_reverted(version)) {
-                search.reverted_best = search.final_best.or(search.reverted_best);
+                self.record_reverted_best(search, search.final_best);
                 search.final_best = self.select_retained_best(search).map(|score| score.summary.version);
             }
             self.update_sparse_best(search);

@@ -40,6 +40,7 @@ impl Ledger {
             }
             if previous_level < FeatureLevel::V4 && feature_level >= FeatureLevel::V4 {
                 self.begin_archive_indexing();
+                self.thin_version_series();
             }
         }
         Ok(Outcome::Applied)

@@ -104,13 +104,17 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn thin_version_series(&mut self) {
+        let version_history = self.settings.version_history.unwrap_or_default();
+        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level);
+    }
+
     pub(crate) fn release_expired_data(&mut self) {
         let published_count = self.rounds.range(..=self.latest_version).count();
         for _ in self.settings.retained_rounds as usize..published_count {
             self.release_oldest_round();
         }
-        let version_history = self.settings.version_history.unwrap_or_default();
-        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level);
+        self.thin_version_series();
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
         let has_best_version = self.find_current_result().is_some();

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use moefed_protocol::admin::AccountState;
 use moefed_protocol::instructions::{Reservation, TrainingConfig};
@@ -92,6 +93,12 @@ impl Ledger {
         Some(round.deadline_ms.saturating_sub(time_ms).min(round.duration_ms))
     }
 
+    /// Returns the longer of the open round's period and the `round_duration` of the next round.
+    pub fn get_max_period(&self) -> Duration {
+        let open_duration_ms = self.rounds.get(&self.open_round).map_or(0, |round| round.duration_ms);
+        self.settings.round_duration.max(Duration::from_millis(open_duration_ms))
+    }
+
     /// Returns the record of a round whose manifests are all in the state. Every published round's is in the archive.
     pub fn build_round_record(&self, round: Version) -> Option<RoundRecord> {
         let state = self.rounds.get(&round)?;
@@ -162,7 +169,12 @@ impl Ledger {
             self.record_former_reservations();
             self.copy_settings_to_round();
         }
-        self.start_period(time_ms);
+        if self.feature_level >= FeatureLevel::V4 && self.get_acknowledged_count() > 0 {
+            let round = self.get_open_round_mut();
+            round.deadline_ms = time_ms.saturating_add(round.duration_ms);
+        } else {
+            self.start_period(time_ms);
+        }
     }
 
     /// Returns whether the open round closes at its deadline: it has a submission, or a refusal after which the site waits

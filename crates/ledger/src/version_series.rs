@@ -22,6 +22,9 @@ pub(crate) struct VersionSeries {
     /// The earlier values of `upgraded_version`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier_upgraded_versions: Vec<Version>,
+    /// From level 4 on, the newest version that has ever expired. It remains an endpoint under a longer history.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    expired_version: Version,
 }
 
 impl VersionSeries {
@@ -49,7 +52,10 @@ impl VersionSeries {
         let first_version = first_version.copied().unwrap_or(Version(0));
         let is_expired = |published_at_ms: u64| u128::from(self.training_ms - published_at_ms) >= history.as_millis();
         let newest_expired = self.versions.iter().rfind(|(_, published_at_ms)| is_expired(**published_at_ms));
-        let oldest_version = newest_expired.map_or(Version(0), |(version, _)| *version);
+        let oldest_version = newest_expired.map_or(Version(0), |(version, _)| *version).max(self.expired_version);
+        if feature_level >= FeatureLevel::V4 {
+            self.expired_version = oldest_version;
+        }
         self.versions.retain(|version, _| {
             let is_recent = || ((latest_version.0 - version.0) / 4) >> version.0.trailing_zeros() == 0;
             let is_endpoint = [first_version, oldest_version].contains(version);

@@ -117,6 +117,19 @@ fn reverted_version_is_not_the_best_until_the_revert_is_undone() {
 }
 
 #[test]
+fn best_version_outlasts_a_series_of_reverts() {
+    let harness = &mut create_study();
+    pin_and_score_versions(harness, &[9.0, 5.0, 4.0, 3.0]);
+    run_scored_rounds(harness, &[&[1.0]]);
+    for target in [3, 2, 1, 0] {
+        harness.execute(AdminAction::RevertModel { version: Version(target) }).unwrap();
+        harness.run_rounds(6);
+    }
+    harness.execute(AdminAction::RevertModel { version: Version(4) }).unwrap();
+    assert_eq!(find_retained_best(harness), Some(4));
+}
+
+#[test]
 fn best_version_of_level_2_outlasts_the_upgrade() {
     let harness = &mut Harness::with_feature_level(FeatureLevel::V2);
     harness.update_settings(|settings| settings.best_metric = Some("min:loss".into()));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use moefed_ledger::archive::{decode_value, format_manifest_key};
 use moefed_ledger::{Command, Operation};
 use moefed_protocol::admin::{AdminAction, Role};
-use moefed_protocol::{ChunkInfo, ExpertIndex, Hash, Manifest, TokenCounts, Version};
+use moefed_protocol::{ChunkInfo, ExpertIndex, FeatureLevel, Hash, Manifest, TokenCounts, Version};
 use moefed_record::encode_message;
 
 use crate::harness::{Harness, create_account, create_genesis};
@@ -33,6 +33,29 @@ fn series_keeps_version_0_and_reaches_back_30_days_with_few_versions() {
         assert!(latest < 1000 || (720..1440).contains(&ages[0]), "{ages:?}");
     }
     harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+}
+
+#[test]
+fn longer_history_releases_no_version() {
+    for level in [FeatureLevel::V3, FeatureLevel::LATEST] {
+        let mut harness = Harness::with_feature_level(level);
+        let set_history = |harness: &mut Harness, round_count| {
+            harness.update_settings(|it| it.version_history = Some(round_count * it.round_duration));
+        };
+        set_history(&mut harness, 15);
+        for _ in 0..21 {
+            harness.time_ms += HOUR_MS;
+            harness.run_rounds(1);
+        }
+        let expected_versions = harness.list_versions();
+        harness.upgrade_ledger();
+        set_history(&mut harness, 1000);
+        assert_eq!(harness.list_versions(), expected_versions);
+        harness.run_rounds(30);
+        assert_eq!(harness.list_versions()[1], expected_versions[1]);
+        set_history(&mut harness, 1);
+        assert!(harness.list_versions()[1] > expected_versions[1]);
+    }
 }
 
 #[test]

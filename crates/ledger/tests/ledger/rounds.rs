@@ -94,6 +94,18 @@ fn paused_round_accepts_submissions_and_gets_a_full_period_when_resumed() {
 }
 
 #[test]
+fn resumed_round_keeps_its_duration_unless_it_is_empty() {
+    for (submission_count, expected_ms) in [(0, 1000), (1, PERIOD_MS)] {
+        let mut harness = Harness::new();
+        (0..submission_count).for_each(|site| drop(harness.submit(site, 0)));
+        harness.execute(AdminAction::PauseRounds).unwrap();
+        harness.update_settings(|settings| settings.round_duration = Duration::from_secs(1));
+        harness.execute(AdminAction::ResumeRounds).unwrap();
+        assert_eq!(harness.ledger.get_remaining_ms(harness.time_ms), Some(expected_ms));
+    }
+}
+
+#[test]
 fn policy_and_duration_change_from_the_next_round_on() {
     let mut harness = Harness::new();
     harness.update_settings(|settings| {

@@ -26,9 +26,11 @@ const ALL_WITHHELD: &str = "every site withheld its training, and `moefed site l
 
 /// Publishes the open round if an earlier run's submissions bind it to other settings than the current ones.
 pub async fn publish_outdated_round(admin: &Admin) -> Result<()> {
-    let RoundInfo { open_round: round, settings, acknowledged_count, .. } = admin.get_round().await?;
+    let info = admin.get_round().await?;
+    let (duration, RoundInfo { open_round: round, settings, acknowledged_count, .. }) = (info.get_duration(), info);
     let record = admin.get_round_record(round).await?;
     let is_current = record.policy == settings.policy
+        && duration == settings.round_duration
         && record.training_config == settings.training_config.unwrap_or_default()
         && record.reservations == settings.reservations.unwrap_or_default();
     if !is_current && acknowledged_count > 0 {
