@@ -1,4 +1,4 @@
-# RA5: shorter duration reports idle sites (open)
+# RA5: shorter duration reports idle sites
 
 **Found by.** A model, as tester.
 
@@ -11,4 +11,7 @@ as having "contributed nothing for 2 rounds", although it contributed to the pre
 
 **Test.** tests/known_bugs/nodes/shorter_duration_reports_idle_sites.py.
 
-Open: not yet attempted.
+**Fix.** The timeout follows from `Ledger::get_max_period`, the longer of the open round's period and the setting. The eviction of idle
+uploads and the report of a refusal for space had the same mistake.
+
+**Regression test.** `shorter_duration_for_the_next_round_makes_no_sync_overdue` in crates/server/tests/simulated/idle_sites.rs.

@@ -1,4 +1,4 @@
-# RA6: byte limit outlasts longer rounds (open)
+# RA6: byte limit outlasts longer rounds
 
 **Found by.** A model, as tester.
 
@@ -13,4 +13,7 @@ raises the limit by only 5% after any round that was saturated for 1% of its per
 
 **Test.** tests/known_bugs/nodes/byte_limit_outlasts_longer_rounds.py.
 
-Open: not yet attempted.
+**Fix.** The load state holds the period that its plan is for, and the plan is scaled to the open round's period. This also shortens the
+upload window for shorter rounds, in which it could exceed the whole period.
+
+**Regression test.** `plan_follows_a_change_of_the_period` in crates/server/src/load/mod.rs.

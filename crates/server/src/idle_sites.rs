@@ -64,8 +64,7 @@ impl RecentSyncs {
             let base = last_bases.entry(&contribution.site).or_default();
             *base = contribution.base_version.max(*base);
         }
-        let (timeout, paused_at) =
-            (IDLE_ROUND_COUNT * ledger.get_settings().round_duration, *self.last_paused_at.lock());
+        let (timeout, paused_at) = (IDLE_ROUND_COUNT * ledger.get_max_period(), *self.last_paused_at.lock());
         let is_idle = |site: &str, requests: &SiteRequests| {
             let histories = ledger.iterate_histories(site);
             let submissions = histories.filter(|(_, it)| it.acknowledged.is_some() || !it.pending.is_empty());

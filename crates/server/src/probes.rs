@@ -187,7 +187,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     if context.ledger.read(|ledger| ledger.get_remaining_ms(0).is_none()) {
         context.recent_syncs.record_pause();
     }
-    let round_duration = context.ledger.read(|ledger| ledger.get_settings().round_duration);
+    let period = context.ledger.read(|ledger| ledger.get_max_period());
     let (refusal, usage) = (context.admission.disk.get_last_refusal(), context.shard.replica.store.get_usage());
     let space_refusal_age = refusal.as_ref().map(|refusal| refusal.refused_at.elapsed());
     let (mut shard, consensus) = (context.shard.get_report(), context.ledger.consensus.get_status());
@@ -215,7 +215,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
         consensus,
-        has_refused_for_space: space_refusal_age.is_some_and(|age| age < round_duration),
+        has_refused_for_space: space_refusal_age.is_some_and(|age| age < period),
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),

@@ -116,6 +116,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
     let mut settings = ledger.get_settings().restrict_to(caller.feature_level);
     settings.reservations.take_if(|_| caller.is_site());
     let (layout, view) = (get_layout_of(ledger)?, context.view.get_current());
+    let load_plan = context.load.get_state().get_plan_for(Duration::from_millis(round.duration_ms));
     Ok(RoundInfo {
         version: ledger.get_latest_version(),
         first_version: ledger.get_first_version(),
@@ -131,7 +132,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         training_config: round.training_config.clone(),
         reserved_experts,
         excluded_experts,
-        schedule: context.load.get_state().plan.get_schedule(&caller.name, ledger.get_open_round()),
+        schedule: load_plan.get_schedule(&caller.name, ledger.get_open_round()),
         feature_level: Some(ledger.get_feature_level().into()),
         republished_version: ledger.get_republished_version(),
         restores: ledger.get_restores().clone(),

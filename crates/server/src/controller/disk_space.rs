@@ -144,7 +144,7 @@ impl DiskMonitor {
         }
         alternatives.retain(is_blocking);
         let upload_timeout = if alternatives.is_empty() {
-            ledger.get_settings().round_duration.clamp(MIN_IDLE_UPLOAD_TIMEOUT, MAX_IDLE_UPLOAD_TIMEOUT)
+            ledger.get_max_period().clamp(MIN_IDLE_UPLOAD_TIMEOUT, MAX_IDLE_UPLOAD_TIMEOUT)
         } else {
             FAILED_UPLOAD_TIMEOUT
         };

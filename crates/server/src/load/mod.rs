@@ -61,10 +61,25 @@ pub(crate) struct LoadState {
     pub delay: DelayClock,
     meter: RoundMeter,
     pub plan: LoadPlan,
+    /// The period that `plan` is for. It is zero from a leader before release 0.3.1.
+    planned_period: Duration,
     /// Most nodes have recently delayed chunks, which one slow or lost node cannot cause.
     pub is_overloaded: bool,
     /// The total time that the leaders' samples cover. It is zero from a leader before release 0.3.1.
     sampled_duration: Duration,
+}
+
+impl LoadState {
+    pub fn get_plan_for(&self, period: Duration) -> LoadPlan {
+        match [period, Duration::ZERO].contains(&self.planned_period) || period.is_zero() {
+            true => self.plan,
+            false => self.plan.scale_period(period.div_duration_f64(self.planned_period)),
+        }
+    }
+
+    fn set_planned_period(&mut self, period: Duration) {
+        (self.plan, self.planned_period) = (self.get_plan_for(period), period);
+    }
 }
 
 /// What the leader observes in one tick.
@@ -176,6 +191,7 @@ impl Load {
         let state = &mut tracked.state;
         (state.term, state.is_overloaded) = (sample.term, sample.is_overloaded);
         state.sampled_duration += elapsed;
+        state.set_planned_period(sample.period);
         if std::mem::replace(&mut state.period_key, sample.period_key) != sample.period_key {
             elapsed = elapsed.min(sample.period_age);
             state.delay.start_period(sample.period);
@@ -191,6 +207,7 @@ impl Load {
     pub fn plan_next_round(&self, ledger: &Ledger, round: Version, close_delay: Duration) {
         let state = &mut self.tracked.lock().state;
         if let Some(load) = RoundLoad::measure(ledger, round, state.meter, close_delay) {
+            state.set_planned_period(Duration::from_secs_f64(load.period_seconds));
             state.plan = state.plan.compute_next(&load);
             tracing::debug!(plan = ?state.plan.0, "planned");
         }
@@ -199,6 +216,7 @@ impl Load {
 
 #[cfg(test)]
 mod tests {
+    use moefed_protocol::schedule::LoadStatus;
     use tokio::time::advance;
 
     use super::*;
@@ -213,6 +231,31 @@ mod tests {
             has_down_node: false,
             is_overloaded: false,
             stored_bytes: BTreeMap::new(),
+        }
+    }
+
+    #[test]
+    fn plan_follows_a_change_of_the_period() {
+        let plan = LoadStatus {
+            offered_bytes: 4000,
+            capacity_bytes: 1000,
+            upload_window_ms: 400_000,
+            max_upload_bytes: Some(100),
+            ..LoadStatus::default()
+        };
+        for (period_seconds, expected) in [
+            (90, (Some(10), 40_000)),
+            (900, (Some(100), 400_000)),
+            (1800, (Some(200), 800_000)),
+            (9000, (None, 1_600_000)),
+        ] {
+            let (load, period) = (Load::default(), Duration::from_secs(period_seconds));
+            load.adopt_state(LoadState { plan: LoadPlan(Some(plan)), ..LoadState::default() });
+            let previous_state = load.record_sample(create_healthy_sample(1));
+            let state = load.record_sample(LoadSample { period, ..create_healthy_sample(1) });
+            for plan in [previous_state.get_plan_for(period), state.plan] {
+                assert_eq!(plan.0.map(|it| (it.max_upload_bytes, it.upload_window_ms)), Some(expected));
+            }
         }
     }
 

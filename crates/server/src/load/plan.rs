@@ -40,7 +40,7 @@ const ROTATION_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A round at its close.
 pub(super) struct RoundLoad {
     round: Version,
-    period_seconds: f64,
+    pub period_seconds: f64,
     close_delay_seconds: f64,
     /// The encoded bytes of each site's acknowledged or pending submission.
     site_bytes: Vec<u64>,
@@ -91,6 +91,25 @@ impl LoadPlan {
             finish_before_deadline_ms: ((u128::from(plan.upload_window_ms) * u128::from(position)) >> 64) as u64,
             max_upload_bytes: plan.max_upload_bytes,
         })
+    }
+
+    /// Returns the plan for a period that is `ratio` times as long.
+    pub(super) fn scale_period(self, ratio: f64) -> Self {
+        Self(self.0.map(|plan| {
+            let scale_bytes = |bytes: u64| (bytes as f64 * ratio).ceil() as u64;
+            let capacity_bytes = scale_bytes(plan.capacity_bytes);
+            let is_limit_withdrawn = ratio > 1.0 && capacity_bytes >= plan.offered_bytes;
+            // The window grows only with the bytes that the limit has withheld.
+            let window_ratio = ratio.min((plan.offered_bytes as f64 / plan.capacity_bytes as f64).max(1.0));
+            LoadStatus {
+                capacity_bytes,
+                headroom: capacity_bytes as f64 / plan.offered_bytes as f64 - 1.0,
+                additional_node_count: if is_limit_withdrawn { 0 } else { plan.additional_node_count },
+                upload_window_ms: (plan.upload_window_ms as f64 * window_ratio) as u64,
+                max_upload_bytes: plan.max_upload_bytes.filter(|_| !is_limit_withdrawn).map(scale_bytes),
+                ..plan
+            }
+        }))
     }
 
     /// A round without uploads, or one that is planned already, leaves the plan unchanged.

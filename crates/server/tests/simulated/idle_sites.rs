@@ -58,3 +58,15 @@ fn sites_are_named_although_the_round_stays_empty_but_not_for_a_pause() {
         assert_eq!(list_idle_sites(&cluster).await, "site-0 site-1 site-2");
     });
 }
+
+#[test]
+fn shorter_duration_for_the_next_round_makes_no_sync_overdue() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        sync_site(&cluster, "site-0", 0).await;
+        let mut settings = cluster.admin.get_round().await.unwrap().settings;
+        settings.round_duration = Duration::from_secs(1);
+        cluster.execute_action(AdminAction::UpdateSettings { settings }).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(list_idle_sites(&cluster).await, "");
+    });
+}
