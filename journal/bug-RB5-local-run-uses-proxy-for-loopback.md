@@ -1,4 +1,4 @@
-# RB5: `moefed demo` and `moefed run` send loopback requests to `HTTPS_PROXY` (open)
+# RB5: `moefed demo` and `moefed run` send loopback requests to `HTTPS_PROXY`
 
 **Found by.** A model, as tester of the clients.
 
@@ -12,4 +12,7 @@ command itself has started.
 
 **Script.** tests/known_bugs/sites/local_run_uses_proxy_for_loopback.py.
 
-Open: not yet attempted.
+**Fix.** A process that starts a local cluster adds 127.0.0.1 to the exceptions of its transports, and passes them to its site processes in
+`NO_PROXY`. Any other process follows its own environment.
+
+**Regression test.** `demo_and_its_sites_use_no_proxy_for_the_local_cluster` in crates/cli/tests/end_to_end/proxies.rs.

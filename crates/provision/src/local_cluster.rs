@@ -83,6 +83,7 @@ impl LocalCluster {
 
     /// Provisions the directory unless that has been done, and starts the node processes.
     pub fn start_nodes(options: LocalClusterOptions) -> Result<Self> {
+        moefed_platform::https::exempt_loopback_from_proxy();
         let directory = &options.data_directory;
         let ports =
             if Deployment::is_provisioned(directory) { reserve_ports(directory)? } else { provision(&options)? };

@@ -148,6 +148,11 @@ fn reverse_proxy_forwards_a_request_for_an_ip_address() {
 }
 
 #[test]
+fn demo_and_its_sites_use_no_proxy_for_the_local_cluster() {
+    with_proxy(Moefed::new("demo --round-duration 3s"), "http://[", "example.invalid").expect_json(0);
+}
+
+#[test]
 fn site_tunnels_through_the_forward_proxy_unless_no_proxy_lists_the_address() {
     let mut proxied = start_proxied_cluster();
     let _nginx = start_nginx(&proxied, |config| config);

@@ -1,11 +1,15 @@
 //! The forward proxy that the environment selects. An invalid proxy is an error, never a direct connection.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use http::Uri;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// Excludes `%`, so that credentials may be written with or without percent-encoding.
 const ESCAPED_IN_CREDENTIALS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'%').remove(b':');
+
+static IS_LOOPBACK_EXEMPT: AtomicBool = AtomicBool::new(false);
 
 pub(super) struct ProxyEnvironment {
     variable_name: &'static str,
@@ -21,6 +25,16 @@ fn read_first_variable(names: &[&'static str]) -> Option<(&'static str, String)>
     })
 }
 
+/// Makes the transports that this process creates from now on behave as if `NO_PROXY` listed 127.0.0.1.
+pub fn exempt_loopback_from_proxy() {
+    IS_LOOPBACK_EXEMPT.store(true, Ordering::Relaxed);
+}
+
+/// Returns the variable that passes this process's exceptions to a child process, or `None` without a proxy.
+pub fn build_no_proxy_variable() -> Option<(&'static str, String)> {
+    ProxyEnvironment::read_variables().map(|proxies| ("NO_PROXY", proxies.exceptions))
+}
+
 impl ProxyEnvironment {
     /// Returns `None` if no variable names a proxy.
     pub fn read_variables() -> Option<Self> {
@@ -29,7 +43,11 @@ impl ProxyEnvironment {
         if let Some((credentials, address)) = remainder.rsplit_once('@') {
             url = format!("{scheme}://{}@{address}", utf8_percent_encode(credentials, ESCAPED_IN_CREDENTIALS));
         }
-        let (_, exceptions) = read_first_variable(&["NO_PROXY", "no_proxy"]).unwrap_or_default();
+        let (_, mut exceptions) = read_first_variable(&["NO_PROXY", "no_proxy"]).unwrap_or_default();
+        // Other programs accept `*` only as the whole value.
+        if IS_LOOPBACK_EXEMPT.load(Ordering::Relaxed) && exceptions != "*" {
+            exceptions += if exceptions.is_empty() { "127.0.0.1" } else { ",127.0.0.1" };
+        }
         Some(Self { variable_name, url, exceptions })
     }
 

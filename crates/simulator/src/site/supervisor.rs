@@ -58,6 +58,7 @@ impl Launcher {
         let mut command = Command::new(&self.binary);
         // In its own process group, a site does not receive the terminal's SIGINT before the supervisor does.
         command.args(["simulate", "site-process"]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+        command.envs(moefed_platform::https::build_no_proxy_variable());
         let mut child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("stdin and stdout are piped");
         self.children.lock().insert(site, child);

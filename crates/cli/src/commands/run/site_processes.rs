@@ -60,6 +60,7 @@ impl SiteProcesses {
                 .env("MOEFED_SITE_CONFIG", config_path)
                 .env("MOEFED_SITE_INDEX", index.to_string())
                 .env("MOEFED_SITE_COUNT", config_paths.len().to_string())
+                .envs(moefed_platform::https::build_no_proxy_variable())
                 .envs(environment.iter().cloned())
                 .stdin(Stdio::null())
                 .stdout(writer.try_clone()?)
