@@ -1,4 +1,4 @@
-# RA7: transfer misses replacement nodes (open)
+# RA7: transfer misses replacement nodes
 
 **Found by.** A model, as tester.
 
@@ -13,4 +13,7 @@ round. Neither a failed connection nor the renewal of a hold causes a refresh. A
 
 **Test.** tests/known_bugs/nodes/transfer_misses_replacement_nodes.py, also with `--submit`.
 
-Open: not yet attempted.
+**Fix.** Every 5 s of a transfer, a client that connects to the nodes directly reads the round, and the nodes if the placement epoch has
+changed. A site stores them. This covers uploads, downloads, exports and backups, and costs one small request in that interval.
+
+**Regression test.** `upload_learns_and_stores_the_nodes_that_replace_all_known_ones` in crates/client/tests/simulated/failover.rs.

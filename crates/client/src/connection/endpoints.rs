@@ -10,7 +10,7 @@ use http::uri::Authority;
 use moefed_platform::Lane;
 use moefed_protocol::api::ClusterInfo;
 use moefed_protocol::config::ConnectionConfig;
-use moefed_protocol::{NodeId, StripeIndex};
+use moefed_protocol::{NodeId, StripeIndex, Version};
 use tokio::time::Instant;
 
 use crate::{ClientError, Result};
@@ -64,7 +64,9 @@ pub(super) struct Endpoints {
     entries: Vec<Endpoint>,
     node_endpoints: BTreeMap<NodeId, EndpointIndex>,
     stripe_replicas: Vec<Vec<NodeId>>,
-    connect_to_nodes: bool,
+    /// The `first_version` and the `placement_epoch` that the nodes were listed with.
+    pub placement_key: Option<(Version, u64)>,
+    pub connect_to_nodes: bool,
     max_direct_nodes: usize,
     reported_down: Option<(Instant, BTreeSet<NodeId>)>,
     slow_nodes: BTreeSet<NodeId>,
@@ -94,6 +96,7 @@ impl Endpoints {
             entries,
             node_endpoints: BTreeMap::new(),
             stripe_replicas: Vec::new(),
+            placement_key: None,
             connect_to_nodes: config.connect_to_nodes,
             max_direct_nodes: max_direct_nodes.max(1),
             reported_down: None,
@@ -119,6 +122,7 @@ impl Endpoints {
             self.node_endpoints.insert(node.id, index);
         }
         self.stripe_replicas = info.stripe_replicas.clone();
+        self.placement_key = Some((info.first_version, info.placement_epoch));
     }
 
     pub fn get_first_replica(&self, stripe: StripeIndex) -> Option<NodeId> {

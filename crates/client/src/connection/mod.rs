@@ -6,6 +6,7 @@
 
 mod early_hedge;
 mod endpoints;
+mod node_refresh;
 mod probe;
 mod request;
 mod retry;
@@ -14,8 +15,8 @@ mod slow_uplink_tests;
 mod transfers;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::endpoints::{EndpointIndex, Endpoints};
+use self::node_refresh::ClusterInfoWriter;
 pub(crate) use self::request::{Request, build_path, parse_json, parse_response};
 pub(crate) use crate::transfer::Direction;
 use crate::transfer::link_estimate::LinkEstimate;
@@ -59,6 +61,7 @@ pub(crate) struct Connection {
     pub options: ClientOptions,
     pub cluster_id: String,
     pub token_hash: Hash,
+    pub cluster_info_writer: OnceLock<ClusterInfoWriter>,
     transport: Arc<dyn Transport>,
     authorization: HeaderValue,
     /// The highest ledger index that any response has reported.
@@ -125,6 +128,7 @@ impl Connection {
             transport,
             authorization,
             token_hash: token.compute_hash(),
+            cluster_info_writer: OnceLock::new(),
             log_index: AtomicU64::new(0),
             restored_version: AtomicU64::new(0),
             known_round: Mutex::default(),

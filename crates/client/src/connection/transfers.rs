@@ -1,5 +1,7 @@
 //! Runs a set of transfers as its [`Window`] allows, and measures the link by them.
 
+use std::sync::Arc;
+
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use moefed_platform::MaxConnectionCount;
@@ -62,6 +64,15 @@ impl Connection {
     /// Runs `transfer` on each item, starting them in order, and returns the total bytes. An item comes with its
     /// expected bytes, and a transfer returns its actual bytes. The first error cancels the other transfers.
     pub async fn run_transfers<T, F: Future<Output = Result<u64>>>(
+        self: &Arc<Self>,
+        direction: Direction,
+        items: Vec<(T, u64)>,
+        transfer: impl Fn(T) -> F,
+    ) -> Result<u64> {
+        self.refresh_nodes_during(Box::pin(self.run_in_window(direction, items, transfer))).await
+    }
+
+    async fn run_in_window<T, F: Future<Output = Result<u64>>>(
         &self,
         direction: Direction,
         items: Vec<(T, u64)>,

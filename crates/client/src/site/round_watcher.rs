@@ -71,6 +71,15 @@ impl RoundWatcher {
         let layout: Option<Arc<ModelLayout>> = directory.read_record(LAYOUT_FILE)?;
         let high_water_mark: Version = directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
         cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
+        let info_directory = directory.clone();
+        connection.cluster_info_writer.get_or_init(|| {
+            Box::new(move |info| {
+                let directory = info_directory.clone();
+                Box::pin(
+                    async move { directory.write_record_async(CLUSTER_FILE, info, Durability::Recomputable).await },
+                )
+            })
+        });
         let origin = directory.read_origin(layout.as_deref(), cluster_info.as_ref())?;
         Ok(Self {
             directory_lock: Mutex::new(Some(directory_lock)),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use moefed_client::SubmissionInput;
+use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ApiError, Encoding, ErrorCode, Version};
 use moefed_test_cluster::{Fault, TestCluster, TestSite};
 use tokio::time::{Instant, sleep};
@@ -270,5 +271,33 @@ fn input_is_not_sent_again_after_another_submission_has_removed_its_spool() {
         north.link.take_requests();
         assert_eq!(north.open().await.submit(create_input(0, [0], 1)).await.unwrap(), receipt);
         assert_eq!(north.link.take_request_count("/v1/submissions"), 0);
+    });
+}
+
+#[test]
+fn upload_learns_and_stores_the_nodes_that_replace_all_known_ones() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        site.sync(None).await.unwrap();
+        north.link.set_shape(0.2, 30);
+        let refuse_old_nodes = |request: &str| {
+            (0..NODE_COUNT).any(|index| request.contains(&format!("//node-{index}:"))).then_some(Fault::Refuse)
+        };
+        let replace_nodes = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.start_node(NODE_COUNT as u32).await;
+            let node = cluster.options.create_node_spec(NODE_COUNT as u32);
+            cluster.execute_action(AdminAction::AddNode { node }).await;
+            sleep(Duration::from_secs(15)).await;
+            north.link.set_faults(refuse_old_nodes);
+            Instant::now()
+        };
+        let upload = async { (site.submit(create_input(0, 0..EXPERT_COUNT, 1)).await, Instant::now()) };
+        let ((receipt, uploaded_at), replaced_at) = tokio::join!(upload, replace_nodes);
+        assert!(receipt.unwrap().round.is_some() && replaced_at < uploaded_at);
+        let site = north.reopen(site).await;
+        north.link.set_faults(refuse_old_nodes);
+        site.get_round().await.unwrap();
     });
 }
