@@ -1,13 +1,8 @@
-# QC1: rotation reuses installed token (open)
+# QC1: a rotation issued the token that was already in use
 
-**Found by.** A model, as tester.
-
-**Symptom.** `account rotate-token` reports that the old token no longer works, but issues that same token again.
-
-**Cause, by reading.** `begin_rotation` (crates/provision/src/credentials.rs:202) reuses the pending token even if the account's file has
-it, or the caller authenticated with it; the ledger takes an equal hash as success (crates/ledger/src/accounts.rs, `rotate_token`). Possible
-fix: after completing a resumed rotation, rotate once more to a new token.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case QC1 of tests/known_bugs, expected to fail.
+- **Found by:** A model, as tester.
+- **Symptom:** `account rotate-token` reported that the old token no longer works, but issued that same token again.
+- **Cause:** It reused an interrupted rotation's pending token.
+- **Fix:** After completing an interrupted rotation, the command rotates again to a new token.
+- **Test:** `rotation_invalidates_a_pending_token_that_is_in_use` (end to end), and case QC1.
+- **Cost and limits:** A resumed rotation sends a second action.

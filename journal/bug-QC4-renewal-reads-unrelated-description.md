@@ -1,12 +1,7 @@
-# QC4: renewal reads unrelated description (open)
+# QC4: a renewal read an unrelated `cluster.toml`
 
-**Found by.** A model, as tester.
-
-**Symptom.** `renew-certificates` refuses a directory of release 0.3.0 because of a `cluster.toml` that never provisioned it.
-
-**Cause, by reading.** the default path in crates/provision/src/description_path.rs:34. Possible fix: use the default only if it names the
-inventory's nodes.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case QC4 of tests/known_bugs, expected to fail.
+- **Found by:** A model, as tester.
+- **Symptom:** `renew-certificates` refused a directory of release 0.3.0 because of a file that never provisioned it.
+- **Cause:** Without a recorded path, any `cluster.toml` counted as the description.
+- **Fix:** It counts only if it has the name and the peer address of a provisioned node.
+- **Test:** `renewal_without_a_recorded_description_path_ignores_an_unrelated_description` (end to end), and case QC4.

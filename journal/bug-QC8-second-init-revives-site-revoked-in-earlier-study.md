@@ -1,13 +1,9 @@
-# QC8: second init revives site revoked in earlier study (open)
+# QC8: a second `cluster init` reactivated a site that was revoked in an earlier study
 
-**Found by.** A model, as tester.
-
-**Symptom.** A second `cluster init` reactivates a site that this directory has just listed as revoked.
-
-**Cause, by reading.** `recreate_cluster` (crates/client/src/admin/study.rs:54) derives the accounts from actions only. A study's inherited
-states are in its genesis, which `update_history` (recording.rs) never copies. By reading, the same for rotations, and for a copy of the
-directory that ran no command in the earlier study.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case QC8 of tests/known_bugs, expected to fail.
+- **Found by:** A model, as tester.
+- **Symptom:** The site submitted again, although this directory had just listed it as revoked.
+- **Cause:** The history held actions only, and no action records the accounts that a study inherits.
+- **Fix:** The log copy of each later incarnation stores the accounts.
+- **Test:** `init_keeps_the_account_states_and_tokens_that_a_study_inherited` (end to end), and case QC8.
+- **Cost and limits:** `GET /v1/accounts`, which only operators can read, adds `token_hash`, and log copies add `accounts`. Nodes before
+  0.3.1 report states only, so inherited tokens are learned after the upgrade.

@@ -1,12 +1,7 @@
-# QC9: failed rotation invalidates token (open)
+# QC9: a failed rotation invalidated the token
 
-**Found by.** A model, as tester.
-
-**Symptom.** In a moved directory, `rotate-token` invalidates a site's token, then fails with bad input and writes no kit.
-
-**Cause, by reading.** `complete_rotation` (crates/provision/src/credentials.rs:185) reads the inventory's absolute path only after the
-action.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case QC9 of tests/known_bugs, expected to fail.
+- **Found by:** A model, as tester.
+- **Symptom:** In a moved directory, `rotate-token` invalidated a site's token, then failed and wrote no kit.
+- **Cause:** The kit's inputs were read after the action.
+- **Fix:** They are also read before it.
+- **Test:** `rotation_is_not_sent_if_an_input_of_the_kit_is_unreadable` (end to end), and case QC9.

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use moefed_client::{Admin, ClientOptions};
+use moefed_platform::load_config;
 use moefed_protocol::admin::AdminAction;
-use moefed_provision::{connect_admin, is_directory_owner};
+use moefed_protocol::config::AdminConfig;
+use moefed_provision::{LockedDeployment, connect_admin, is_directory_owner};
 
 use crate::context::Context;
 use crate::describe::describe_action;
@@ -46,6 +48,33 @@ impl AdminOptions {
         let client = connect_admin(&self.config, options)?;
         context.history_client.replace_client(is_directory_owner(&self.config).then(|| client.clone()));
         Ok(client)
+    }
+
+    /// Completes an interrupted rotation of the caller's token if a node accepts the new one, and returns the client to
+    /// use. It is for nodes without a ledger, on which `rotate-token` cannot be repeated.
+    pub async fn resume_own_rotation(
+        &self,
+        context: &Context,
+        client: Admin,
+        deployment: &mut LockedDeployment,
+    ) -> Result<Admin> {
+        let token_hash = load_config::<AdminConfig>(&self.config)?.operator_token.map(|token| token.compute_hash());
+        let caller = deployment.list_accounts().into_iter().find(|account| Some(account.token_hash) == token_hash);
+        let Some(caller) = caller else { return Ok(client) };
+        let Some(token) = deployment.read_pending_token(&caller.name)? else { return Ok(client) };
+        let rotated_client = client.reconnect_with_token(&self.config, token)?;
+        // The nodes may still be starting, and one that missed the rotation accepts the old token.
+        let is_accepted = tokio::select! {
+            _ = client.get_status() => false,
+            status = rotated_client.get_status() => status.is_ok(),
+        };
+        if !is_accepted && !rotated_client.is_token_accepted().await? {
+            return Ok(client);
+        }
+        let rotation = deployment.begin_rotation(&caller.name, caller.role)?;
+        deployment.complete_rotation(rotation)?;
+        context.history_client.replace_client(is_directory_owner(&self.config).then(|| rotated_client.clone()));
+        Ok(rotated_client)
     }
 
     /// Executes `action` and prints its record.

@@ -60,6 +60,8 @@ pub struct AccountInfo {
     pub name: String,
     pub role: Role,
     pub state: AccountState,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_hash: Option<Hash>,
 }
 
 /// An account as the ledger holds it.

@@ -110,11 +110,43 @@ impl LockedDeployment {
         Ok(if copy_path.try_exists()? { load_config(copy_path)? } else { PrivacyConfig::default() })
     }
 
-    fn write_kit(&self, name: &str, config: &SiteConfig) -> Result<()> {
+    fn write_privacy_copy(&self, name: &str, privacy: &PrivacyConfig) -> Result<()> {
         let copy_path = self.get_privacy_path(name);
-        if config.privacy != PrivacyConfig::default() || copy_path.try_exists()? {
-            write_toml(&copy_path, "The [privacy] section for a rotation after the kit is deleted.", &config.privacy)?;
+        let stored =
+            if copy_path.try_exists()? { load_config(&copy_path).ok() } else { Some(PrivacyConfig::default()) };
+        if stored.as_ref() != Some(privacy) {
+            write_toml(&copy_path, "The [privacy] section for a rotation after the kit is deleted.", privacy)?;
         }
+        Ok(())
+    }
+
+    /// Copies the `[privacy]` section of each readable kit, which the operator may have edited.
+    pub(crate) fn update_privacy_copies(&self) -> Result<()> {
+        for name in self.inventory.accounts.keys() {
+            if let Ok(kit) = load_config::<SiteConfig>(get_site_config_path(&self.directory, name)) {
+                self.write_privacy_copy(name, &kit.privacy)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A deleted kit may have been edited since its copy was written, so the site's declared mode applies if stricter.
+    async fn apply_declared_privacy_mode(&self, client: &Admin, name: &str) -> Result<()> {
+        let privacy = self.read_site_privacy(name)?;
+        if privacy.get_mode() == PrivacyMode::Differential
+            || get_site_config_path(&self.directory, name).try_exists()?
+        {
+            return Ok(());
+        }
+        let declared_mode = client.get_status().await?.site_privacy.get(name).map(|declared| declared.mode);
+        match declared_mode.filter(|mode| *mode < privacy.get_mode()) {
+            None => Ok(()),
+            mode => self.write_privacy_copy(name, &PrivacyConfig { mode, ..privacy }),
+        }
+    }
+
+    fn write_kit(&self, name: &str, config: &SiteConfig) -> Result<()> {
+        self.write_privacy_copy(name, &config.privacy)?;
         write_toml(&get_site_config_path(&self.directory, name), SECRET_COMMENT, config)
     }
 
@@ -167,6 +199,7 @@ impl LockedDeployment {
     /// Replaces the token of `name` in the cluster and in the account's file. Returns the file's path.
     pub async fn rotate_token(&mut self, client: &Admin, name: &str, role: Role) -> Result<PathBuf> {
         let is_resumed = self.read_pending_token(name)?.is_some();
+        self.apply_declared_privacy_mode(client, name).await?;
         let send_rotation = |token_hash| client.execute(AdminAction::RotateToken { name: name.into(), token_hash });
         let mut rotation = self.begin_rotation(name, role)?;
         let mut result = send_rotation(rotation.account.token_hash).await;
@@ -178,7 +211,7 @@ impl LockedDeployment {
         }
         result.with_context(|| {
             format!(
-                "the rotation may have taken effect; the new token is in {:?} until it succeeds",
+                "the rotation may have taken effect: repeat the command; the new token is in {:?} until it succeeds",
                 rotation.token_path
             )
         })?;
@@ -199,6 +232,11 @@ impl LockedDeployment {
     /// Stores a new token for `name`, or returns the token of an interrupted rotation.
     pub fn begin_rotation(&self, name: &str, role: Role) -> Result<PendingRotation> {
         let token_path = self.get_pending_token_path(name)?;
+        // The inputs of the account's file must be readable before the cluster invalidates the old token.
+        self.read_token(name, role)?;
+        self.read_site_privacy(name)?;
+        self.prepare_connection(get_parent_directory(&self.get_credentials_path(name, role)), role)
+            .context("the rotation was not sent (if the directory has moved, run `moefed cluster provision` again)")?;
         let token = self.read_pending_token(name)?.unwrap_or_else(generate_token);
         write_private_file(&token_path, &token.0)?;
         let account = AccountSpec { name: name.into(), role, token_hash: token.compute_hash() };

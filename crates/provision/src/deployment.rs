@@ -80,10 +80,11 @@ impl Deployment {
         Self::open(&find_deployment_directory(admin_config_path))
     }
 
-    /// Waits for any other command that is changing the directory, and reads it again.
+    /// Waits for any other command that is changing the directory, and reads it again, including edited kits.
     pub fn lock(self) -> Result<LockedDeployment> {
         let lock = lock_directory(&self.directory)?;
-        Ok(LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock })
+        let locked = LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock };
+        locked.update_privacy_copies().map(|()| locked)
     }
 
     pub(crate) fn load_authority(&self, listener: Listener) -> Result<Authority> {

@@ -26,12 +26,22 @@ impl LockedDeployment {
         write_private_file(&record_path, relative_path.into_os_string().into_vec())
     }
 
+    /// Returns whether [`DEFAULT_DESCRIPTION_PATH`] describes a node of this cluster. It may be an unrelated file.
+    fn has_default_description(&self) -> bool {
+        let Ok(description) = Description::load(&self.directory.join(DEFAULT_DESCRIPTION_PATH)) else { return false };
+        description.nodes.iter().any(|node| {
+            let known_node = self.inventory.nodes.get(&node.name);
+            known_node.is_some_and(|known_node| known_node.peer_address == node.peer_address.to_string())
+        })
+    }
+
     /// Fails if the description, where it still exists, requires other certificates than the inventory's copy of it.
     pub fn check_certificate_inputs(&self) -> Result<()> {
         let record_path = get_authority_directory(&self.directory).join(DESCRIPTION_PATH_FILE);
         let path = self.directory.join(match record_path.try_exists()? {
             true => OsString::from_vec(read_input(&record_path)?),
-            false => DEFAULT_DESCRIPTION_PATH.into(),
+            false if self.has_default_description() => DEFAULT_DESCRIPTION_PATH.into(),
+            false => return Ok(()),
         });
         if !path.try_exists()? {
             return Ok(());

@@ -191,7 +191,7 @@ impl HistoryStore for HistoryDirectory {
             if log.action_count >= stored.action_count {
                 write_private_file(&self.get_log_path(incarnation), serde_json::to_vec(log)?)?;
             }
-            if log.records.len() > stored.records.len() {
+            if log.records.len() > stored.records.len() || log.accounts != stored.accounts {
                 Deployment::open(&self.deployment_directory)?.update_bootstrap_token()?;
             }
             Ok(())

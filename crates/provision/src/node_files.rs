@@ -20,7 +20,9 @@ const NODE_CONFIG_COMMENT: &str = "Written by `moefed cluster provision`, which 
 impl Deployment {
     fn choose_bootstrap_token(&self) -> Result<Hash> {
         let mut history = self.read_history()?;
-        history.remove_unconfirmed_rotations(|_| true);
+        history.remove_unconfirmed_rotations(|name, token_hash| {
+            self.inventory.accounts.get(name).is_none_or(|account| account.token_hash != token_hash)
+        });
         let accounts = history.list_accounts(self.list_accounts());
         let operator = find_bootstrap_operator(&accounts).map(|account| &account.spec);
         Ok(operator.unwrap_or(&self.inventory.accounts[OPERATOR_NAME]).token_hash)

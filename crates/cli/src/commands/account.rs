@@ -124,27 +124,45 @@ impl AccountArguments {
     }
 
     async fn rotate_token(self, context: &Context) -> Result<ExitStatus> {
-        let name = self.name;
+        let name = &self.name;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let client = self.admin.connect(context)?;
-        let mut result = rotate_account_token(&mut deployment, &client, &name).await;
+        let resumed_token = deployment.read_pending_token(name)?;
+        let (role, path) = self.run_rotation(&mut deployment, &client).await?;
+        // The token of an earlier command may have been in use, so it may be the one that this command must invalidate.
+        if let Some(token) = resumed_token {
+            let mut result = self.run_rotation(&mut deployment, &client).await;
+            if role == Role::Operator && get_api_code(&result) == Some(ErrorCode::Unauthenticated) {
+                let client = client.reconnect_with_token(&self.admin.config, token)?;
+                result = self.run_rotation(&mut deployment, &client).await;
+            }
+            result?;
+        }
+        let mut text = format!("The new token of {name} is in {}. The old one no longer works.", path.display());
+        let mut report = json!({"name": name, "file": path});
+        if role == Role::Site {
+            let mode = deployment.read_site_privacy(name)?.get_mode();
+            text += &format!(" The kit's privacy mode is {mode}.");
+            report["privacy_mode"] = json!(mode);
+        }
+        context.print_result(&report, || text)?;
+        Ok(ExitStatus::Success)
+    }
+
+    /// Completes an interrupted rotation, or else performs a new one.
+    async fn run_rotation(&self, deployment: &mut LockedDeployment, client: &Admin) -> Result<(Role, PathBuf)> {
+        let result = rotate_account_token(deployment, client, &self.name).await;
         // A rotation of the caller's own token whose response was lost leaves only the pending token valid.
         if get_api_code(&result) == Some(ErrorCode::Unauthenticated)
-            && let Some(token) = deployment.read_pending_token(&name)?
+            && let Some(token) = deployment.read_pending_token(&self.name)?
         {
             let client = client.reconnect_with_token(&self.admin.config, token)?;
-            let resumed_result = rotate_account_token(&mut deployment, &client, &name).await;
+            let resumed_result = rotate_account_token(deployment, &client, &self.name).await;
             if !matches!(get_api_code(&resumed_result), Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden)) {
-                result = resumed_result;
+                return resumed_result;
             }
         }
-        let (role, path) = result?;
-        let mut text = format!("The new token of {name} is in {}. The old one no longer works.", path.display());
-        if role == Role::Site {
-            text += &format!(" The kit's privacy mode is {}.", deployment.read_site_privacy(&name)?.get_mode());
-        }
-        context.print_result(&json!({"name": name, "file": path}), || text)?;
-        Ok(ExitStatus::Success)
+        result
     }
 }
 
@@ -163,7 +181,8 @@ fn get_api_code<T>(result: &Result<T>) -> Option<ErrorCode> {
 }
 
 async fn list_accounts(context: &Context, admin: &AdminOptions) -> Result<ExitStatus> {
-    let accounts = admin.connect(context)?.list_accounts().await?;
+    let mut accounts = admin.connect(context)?.list_accounts().await?;
+    accounts.iter_mut().for_each(|account| account.token_hash = None);
     context.print_result(&json!({"accounts": accounts}), || {
         let rows = accounts
             .iter()

@@ -64,6 +64,7 @@ impl RestoreCommand {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.directory, Arc::new(OsFileSystem)).await?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
+        let client = self.admin.resume_own_rotation(context, client, &mut deployment).await?;
         let history = deployment.read_history()?;
         let (mut restore, damage) = client.plan_restore(&backup, deployment.list_nodes(), &history).await?;
         self.apply_options(&mut restore, backup.get_ledger())?;

@@ -43,7 +43,8 @@ impl StartCommand {
     async fn run(self, context: &Context) -> Result<()> {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.after, Arc::new(OsFileSystem)).await?;
-        let deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
+        let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
+        let client = self.admin.resume_own_rotation(context, client, &mut deployment).await?;
         let (layout, model) = open_model(&self.model, &self.layout)?;
         let (expert_count, settings) = (layout.get_expert_count(), deployment.get_description().settings.clone());
         let spec = ClusterSpec { layout, nodes: deployment.list_nodes(), accounts: Vec::new(), settings };

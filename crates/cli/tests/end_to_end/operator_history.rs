@@ -254,6 +254,40 @@ fn unconfirmed_changes_to_the_first_operator_block_neither_an_init_nor_a_restore
 }
 
 #[test]
+fn restore_and_init_complete_an_interrupted_rotation_of_the_callers_token() {
+    for command in ["backup restore backup", INIT] {
+        let (cluster, _) = start_three_nodes("");
+        run_commands(&cluster, "", &["account rotate-token operator", "backup create backup"]);
+        fs::write(cluster.get_path("authority/rotations/operator"), "pending-token").unwrap();
+        let token_hash = moefed_protocol::Hash::compute(b"pending-token");
+        execute_without_response(&cluster, AdminAction::RotateToken { name: "operator".into(), token_hash });
+        for index in 0..3 {
+            let path = cluster.get_path(&format!("nodes/node-{index}/bootstrap-tokens.json"));
+            wait_until("the node to record the rotation", || {
+                fs::read_to_string(&path).is_ok_and(|content| content.contains(&token_hash.to_string()))
+            });
+        }
+        run_on_empty_nodes(&cluster, "", command);
+        assert!(fs::read_to_string(cluster.get_path("admin.toml")).unwrap().contains("pending-token"));
+        assert_eq!(cluster.run_admin_command("round pause")["operator"], "operator");
+    }
+}
+
+#[test]
+fn init_keeps_the_account_states_and_tokens_that_a_study_inherited() {
+    let (cluster, _) = start_three_nodes("");
+    copy_directory(&cluster);
+    run_commands(&cluster, "copy", &["account add east", "account suspend east", "account revoke south"]);
+    run_commands(&cluster, "copy", &["account rotate-token north", "study finish", "backup create ../backup"]);
+    run_on_empty_nodes(&cluster, "copy", START_STUDY);
+    run_commands(&cluster, "", &["account resume east"]);
+    let report = run_on_empty_nodes(&cluster, "", INIT);
+    assert_eq!(["south", "east"].map(|name| get_account_state(&cluster, name)), ["revoked", "active"]);
+    cluster.build_sync_command("north").expect_json(3);
+    assert_eq!(run_commands(&cluster, "", &[INIT]), report);
+}
+
+#[test]
 fn node_that_missed_the_end_of_a_suspension_accepts_its_configured_token() {
     let (cluster, _) = start_three_nodes("");
     run_commands(

@@ -63,6 +63,76 @@ fn rotation_keeps_and_prints_the_privacy_mode_of_a_deleted_kit() {
 }
 
 #[test]
+fn rotation_invalidates_a_pending_token_that_is_in_use() {
+    let (cluster, _) = start_three_nodes("");
+    let (path, leaked_path) = (cluster.get_path("admin.toml"), cluster.get_path("leaked.toml"));
+    cluster.run_admin_command("account rotate-token operator");
+    fs::copy(&path, &leaked_path).unwrap();
+    let operator_token = load_config::<AdminConfig>(&path).unwrap().operator_token.unwrap();
+    let site_token = load_kit(cluster.directory.path()).token;
+    for (name, token) in [("operator", &operator_token), ("north", &site_token)] {
+        fs::write(cluster.get_path(&format!("authority/rotations/{name}")), &token.0).unwrap();
+        cluster.run_admin_command(&format!("account rotate-token {name}"));
+    }
+    assert_ne!(load_kit(cluster.directory.path()).token, site_token);
+    Moefed::new("round pause").with_option("--config", leaked_path).expect_json(3);
+    cluster.run_admin_command("round pause");
+}
+
+#[test]
+fn rotation_keeps_the_edited_privacy_mode_of_a_deleted_kit() {
+    let (cluster, _) = start_three_nodes("");
+    let path = cluster.get_path("sites/north.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"consortium\"", "\"differential\"")).unwrap();
+    cluster.run_admin_command("account add east");
+    fs::remove_file(&path).unwrap();
+    let report = cluster.run_admin_command("account rotate-token north");
+    assert_eq!(load_kit(cluster.directory.path()).privacy.get_mode(), PrivacyMode::Differential);
+    assert_eq!(report["privacy_mode"], "differential");
+}
+
+#[test]
+fn rotation_of_a_deleted_kit_is_no_weaker_than_the_mode_that_the_site_declared() {
+    let (mut cluster, _) = start_three_nodes("");
+    cluster.submit_accepted("north", &[(1, 1)]);
+    assert_eq!(cluster.run_admin_command("status")["site_privacy"]["north"]["mode"], "consortium");
+    // The hospital has changed its kit from the mode that the operator issued.
+    fs::write(cluster.get_path("authority/privacy/north.toml"), "mode = 'public'").unwrap();
+    fs::remove_file(cluster.get_path("sites/north.toml")).unwrap();
+    assert_eq!(cluster.run_admin_command("account rotate-token north")["privacy_mode"], "consortium");
+    assert_eq!(load_kit(cluster.directory.path()).privacy.get_mode(), PrivacyMode::Consortium);
+}
+
+#[test]
+fn rotation_is_not_sent_if_an_input_of_the_kit_is_unreadable() {
+    let (mut cluster, addresses) = start_three_nodes("");
+    let ca_path = cluster.get_path("proxy.pem");
+    fs::copy(cluster.get_path("ca.pem"), &ca_path).unwrap();
+    let address = &load_kit(cluster.directory.path()).connection.addresses[0];
+    let header = format!("public_address = '{address}'\npublic_ca = 'proxy.pem'");
+    provision_nodes(cluster.directory.path(), &header, 0, &addresses);
+    fs::remove_file(ca_path).unwrap();
+    cluster.build_admin_command("account rotate-token north").expect_error(2, "proxy.pem");
+    cluster.submit_accepted("north", &[(1, 1)]);
+}
+
+#[test]
+fn renewal_without_a_recorded_description_path_ignores_an_unrelated_description() {
+    let (directory, other_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (ports, other_ports) = (reserve_ports(3), reserve_ports(3));
+    provision_nodes(directory.path(), "public_address = 'old.test:443'", 0, &ports.1);
+    provision_nodes(other_directory.path(), "public_address = 'other.test:443'", 0, &other_ports.1);
+    fs::remove_file(directory.path().join("authority/description-path")).unwrap();
+    let path = directory.path().join("cluster.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("old.test", "new.test")).unwrap();
+    build_renewal(directory.path()).expect_error(2, "public_address has changed");
+    for content in [fs::read_to_string(other_directory.path().join("cluster.toml")).unwrap(), "invalid".into()] {
+        fs::write(&path, content).unwrap();
+        build_renewal(directory.path()).expect_json(0);
+    }
+}
+
+#[test]
 fn provisioning_applies_the_privacy_mode_after_a_failed_attempt() {
     let (source, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let certificate_path = source.path().join("own.pem");

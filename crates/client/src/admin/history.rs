@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::admin::{Account, AccountSpec, AccountState, ActionRecord, AdminAction, round_up_study_version};
+use moefed_protocol::admin::{
+    Account, AccountInfo, AccountSpec, AccountState, ActionRecord, AdminAction, round_up_study_version,
+};
 use moefed_protocol::backup::Backup;
-use moefed_protocol::{NodeSpec, Version};
+use moefed_protocol::{Hash, NodeSpec, Version};
 use serde::{Deserialize, Serialize};
 
 /// A copy of a prefix of one incarnation's action log, whoever sent those actions.
@@ -28,6 +30,23 @@ pub struct ActionLogCopy {
     pub completed_at_ms: Option<u64>,
     /// The length of [`OperatorHistory::entries`] at that time.
     pub entry_count: usize,
+    /// The accounts at some index of the prefix. No action records the states and tokens that an incarnation inherits.
+    #[serde(default)]
+    pub accounts: Vec<AccountInfo>,
+}
+
+impl ActionLogCopy {
+    /// Updates `accounts`, which result from the earlier incarnations. A revoked token stays revoked.
+    fn apply_accounts(&self, accounts: &mut BTreeMap<String, Account>) {
+        for AccountInfo { name, role, state, token_hash } in self.accounts.iter().cloned() {
+            let known = accounts.get(&name).map(|account| (account.spec.token_hash, account.state));
+            if let Some(token_hash) = token_hash.or(known.map(|(known_hash, _)| known_hash))
+                && known != Some((token_hash, AccountState::Revoked))
+            {
+                accounts.insert(name.clone(), Account { spec: AccountSpec { name, role, token_hash }, state });
+            }
+        }
+    }
 }
 
 /// An action that this operator has sent.
@@ -129,10 +148,10 @@ impl OperatorHistory {
     }
 
     /// For uses that need a token which the account's file has. After a rotation without a response, that is the old one.
-    pub fn remove_unconfirmed_rotations(&mut self, is_selected_account: impl Fn(&str) -> bool) {
+    pub fn remove_unconfirmed_rotations(&mut self, is_selected: impl Fn(&str, Hash) -> bool) {
         for entry in &mut self.entries {
             if let HistoryEntry::Sent(SentAction { record, deadline_ms: Some(_), .. }) = entry
-                && matches!(&record.action, AdminAction::RotateToken { name, .. } if is_selected_account(name))
+                && matches!(&record.action, AdminAction::RotateToken { name, token_hash } if is_selected(name, *token_hash))
             {
                 *entry = HistoryEntry::Empty;
             }
@@ -242,7 +261,13 @@ impl OperatorHistory {
     pub fn list_accounts(&self, provisioned: Vec<AccountSpec>) -> Vec<Account> {
         let create_entry = |spec: AccountSpec| (spec.name.clone(), Account { spec, state: AccountState::Active });
         let mut accounts: BTreeMap<_, _> = provisioned.into_iter().map(create_entry).collect();
+        let (mut logs, log_start) = (self.logs.iter().peekable(), LogPosition::Copied { action_index: 0 });
         for action in select_effective_actions(&self.list_actions(None)) {
+            // Repeating the actions that a log's accounts already reflect leads to the same accounts.
+            let position = (action.incarnation, action.position);
+            while let Some((_, log)) = logs.next_if(|(incarnation, _)| (**incarnation, log_start) <= position) {
+                log.apply_accounts(&mut accounts);
+            }
             match &action.record.action {
                 AdminAction::AddAccounts { accounts: specs } => {
                     for (name, added) in specs.iter().cloned().map(create_entry) {
@@ -258,6 +283,7 @@ impl OperatorHistory {
                 _ => {}
             }
         }
+        logs.for_each(|(_, log)| log.apply_accounts(&mut accounts));
         accounts.into_values().collect()
     }
 

@@ -109,6 +109,13 @@ impl Admin {
         Ok(best_status)
     }
 
+    /// Asks each node once, and returns whether one accepts the `operator_token`. The node needs no ledger.
+    pub async fn is_token_accepted(&self) -> Result<bool> {
+        let request = Request::get("/v1/status".into());
+        let mut statuses = std::pin::pin!(self.get_operator()?.request_from_all::<ClusterStatus>(&request));
+        Ok(statuses.next().await.is_some())
+    }
+
     pub async fn get_round(&self) -> Result<RoundInfo> {
         self.reader.poll_round(None).await
     }

@@ -76,11 +76,15 @@ impl Admin {
             log = self.access_history(move |store| store.remove_log(incarnation).map(|()| Default::default())).await?;
         }
         (log.first_version, log.latest_version, log.restores) = (round.first_version, round.version, round.restores);
+        let lacks_accounts = incarnation > Version(0) && log.accounts.iter().all(|it| it.token_hash.is_none());
+        // An auditor cannot list the accounts, and still copies the actions.
+        let mut accounts = if lacks_accounts { self.list_accounts().await.ok() } else { None };
         loop {
             let page = self.fetch_action_page(log.action_count).await?;
             let is_complete = page.is_empty();
             if is_complete {
                 (log.completed_at_ms, log.entry_count) = (Some(started_at_ms), entry_count);
+                log.accounts = accounts.take().unwrap_or(log.accounts);
             } else if self.get_round_with_restores().await?.restores != log.restores {
                 return Err(ClientError::InvalidResponse("the cluster was restored during this command".into()));
             }

@@ -50,7 +50,9 @@ impl Admin {
         self.check_former_nodes(&previous_study.former_nodes, &spec.nodes).await?;
         let (mut history, token_hash) = (history.clone(), self.get_operator()?.token_hash);
         let caller = spec.accounts.iter().find(|account| account.token_hash == token_hash);
-        history.remove_unconfirmed_rotations(|name| caller.is_some_and(|account| account.name == name));
+        history.remove_unconfirmed_rotations(|name, new_hash| {
+            new_hash != token_hash && caller.is_some_and(|account| account.name == name)
+        });
         self.import_next_model(previous_study, &history.list_accounts(spec.accounts.clone()), spec, model).await
     }
 

@@ -72,7 +72,14 @@ pub(super) async fn list_accounts(
     context.ledger.wait_for_barrier().await?;
     Ok(Json(context.ledger.read(|ledger| {
         let accounts = ledger.iterate_accounts().map(|account| (&account.spec, account.state));
-        accounts.map(|(spec, state)| AccountInfo { name: spec.name.clone(), role: spec.role, state }).collect()
+        accounts
+            .map(|(spec, state)| AccountInfo {
+                name: spec.name.clone(),
+                role: spec.role,
+                state,
+                token_hash: Some(spec.token_hash),
+            })
+            .collect()
     })))
 }
 
