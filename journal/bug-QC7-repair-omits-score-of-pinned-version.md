@@ -1,12 +1,8 @@
-# QC7: repair omits score of pinned version (open)
+# QC7: a repair omitted the score of a pinned version
 
-**Found by.** A model, as tester.
-
-**Symptom.** After `backup repair` has supplied a pinned version's metrics, a revert still selects a worse best version.
-
-**Cause, by reading.** crates/ledger/src/backup.rs:132 leaves repaired metrics out of the index, because `first_versions` is cleared when
-the cluster opens.
-
-**Fix.** There was no time to try one.
-
-**Test.** Case QC7 of tests/known_bugs, expected to fail.
+- **Found by:** A model, as tester.
+- **Symptom:** After `backup repair` had supplied a pinned version's metrics, a revert still selected a worse best version.
+- **Cause:** The ledger forgot where each search began when the restored cluster opened, so it indexed no repaired metrics.
+- **Fix:** A cluster that has lost a record of metrics keeps those versions, also in its backups. A repair adds the score to the searches
+  that began before it, and selects again if a revert came first.
+- **Test:** `repaired_metrics_count_in_a_revert_unless_their_search_has_ended` in crates/ledger, and case QC7.

@@ -4,9 +4,10 @@
 //! A restore indexes the records as it imports them. After an upgrade, the leader reads them and proposes them.
 
 use bytes::Bytes;
-use moefed_protocol::FeatureLevel;
 use moefed_protocol::admin::{ActionRecord, AdminAction};
+use moefed_protocol::evaluation::SiteMetrics;
 use moefed_protocol::round::RoundRecord;
+use moefed_protocol::{FeatureLevel, Version};
 
 use crate::archive::{
     MetricRecord, decode_value, format_action_key, format_evaluation_key, format_round_key, is_action_key,
@@ -14,15 +15,31 @@ use crate::archive::{
 };
 use crate::{Ledger, Outcome, Response};
 
+pub(crate) fn decode_reports(value: &[u8]) -> Option<SiteMetrics> {
+    decode_value::<MetricRecord>(value).ok().map(Into::into)
+}
+
 impl Ledger {
     /// Yields the keys of the records that [`crate::Operation::IndexArchiveRecords`] has yet to bring.
     pub fn iterate_unindexed_keys(&self) -> impl Iterator<Item = &String> {
         self.unindexed_keys.iter()
     }
 
-    /// Follows the rise to feature level 4.
-    pub(crate) fn begin_archive_indexing(&mut self) {
-        let final_versions = self.versions.range(..self.get_min_reportable_version()).map(|(version, _)| *version);
+    /// Returns the version from which on the searches have every score that they consider. At feature level 3, they
+    /// lack only the scores from before the rise to that level and from before a restore.
+    pub(crate) fn get_first_scored_version(&self) -> Version {
+        let min_version = self.get_min_reportable_version();
+        if self.feature_level < FeatureLevel::V3 {
+            return min_version;
+        }
+        let upgraded_version = self.version_series.get_upgraded_version();
+        upgraded_version.max(self.get_restored_version()).unwrap_or_default().min(min_version)
+    }
+
+    /// Follows the rise to feature level 4. The metrics from `first_scored_version` on are not indexed, because a search
+    /// that lacks one of their scores began later.
+    pub(crate) fn begin_archive_indexing(&mut self, first_scored_version: Version) {
+        let final_versions = self.versions.range(..first_scored_version).map(|(version, _)| *version);
         self.unindexed_keys = (0..self.get_action_count())
             .map(format_action_key)
             .chain(final_versions.map(format_evaluation_key))
@@ -45,7 +62,7 @@ impl Ledger {
     /// Ignores a `value` that does not decode, such as that of a lost record.
     pub(crate) fn index_record(&mut self, key: &str, value: &[u8]) {
         if let Some(version) = parse_evaluation_key(key) {
-            self.import_score(version, || decode_value::<MetricRecord>(value).ok().map(Into::into));
+            self.import_score(version, || decode_reports(value));
         }
         if self.feature_level < FeatureLevel::V4 {
             return;

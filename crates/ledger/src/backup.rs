@@ -12,6 +12,7 @@ use crate::archive::{
     ArchiveRecords, SiteHistories, decode_value, encode_metrics, encode_value, format_action_key,
     format_evaluation_key, format_history_key, format_round_key, parse_evaluation_key, parse_history_key,
 };
+use crate::archive_index::decode_reports;
 use crate::receipts::create_refusal;
 use crate::state::{check_hash_count, create_conflict};
 use crate::{BaseHistory, Ledger, Outcome, Response};
@@ -128,9 +129,12 @@ impl Ledger {
         if !self.is_open() {
             records.iter().for_each(|(key, value)| self.index_record(key, value));
         } else if self.feature_level >= FeatureLevel::V4 && !records.is_empty() {
-            // A repaired record of metrics may precede the first version of a search.
-            let other_records = records.iter().filter(|(key, _)| parse_evaluation_key(key).is_none());
-            other_records.for_each(|(key, value)| self.index_record(key, value));
+            for (key, value) in &records {
+                match parse_evaluation_key(key) {
+                    Some(version) => self.import_repaired_score(version, || decode_reports(value)),
+                    None => self.index_record(key, value),
+                }
+            }
             self.replace_reverted_results();
         }
         for (key, value) in records {

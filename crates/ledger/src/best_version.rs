@@ -12,6 +12,7 @@ use moefed_protocol::{FeatureLevel, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::archive::parse_evaluation_key;
 
 /// The number of values of `best_metric` whose best version is retained.
 const MAX_SEARCH_COUNT: usize = 4;
@@ -50,7 +51,8 @@ pub(crate) struct BestVersions {
     searches: Vec<Search>,
     /// For each revert, the version that it published and its target.
     pub reverts: BTreeMap<Version, Version>,
-    /// The backup's `search_first_versions`, until the restored cluster opens.
+    /// The backup's `search_first_versions`, until the restored cluster opens. If it has lost a record of metrics, it
+    /// keeps an entry for each search that began before, and no other search considers the repaired record.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_versions: BTreeMap<String, Version>,
 }
@@ -139,7 +141,9 @@ impl Ledger {
     pub(crate) fn list_search_first_versions(&self) -> BTreeMap<String, Version> {
         let get_first_version = |criterion| {
             let final_version = self.find_search(criterion).and_then(|search| search.final_scores.keys().next());
-            final_version.copied().unwrap_or(self.get_min_reportable_version())
+            let versions =
+                final_version.into_iter().chain(self.evaluations.best_versions.first_versions.get(criterion));
+            versions.min().copied().unwrap_or(self.get_min_reportable_version())
         };
         let criteria = self.iterate_backup_criteria().filter(|_| self.unindexed_keys.is_empty());
         criteria.map(|criterion| (criterion.clone(), get_first_version(criterion.as_str()))).collect()
@@ -296,11 +300,12 @@ impl Ledger {
         } else {
             self.update_searches(|_, _| {});
         }
+        let Some(criterion) = best_metric.filter(|criterion| self.find_search(criterion).is_none()) else { return };
         // A search that began after a backup considers no version whose metrics were final in that backup.
-        if let Some(criterion) = best_metric.filter(|criterion| self.find_search(criterion).is_none())
-            && let Some(backup_version) = self.restores.get(&self.latest_version)
+        if self.is_open() {
+            self.evaluations.best_versions.first_versions.remove(criterion);
+        } else if let Some(backup_version) = self.restores.get(&self.latest_version)
             && self.feature_level >= FeatureLevel::V4
-            && !self.is_open()
         {
             let first_version = Version(backup_version.0.saturating_sub(MAX_REPORT_AGE));
             self.evaluations.best_versions.first_versions.insert(criterion.to_owned(), first_version);
@@ -360,6 +365,26 @@ impl Ledger {
     /// Adds the score of `version` to the searches if it is retained, and only then calls `decode_reports`. Below feature
     /// level 4 it only completes the score of a backup's best version.
     pub(crate) fn import_score(&mut self, version: Version, decode_reports: impl FnOnce() -> Option<SiteMetrics>) {
+        self.add_score(version, Version(0), decode_reports);
+    }
+
+    /// Like [`Self::import_score`] for an open cluster. A revert since the restore has selected without this score.
+    pub(crate) fn import_repaired_score(
+        &mut self,
+        version: Version,
+        decode_reports: impl FnOnce() -> Option<SiteMetrics>,
+    ) {
+        self.add_score(version, Version(u64::MAX), decode_reports);
+        self.select_results_after_revert();
+    }
+
+    /// A search without an entry in `first_versions` considers the versions from `default_first_version` on.
+    fn add_score(
+        &mut self,
+        version: Version,
+        default_first_version: Version,
+        decode_reports: impl FnOnce() -> Option<SiteMetrics>,
+    ) {
         let Some(reports) = self.versions.contains_key(&version).then(decode_reports).flatten() else { return };
         let may_add = self.feature_level >= FeatureLevel::V4;
         if let Some(criterion) =
@@ -370,7 +395,7 @@ impl Ledger {
         let BestVersions { searches, first_versions, .. } = &mut self.evaluations.best_versions;
         for search in searches {
             if let Ok(Some((metric, _))) = parse_best_metric(&search.criterion)
-                && first_versions.get(&search.criterion).is_none_or(|first_version| version >= *first_version)
+                && version >= *first_versions.get(&search.criterion).unwrap_or(&default_first_version)
                 && (may_add || search.final_scores.contains_key(&version))
             {
                 search
@@ -382,9 +407,19 @@ impl Ledger {
 
     /// Follows a restore's import. If the restore applies a revert, every search selects again, as after any revert.
     pub(crate) fn finish_score_import(&mut self) {
-        self.evaluations.best_versions.first_versions.clear();
+        let first_versions = std::mem::take(&mut self.evaluations.best_versions.first_versions);
+        if self.lost_records.keys().any(|key| parse_evaluation_key(key).is_some()) {
+            let create_entry = |it: &String| (it.clone(), first_versions.get(it).copied().unwrap_or_default());
+            self.evaluations.best_versions.first_versions = self.iterate_backup_criteria().map(create_entry).collect();
+        }
         self.replace_reverted_results();
-        if self.evaluations.best_versions.reverts.contains_key(&self.latest_version) {
+        self.select_results_after_revert();
+    }
+
+    /// Has an effect only if the latest restore, or an action since, has reverted the model.
+    fn select_results_after_revert(&mut self) {
+        let reverts = &self.evaluations.best_versions.reverts;
+        if self.get_restored_version().is_some_and(|version| reverts.range(version..).next().is_some()) {
             self.update_searches(|ledger, search| {
                 search.final_best = ledger.select_retained_best(search).map(|score| score.summary.version);
             });

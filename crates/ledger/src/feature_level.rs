@@ -28,6 +28,7 @@ impl Ledger {
 
     pub(crate) fn raise_feature_level(&mut self, feature_level: FeatureLevel) -> Response {
         if feature_level > self.feature_level {
+            let first_scored_version = self.get_first_scored_version();
             let previous_level = std::mem::replace(&mut self.feature_level, feature_level);
             if feature_level >= FeatureLevel::V3 {
                 self.version_series.record_upgrade(self.latest_version);
@@ -39,7 +40,7 @@ impl Ledger {
                 self.migrate_best_version();
             }
             if previous_level < FeatureLevel::V4 && feature_level >= FeatureLevel::V4 {
-                self.begin_archive_indexing();
+                self.begin_archive_indexing(first_scored_version);
                 self.thin_version_series();
             }
         }

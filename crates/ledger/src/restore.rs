@@ -11,7 +11,7 @@ use moefed_protocol::admin::{
 };
 use moefed_protocol::backup::{Restore, format_version_key};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
-use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, RequiredLevel, Version};
 use moefed_record::encode_message;
 
 use crate::archive::{ArchiveRecords, encode_value, format_round_key, parse_evaluation_key};
@@ -20,6 +20,16 @@ use crate::{Ledger, Outcome, Response};
 
 /// Leaves version numbers for later rounds, and keeps versions exact in JSON parsers that use f64.
 pub(crate) const MAX_RESTORED_VERSION: Version = Version(1 << 52);
+
+/// Returns whether the last of `later_actions` that changes the settings was sent at feature level 3 or above. Its
+/// `outlier_rms_factor` is then no default of level 2.
+fn has_later_level_3_settings(restore: &Restore) -> bool {
+    let last_settings = restore.later_actions.iter().rev().find_map(|record| match &record.action {
+        AdminAction::UpdateSettings { settings } => Some(settings),
+        _ => None,
+    });
+    last_settings.is_some_and(|settings| settings.get_required_level() >= FeatureLevel::V3)
+}
 
 impl Ledger {
     /// Returns the version that the most recent restore published.
@@ -121,6 +131,7 @@ impl Ledger {
         ledger.repeat_actions(&restore.later_actions, archive);
         match &backup.site_sizes {
             Some(site_sizes) => ledger.site_sizes = site_sizes.clone(),
+            None if feature_level >= FeatureLevel::V4 && has_later_level_3_settings(restore) => {}
             None => ledger.migrate_outlier_factor(),
         }
         restore.reverted_to.into_iter().for_each(|target| ledger.revert_sizes(target));

@@ -32,6 +32,10 @@ impl VersionSeries {
         self.earlier_upgraded_versions.extend(self.upgraded_version.replace(latest_version));
     }
 
+    pub fn get_upgraded_version(&self) -> Option<Version> {
+        self.upgraded_version
+    }
+
     pub fn contains_version(&self, version: Version) -> bool {
         self.versions.contains_key(&version)
     }

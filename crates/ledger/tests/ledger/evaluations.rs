@@ -1,11 +1,11 @@
 //! Reports of metrics, and the retention of the best version.
 
-use moefed_ledger::archive::{decode_value, format_action_key};
+use moefed_ledger::archive::{decode_value, format_action_key, format_evaluation_key};
 use moefed_ledger::{Operation, Response};
 use moefed_protocol::admin::AdminAction;
-use moefed_protocol::backup::Restore;
+use moefed_protocol::backup::{LOST_RECORD, Restore};
 use moefed_protocol::evaluation::MetricReport;
-use moefed_protocol::{ErrorCode, FeatureLevel, Version};
+use moefed_protocol::{ErrorCode, FeatureLevel, Hash, Version};
 
 use crate::harness::{Harness, assert_error};
 use crate::restore::{create_restore, restore_cluster};
@@ -284,4 +284,46 @@ fn restore_does_not_resume_a_search_that_ended_before_or_after_the_backup() {
         harness.execute(AdminAction::RevertModel { version: Version(6) }).unwrap();
         assert_eq!(find_retained_best(harness), Some(6));
     }
+}
+
+#[test]
+fn repaired_metrics_count_in_a_revert_unless_their_search_has_ended() {
+    for (is_repaired_first, is_search_ended) in [(true, false), (false, false), (true, true)] {
+        let source = &mut create_study();
+        pin_and_score_versions(source, &[0.3, 0.8, 0.1]);
+        source.run_rounds(4);
+        let key = format_evaluation_key(Version(0));
+        let record = source.archive.insert(key.clone(), LOST_RECORD.to_vec()).unwrap();
+        let damaged_records = [(key.clone(), Hash::compute(&record))].into();
+        let harness = &mut restore_cluster(source, Restore { damaged_records, ..create_restore(source) });
+        assert_eq!(harness.ledger.create_backup(0).unwrap().search_first_versions["min:loss"], Version(0));
+        harness.archive.remove(&key).unwrap();
+        for criterion in ["off", "min:loss"].into_iter().filter(|_| is_search_ended) {
+            harness.update_settings(|settings| settings.best_metric = Some(criterion.into()));
+        }
+        for is_repair in [is_repaired_first, !is_repaired_first] {
+            if is_repair {
+                harness.apply(Operation::ImportArchiveRecords(vec![(key.clone(), record.clone().into())])).unwrap();
+            } else {
+                harness.execute(AdminAction::RevertModel { version: Version(1) }).unwrap();
+            }
+        }
+        assert_eq!(find_retained_best(harness), (!is_search_ended).then_some(0));
+    }
+}
+
+#[test]
+fn upgrade_does_not_resume_a_search_that_ended_at_level_3() {
+    let harness = &mut Harness::with_feature_level(FeatureLevel::V3);
+    harness.update_settings(|settings| settings.best_metric = Some("min:loss".into()));
+    pin_and_score_versions(harness, &[0.1]);
+    harness.run_rounds(4);
+    for criterion in ["off", "min:loss"] {
+        harness.update_settings(|settings| settings.best_metric = Some(criterion.into()));
+    }
+    pin_and_score_versions(harness, &[2.0, 1.0]);
+    harness.run_rounds(4);
+    harness.upgrade_ledger();
+    harness.execute(AdminAction::RevertModel { version: Version(5) }).unwrap();
+    assert_eq!(find_retained_best(harness), Some(5));
 }

@@ -150,3 +150,18 @@ fn executed_request_has_no_further_effect_after_the_repair_of_its_record() {
     harness.execute_request(u64::MAX, create_action(AccountState::Suspended)).unwrap();
     assert_eq!(harness.ledger.get_account("site-1").unwrap().state, AccountState::Active);
 }
+
+#[test]
+fn restore_migrates_the_outlier_factor_only_if_the_last_settings_are_of_level_2() {
+    let mut source = Harness::with_feature_level(FeatureLevel::V2);
+    source.update_settings(|settings| settings.outlier_rms_factor = Some(300.0));
+    for (level, expected_factor) in [(FeatureLevel::V2, 30.0), (FeatureLevel::LATEST, 300.0)] {
+        let mut restore = create_restore(&source);
+        let settings = restore.backup.settings.convert_to(level, &Default::default());
+        let action = AdminAction::UpdateSettings { settings };
+        restore.later_actions =
+            vec![ActionRecord { request_id: 100, operator: "operator".into(), time_ms: 0, action, version: None }];
+        let harness = restore_cluster(&source, restore);
+        assert_eq!(harness.ledger.get_settings().outlier_rms_factor, Some(expected_factor));
+    }
+}
