@@ -283,3 +283,26 @@ fn dashboard_plots_and_pages_across_a_restore_and_shows_a_finished_study_without
     browser.wait_for_text("#overview", "Finished 1 of 8 sites counted 1 accepted 7 absent");
     assert_eq!(browser.read_text("#diagnosis"), format!("The study is finished at version {}.", version + 1));
 }
+
+#[test]
+fn open_dashboard_drops_the_metrics_that_a_restore_discards() {
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 3);
+    let browser = open_dashboard(&cluster);
+    sign_in(&browser, &cluster);
+    let backup_path = cluster.get_path("backup");
+    cluster.run_admin_command(&format!("backup create {}", backup_path.display()));
+    for loss in 2..8 {
+        cluster.submit_accepted("site-000", &[(1, 10)]);
+        cluster.close_round();
+        report_loss(&browser, &cluster, 0, 100, f64::from(loss));
+    }
+    browser.wait_for_text("#quality-version", "mean 7");
+    replace_disks(&cluster, "old");
+    cluster.run_admin_command(&format!("backup restore {}", backup_path.display()));
+    cluster.wait_until_ready();
+    report_loss(&browser, &cluster, 0, 100, 1.0);
+    browser.wait_for_text("#quality-version", "mean 1");
+    wait_until("the plot to have only the restored version", || {
+        browser.run_script("return document.querySelectorAll('#quality-plot circle').length", vec![]) == 1
+    });
+}

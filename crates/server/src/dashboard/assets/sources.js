@@ -110,12 +110,24 @@ export const sources = {
   pageEvaluations: createSource((before) => before && fetchEvaluations(sources.pageEvaluations, before)),
 };
 
+/** The study and the restores to which `cache` and the sources' values belong. */
+let knownLineage = null;
+
+/** A restore or a next study discards rounds that were final, so everything that was loaded before it is dropped. */
+const lineageSource = createSource(async () => {
+  const { first_version: firstVersion, restores } = await fetchJson("round");
+  const lineage = JSON.stringify([firstVersion, restores]);
+  if (knownLineage !== null && lineage !== knownLineage) discardSources();
+  knownLineage = lineage;
+});
+
 /** Starts the requests that are due. Returns a promise for each source, as `Source.refreshValue` does. */
 export function refreshSources({ round, site, before }) {
   const verdicts = [site, before, round];
   const parameters = { selectedRound: [round], records: [before], verdicts, pageEvaluations: [before] };
   if (sources.openRound.value?.round < getCurrentRound(getStatus())) sources.openRound.expireValue();
   const names = getStatus() ? Object.keys(sources) : ["status"];
+  if (getStatus()) lineageSource.refreshValue();
   return names.map((name) => sources[name].refreshValue(...(parameters[name] ?? [])));
 }
 
