@@ -6,18 +6,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use moefed_platform::process::restart_process;
 use openraft::errors::{InitializeError, RaftError};
 use tokio::time::{Instant, sleep};
 
 use crate::forwarding::{Forwarder, encode_command};
 use crate::local_raft::LocalRaft;
-use crate::methods::INITIALIZE;
+use crate::methods::{EmptyRequest, INITIALIZE, LEAVE_INCARNATION};
 use crate::raft_types::{Membership, Peer};
 use crate::recovery::Recovery;
+use crate::report::Report;
 use crate::{ConsensusError, Member, StateMachine};
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ClusterCreator<M: StateMachine> {
     local: Arc<LocalRaft<M>>,
@@ -31,6 +34,13 @@ impl<M: StateMachine> ClusterCreator<M> {
         local.register_handler(INITIALIZE, &creator, async |creator, members, _| {
             creator.initialize_raft(&members).await
         });
+        local.register_handler(LEAVE_INCARNATION, &creator, async |creator, _, _| {
+            if creator.local.storage.log.get_last_log_id().is_none() {
+                tracing::warn!("restarting, because no node has the log of the incarnation that this node has joined");
+                restart_process::<()>().await;
+            }
+            Ok(())
+        });
         creator
     }
 
@@ -43,7 +53,9 @@ impl<M: StateMachine> ClusterCreator<M> {
         else {
             return Ok((response, 0));
         };
-        if !(self.are_all_peers_empty(&members).await? && self.request_initialization(first_voter, &members).await?) {
+        if !(self.collect_empty_reports(&members).await?.is_some()
+            && self.request_initialization(first_voter, &members).await?)
+        {
             // An earlier attempt may have ended between the initialization and the first command.
             self.forwarder.wait_for_read_barrier().await?;
             if self.local.storage.state.read_machine(|machine, _| !machine.list_members().is_empty()) {
@@ -74,8 +86,8 @@ impl<M: StateMachine> ClusterCreator<M> {
         Ok(())
     }
 
-    /// Returns false if a node has a log, and fails if a seed or a future voter that could have one does not answer.
-    async fn are_all_peers_empty(&self, members: &[Member]) -> Result<bool, ConsensusError> {
+    /// Returns `None` if a node has a log, and fails if a seed or a future voter that could have one does not answer.
+    async fn collect_empty_reports(&self, members: &[Member]) -> Result<Option<Vec<Report>>, ConsensusError> {
         let voter_addresses = members.iter().filter(|member| member.is_voter).map(|member| &member.peer_address);
         let addresses: BTreeSet<String> =
             self.local.config.seed_addresses.iter().chain(voter_addresses).cloned().collect();
@@ -83,23 +95,49 @@ impl<M: StateMachine> ClusterCreator<M> {
             futures::future::join_all(addresses.iter().map(|address| self.recovery.fetch_report(address, None))).await;
         let has_log = results.iter().flatten().any(|report| report.log.last_log_id.is_some());
         if has_log || self.local.storage.log.get_last_log_id().is_some() {
-            return Ok(false);
+            return Ok(None);
         }
-        match results.into_iter().find_map(Result::err) {
-            None => Ok(true),
-            Some(error) => Err(ConsensusError::Unavailable(format!(
+        match results.into_iter().collect::<Result<_, _>>() {
+            Ok(reports) => Ok(Some(reports)),
+            Err(error) => Err(ConsensusError::Unavailable(format!(
                 "every seed and voter must confirm that it has no cluster: {}",
                 error.into_cause()
             ))),
         }
     }
 
+    /// Fails if a peer has joined an incarnation whose only log is lost, because it would discard the messages of a new
+    /// one. Such a peer restarts, so a later attempt succeeds.
+    async fn check_peer_incarnations(&self, mut reports: Vec<Report>) -> Result<(), ConsensusError> {
+        let own_id = self.local.storage.log.get_resumable_incarnation_id();
+        reports.retain(|report| {
+            report.node_id != self.local.config.node_id
+                && !report.is_complete
+                && report.incarnation_id != 0
+                && Some(report.incarnation_id) != own_id
+        });
+        let Some(first_report) = reports.first() else { return Ok(()) };
+        let requests = reports.iter().map(|report| {
+            self.local.call_peer(
+                &report.address,
+                Some(report.node_id),
+                &LEAVE_INCARNATION,
+                &EmptyRequest,
+                LEAVE_TIMEOUT,
+            )
+        });
+        futures::future::join_all(requests).await;
+        Err(ConsensusError::Unavailable(format!(
+            "node {} must restart after an interrupted creation",
+            first_report.address
+        )))
+    }
+
     /// Starts with all the desired voters, so that the first command is as durable as any other. Returns false
     /// if a node has a log already.
     async fn initialize_raft(&self, members: &[Member]) -> Result<bool, ConsensusError> {
-        if !self.are_all_peers_empty(members).await? {
-            return Ok(false);
-        }
+        let Some(reports) = self.collect_empty_reports(members).await? else { return Ok(false) };
+        self.check_peer_incarnations(reports).await?;
         let nodes: BTreeMap<u32, Peer> = (members.iter())
             .map(|member| {
                 (member.node_id, Peer { address: member.peer_address.clone(), is_electable: member.is_voter })

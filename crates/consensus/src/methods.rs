@@ -36,6 +36,8 @@ pub const GET_READ_INDEX: Method<EmptyRequest, u64> = declare_method("consensus/
 pub const GET_REPORT: Method<EmptyRequest, Report> = declare_method("consensus/report", Lane::Consensus);
 /// Asks the first voter to begin a new log. Returns false if a node has a log already.
 pub const INITIALIZE: Method<Vec<Member>, bool> = declare_method("consensus/initialize", Lane::Consensus);
+/// Asks a node that has an incarnation id but no log to restart, after which it has neither. It then sends no response.
+pub const LEAVE_INCARNATION: Method<EmptyRequest, ()> = declare_method("consensus/leave-incarnation", Lane::Consensus);
 /// Asks the leader to commit a new blank entry.
 pub const COMMIT_FENCE: Method<EmptyRequest, LogId> = declare_method("consensus/fence", Lane::Consensus);
 pub const TRUST_DISK: Method<TrustDisk, ()> = declare_method("consensus/trust-disk", Lane::Consensus);

@@ -39,6 +39,9 @@ struct Shared {
     ballot_saved_at: Option<Instant>,
     /// The value of `is_complete` in the hard state on the disk.
     is_durably_complete: bool,
+    /// The directory was incomplete and had no log at the start, so the stored incarnation id binds this node only if
+    /// it has a snapshot, which openraft then makes the start of the log.
+    is_incarnation_unknown: bool,
     /// The end of the log on the disk.
     flushed_log_id: Option<LogId>,
     queued_changes: Vec<Change>,
@@ -53,14 +56,33 @@ impl Shared {
         self.queued_changes.push(change.clone());
         self.state.apply_change(change);
     }
+
+    fn set_incarnation_id(&mut self, incarnation_id: u64) {
+        (self.state.hard_state.incarnation_id, self.is_incarnation_unknown) = (incarnation_id, false);
+    }
+
+    fn get_resumable_incarnation_id(&self) -> Option<u64> {
+        let hard_state = &self.state.hard_state;
+        let has_joined_cluster = hard_state.ballot.is_some_and(|ballot| ballot.term > 0);
+        (self.state.get_last_log_id().is_some() || (hard_state.incarnation_id != 0 && !has_joined_cluster))
+            .then_some(hard_state.incarnation_id)
+    }
 }
 
 impl LogStore {
     pub(super) fn start(state: LogState, writer: SegmentWriter) -> Self {
         let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
         let (is_durably_complete, flushed_log_id) = (state.hard_state.is_complete, state.get_last_log_id());
-        let shared =
-            Shared { state, file_bytes, ballot_saved_at, is_durably_complete, flushed_log_id, ..Shared::default() };
+        let is_incarnation_unknown = !is_durably_complete && flushed_log_id.is_none();
+        let shared = Shared {
+            state,
+            file_bytes,
+            ballot_saved_at,
+            is_durably_complete,
+            is_incarnation_unknown,
+            flushed_log_id,
+            ..Shared::default()
+        };
         let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
         process::spawn_essential(store.clone().run_writer(writer));
         store
@@ -124,27 +146,30 @@ impl LogStore {
         self.shared.lock().ballot_saved_at = Some(Instant::now());
     }
 
-    /// Returns `None` while the directory is empty.
+    /// Returns `None` until a node that started without a log has joined or begun an incarnation.
     pub fn get_incarnation_id(&self) -> Option<u64> {
-        let state = &self.shared.lock().state;
+        let Shared { state, is_incarnation_unknown, .. } = &*self.shared.lock();
         let incarnation_id = state.hard_state.incarnation_id;
-        (incarnation_id != 0 || state.hard_state.ballot.is_some() || state.get_last_log_id().is_some())
-            .then_some(incarnation_id)
+        let has_joined = !is_incarnation_unknown && (incarnation_id != 0 || state.hard_state.ballot.is_some());
+        (has_joined || state.get_last_log_id().is_some()).then_some(incarnation_id)
     }
 
     /// The id becomes durable with the next change.
     pub fn set_incarnation_id(&self, incarnation_id: u64) {
-        self.shared.lock().state.hard_state.incarnation_id = incarnation_id;
+        self.shared.lock().set_incarnation_id(incarnation_id);
+    }
+
+    /// Returns the id that [`Self::begin_incarnation`] keeps.
+    pub fn get_resumable_incarnation_id(&self) -> Option<u64> {
+        self.shared.lock().get_resumable_incarnation_id()
     }
 
     /// Gives an empty log a durable, random id. That of an interrupted creation stays, because peers may have it.
     pub async fn begin_incarnation(&self) {
         {
-            let state = &mut self.shared.lock().state;
-            let has_joined_cluster = state.hard_state.ballot.is_some_and(|ballot| ballot.term > 0);
-            if state.get_last_log_id().is_none() && (state.hard_state.incarnation_id == 0 || has_joined_cluster) {
-                state.hard_state.incarnation_id = process::generate_random_u64().max(1);
-            }
+            let mut shared = self.shared.lock();
+            let resumable_id = shared.get_resumable_incarnation_id();
+            shared.set_incarnation_id(resumable_id.unwrap_or_else(|| process::generate_random_u64().max(1)));
         }
         self.flush_changes().await;
     }

@@ -69,6 +69,33 @@ fn concurrent_and_interrupted_creations_give_one_cluster() {
 }
 
 #[test]
+fn voters_without_a_log_leave_the_incarnation_of_a_first_voter_that_lost_its_disk() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3);
+        cluster.start_stopped_nodes().await;
+        let get_incarnation =
+            |node_id| cluster.get_running_node(node_id).unwrap().service.create_incarnation_reader()();
+        cluster.refused_operations.lock().extend(["append", "snapshot"]);
+        try_create_cluster(&cluster, 0, build_creation_command(&cluster)).await.unwrap_err();
+        let lost_incarnation = get_incarnation(1).unwrap();
+        cluster.crash_node(0);
+        cluster.disks[0].wipe();
+        sleep(Duration::from_secs(1)).await;
+        cluster.refused_operations.lock().clear();
+        cluster.start_node(0).await;
+        if let Err(error) = try_create_cluster(&cluster, 0, build_creation_command(&cluster)).await {
+            assert!(error.is_retryable(), "{error}");
+            // A simulated process that restarts itself remains stopped.
+            cluster.start_stopped_nodes().await;
+            try_create_cluster(&cluster, 0, build_creation_command(&cluster)).await.unwrap();
+        }
+        assert_ne!(get_incarnation(0), Some(lost_incarnation));
+        assert_eq!([1, 2].map(get_incarnation), [get_incarnation(0); 2]);
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
 fn all_voters_are_replaced_and_the_old_ones_are_never_waited_for() {
     run_seeds(10, async |simulation| {
         let cluster = Cluster::new(simulation, 6).create(3).await;
