@@ -131,6 +131,17 @@ def test_sigkill_lets_a_launcher_end_its_workers_in_other_process_groups():
     verify_processes_have_ended()
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_signal_stops_a_worker_in_another_session_that_ignores_sigterm(signal_number):
+    script = SITE_WITH_WORKER.replace("os.closerange(1, 3)", "os.closerange(1, 3); os.setsid(); signal.alarm(120)")
+    with subprocess.Popen(build_command(script)) as process:
+        try:
+            wait_until(Path("started").exists)
+        finally:
+            process.send_signal(signal_number)
+    verify_processes_have_ended()
+
+
 def test_missing_program_is_bad_input():
     result = subprocess.run([*build_command("")[:-3], "./absent"], capture_output=True, text=True, timeout=240)
     assert result.returncode == 2 and 'cannot run "./absent"' in result.stderr

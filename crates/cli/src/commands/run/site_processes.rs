@@ -1,6 +1,7 @@
 //! The user's command, once for each site.
 //!
-//! Each command leads a process group, so that its workers end with it.
+//! Each command leads a process group, so that its workers end with it. Those that leave the group, as under torchrun,
+//! are found by a variable of their environment.
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, PipeReader, Read, Write};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use moefed_client::load_site_config;
-use moefed_platform::process::get_core_count;
+use moefed_platform::process::{generate_random_u64, get_core_count};
 use moefed_protocol::config::SiteConfig;
 use moefed_provision::ChildGuard;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_process_group, waitid};
@@ -21,6 +22,7 @@ use crate::exit::{ExitStatus, create_error};
 
 /// The time between SIGTERM and SIGKILL.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+const RUN_ID_VARIABLE: &str = "MOEFED_RUN_ID";
 const MAX_LINE_BYTES: u64 = 64 << 10;
 
 struct SiteProcess {
@@ -44,13 +46,21 @@ impl SiteProcess {
     }
 }
 
-/// Dropping it ends every process group.
-pub struct SiteProcesses(Vec<SiteProcess>);
+/// Dropping it ends every process group, and every other process that has inherited `run_entry`.
+pub struct SiteProcesses {
+    sites: Vec<SiteProcess>,
+    /// [`RUN_ID_VARIABLE`] with its value.
+    run_entry: String,
+    _guard: ChildGuard,
+}
 
 impl SiteProcesses {
     pub fn start(arguments: &[OsString], config_paths: &[PathBuf], environment: &[(&str, String)]) -> Result<Self> {
         let thread_count = (get_core_count() / config_paths.len().max(1)).max(1).to_string();
-        let mut processes = Self(Vec::new());
+        let run_id = format!("{:016x}", generate_random_u64());
+        let run_entry = format!("{RUN_ID_VARIABLE}={run_id}");
+        let _guard = ChildGuard::guard_environment(&run_entry, TERMINATION_TIMEOUT)?;
+        let mut processes = Self { sites: Vec::new(), run_entry, _guard };
         for (index, config_path) in config_paths.iter().enumerate() {
             let (config, (reader, writer)) = (load_site_config(config_path)?, std::io::pipe()?);
             let child = Command::new(&arguments[0])
@@ -61,6 +71,7 @@ impl SiteProcesses {
                 .env("MOEFED_SITE_INDEX", index.to_string())
                 .env("MOEFED_SITE_COUNT", config_paths.len().to_string())
                 .envs(moefed_platform::https::build_no_proxy_variable())
+                .env(RUN_ID_VARIABLE, &run_id)
                 .envs(environment.iter().cloned())
                 .stdin(Stdio::null())
                 .stdout(writer.try_clone()?)
@@ -73,7 +84,7 @@ impl SiteProcesses {
             let prefix = format!("[{}] ", config.site);
             let output_thread = std::thread::spawn(move || forward_output(reader, &prefix));
             let _guard = ChildGuard::guard_process_group(&child, TERMINATION_TIMEOUT)?;
-            processes.0.push(SiteProcess { config, child, _guard, output_thread });
+            processes.sites.push(SiteProcess { config, child, _guard, output_thread });
         }
         Ok(processes)
     }
@@ -81,7 +92,7 @@ impl SiteProcesses {
     /// Returns the configurations of the sites that have not exited, or an error that names a site that failed.
     pub fn list_running_sites(&self) -> Result<Vec<&SiteConfig>> {
         let mut configs = Vec::new();
-        for process in &self.0 {
+        for process in &self.sites {
             let name = &process.config.site;
             match process.peek_exit_status()?.map(|status| (status.exit_status(), status.terminating_signal())) {
                 None => configs.push(&process.config),
@@ -96,9 +107,9 @@ impl SiteProcesses {
 
 impl Drop for SiteProcesses {
     fn drop(&mut self) {
-        self.0.iter().for_each(|process| process.send_signal(Signal::TERM));
+        self.sites.iter().for_each(|process| process.send_signal(Signal::TERM));
         let deadline = Instant::now() + TERMINATION_TIMEOUT;
-        for process in &mut self.0 {
+        for process in &mut self.sites {
             while (matches!(process.peek_exit_status(), Ok(None)) || !process.output_thread.is_finished())
                 && Instant::now() < deadline
             {
@@ -107,6 +118,9 @@ impl Drop for SiteProcesses {
             process.send_signal(Signal::KILL);
             // The status has been reported already, or results from these signals.
             let _ = process.child.wait();
+        }
+        if let Err(error) = ChildGuard::kill_by_environment(&self.run_entry) {
+            tracing::warn!(%error, "cannot stop the workers that have left a site's process group");
         }
     }
 }
