@@ -62,10 +62,11 @@ pub struct SettingsOptions {
     /// A delta's magnitude must be below this value
     #[arg(long, value_name = "NUMBER")]
     max_abs_delta: Option<f32>,
-    /// Refuse a submission whose total count exceeds the largest recent one by more than this factor
+    /// Refuse a submission whose total token count exceeds the other sites' reference by more than this factor
     #[arg(long, value_name = "FACTOR|off", value_parser = parse_outlier_factor)]
     outlier_count_factor: Option<f64>,
-    /// Refuse a submission whose deltas' RMS exceeds the largest recent one by more than this factor
+    /// Refuse a submission whose deltas' RMS, overall or of one expert or the gate, exceeds the other sites' reference
+    /// by more than this factor
     #[arg(long, value_name = "FACTOR|off", value_parser = parse_outlier_factor)]
     outlier_rms_factor: Option<f64>,
     /// How long a node stays down before others take over its stripes
