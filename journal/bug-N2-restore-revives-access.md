@@ -7,3 +7,6 @@
 - **Test:** `operator_history::read_only_command_copies_the_actions_of_another_directory` (end to end).
 - **Cost and limits:** An action from elsewhere after the directory's last command stays unknown, as in the original script. It is then only
   on the lost disks and in the other directory, and the restore reads neither.
+- **Why that case has no fix:** The backup, the directory and the empty nodes are the same, byte for byte, as if the action had never been
+  sent, and then the site must keep its token. Only a restore that invalidates every token would be safe in both cases, and it would stop all
+  sites until each has a new kit. Case N2 is expected to fail.
