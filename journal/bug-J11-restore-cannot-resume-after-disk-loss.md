@@ -9,3 +9,5 @@
   replaced cluster, whose disks would then not be fenced.
 - **Test:** `voters_without_a_log_leave_the_incarnation_of_a_first_voter_that_lost_its_disk` in crates/consensus, and case J11.
 - **Cost and limits:** A new peer method, `consensus/leave-incarnation`.
+- **A first version of the fix** also dropped the id of a node that had a snapshot and no entries. Seed 2 of
+  `five_changing_voters_survive_random_faults` found that.
