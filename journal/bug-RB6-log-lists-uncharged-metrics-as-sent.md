@@ -1,15 +1,14 @@
-# RB6: `site log` lists uncharged private metrics as sent (open)
+# RB6: `site log` listed uncharged private metrics as sent
 
 **Found by.** A model, as tester of the clients.
 
-**Symptom.** A full disk prevents an evaluation's charge, so nothing is sent. The restarted site sends another noisy value. The log
-lists both as sent, at the epsilon of one, which looks like an uncharged second release.
+**Symptom.** A full disk prevented an evaluation's charge, so nothing was sent. The restarted site sent another noisy value. The log
+listed both as sent, at the epsilon of one, which looked like an uncharged second release.
 
-**Promise.** docs/site-guide.md: "`moefed site log` shows what has left the site". QB4 was the same bug for steps.
+**Cause.** `Site::charge_report` appended the entry before `commit_charge`, and nothing corrected it if that failed.
 
-**Cause, by reading.** `Site::charge_report` in crates/client/src/site/private_release.rs appends an entry with `is_sent: true` before
-`commit_charge`, and nothing corrects it if that fails.
+**Fix.** The entry follows the charge. Before any charged report is sent, it is appended if the log's last MiB lacks it.
 
-**Script.** tests/known_bugs/privacy/log_lists_uncharged_metrics_as_sent.py.
+**Test.** `log_lists_exactly_the_charged_reports_after_a_crash_at_any_step` in crates/client/tests/simulated/charges.rs, and case RB6.
 
-Open: not yet attempted.
+**Cost.** Each report reads that MiB twice. One that is sent again after a further MiB of entries is listed again.

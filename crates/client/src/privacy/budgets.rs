@@ -141,8 +141,7 @@ impl Charge {
 
 /// Returns the most epsilon that any patient can have spent. It works while another process has the site open.
 pub fn read_max_epsilon(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<f64> {
-    let budgets = PatientBudgets::open(config, file_system)?;
-    Ok(convert_to_epsilon(budgets.record.max_spent_cost, config.privacy.get_delta()))
+    Ok(PatientBudgets::open(config, file_system)?.compute_max_epsilon())
 }
 
 fn read_optional_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Vec<u8>>> {
@@ -282,6 +281,11 @@ impl PatientBudgets {
         &self.record.reports
     }
 
+    /// Returns the most epsilon that any patient can have spent.
+    pub fn compute_max_epsilon(&self) -> f64 {
+        convert_to_epsilon(self.record.max_spent_cost, self.config.get_delta())
+    }
+
     pub fn is_witnessed(&self) -> bool {
         self.witness_state == WitnessState::Witnessed
     }
@@ -295,8 +299,8 @@ impl PatientBudgets {
         } else if self.witness_state == WitnessState::Extended {
             self.witness_state = WitnessState::Unknown;
         }
-        let BudgetRecord { charge_count, charge_id, max_spent_cost, .. } = self.record;
-        let max_epsilon = convert_to_epsilon(max_spent_cost, self.config.get_delta());
+        let BudgetRecord { charge_count, charge_id, .. } = self.record;
+        let max_epsilon = self.compute_max_epsilon();
         Ok(SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon })
     }
 

@@ -26,6 +26,8 @@ pub(crate) const LOG_FORMAT: u32 = 1;
 const MAX_LOG_BYTES: u64 = 128 << 20;
 /// Two lines of one submission that are further apart are listed separately.
 const MAX_INTERLEAVED_ENTRY_COUNT: usize = 16;
+/// A report that is sent again after this much of the log is listed again.
+const MAX_REPORT_SEARCH_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct PrivacyLog {
@@ -171,6 +173,19 @@ pub(crate) fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &im
     }
     file.sync()?;
     if length > MAX_LOG_BYTES { summarize_older_half(file_system, path) } else { Ok(()) }
+}
+
+/// Returns whether the end of the log durably lists `report` as sent.
+pub(crate) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, report: &MetricReport) -> io::Result<bool> {
+    let Some(file) = ignore_missing(file_system.open(path, OpenMode::Existing))? else { return Ok(false) };
+    file.sync()?;
+    let length = file.get_length()?;
+    let mut tail = vec![0; length.min(MAX_REPORT_SEARCH_BYTES) as usize];
+    file.read_exact_at(&mut tail, length.saturating_sub(MAX_REPORT_SEARCH_BYTES))?;
+    // Parsing may change the last bit of a mean, so the text is compared.
+    let report_text = serde_json::to_string(report)?;
+    let is_sent = |line| serde_json::from_str(line).is_ok_and(|entry: ReportLogEntry| entry.is_sent);
+    Ok(String::from_utf8_lossy(&tail).lines().any(|line| line.contains(&report_text) && is_sent(line)))
 }
 
 fn summarize_older_half(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! The order is: spool, log, charge, witness, send. A crash before the charge leaves a spool that is deleted unsent. A
 //! crash after it leaves one whose same bytes are sent again. So no charge is refunded, repeated or wasted.
+//! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
 
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
@@ -13,7 +14,7 @@ use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::Result;
 use crate::evaluations::send_report;
 use crate::privacy::budgets::Release;
-use crate::privacy::log::LOG_FORMAT;
+use crate::privacy::log::{LOG_FILE, LOG_FORMAT, has_sent_report};
 use crate::privacy::{CAMPAIGN_STEP_COUNT, Charge, ChargeTerms, PrivacyLogEntry, ReportLogEntry, Withheld};
 
 impl Site {
@@ -80,19 +81,34 @@ impl Site {
     pub async fn charge_report(&self, charge: Charge, reports: Vec<MetricReport>) -> Result<()> {
         reports.iter().try_for_each(MetricReport::validate)?;
         check_metric_count(reports.iter().map(|report| report.metrics.len()).sum())?;
-        for report in &reports {
+        self.commit_charge(charge, Release::Reports(reports.clone())).await?;
+        self.log_charged_reports(&reports).await
+    }
+
+    /// Appends those of `reports` that the log lacks.
+    async fn log_charged_reports(&self, reports: &[MetricReport]) -> Result<()> {
+        let max_epsilon = Some(self.submitter.budgets.lock().compute_max_epsilon());
+        for report in reports {
+            let (directory, searched_report) = (self.submitter.directory.clone(), report.clone());
+            let search_log = move || {
+                directory
+                    .access_path(LOG_FILE, |file_system, path| has_sent_report(file_system, path, &searched_report))
+            };
+            if run_blocking(search_log).await? {
+                continue;
+            }
             let entry = ReportLogEntry {
                 unix_ms: get_unix_millis(),
                 format: LOG_FORMAT,
                 mode: Some(self.config.privacy.get_mode()),
-                max_epsilon: Some(charge.compute_max_epsilon()),
+                max_epsilon,
                 report: report.clone(),
                 min_records: 0,
                 is_sent: true,
             };
             self.append_to_privacy_log(entry).await?;
         }
-        self.commit_charge(charge, Release::Reports(reports)).await
+        Ok(())
     }
 
     /// Returns the charged reports of the version that was evaluated last.
@@ -107,6 +123,7 @@ impl Site {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,
         }
+        self.log_charged_reports(&reports).await?;
         for report in reports {
             status = send_report(&self.connection, report).await?;
         }

@@ -2,6 +2,7 @@
 
 use moefed_client::{BoundedSum, Charge, ChargeKind, ChargeTerms, Result, Site, read_max_epsilon, read_privacy_log};
 use moefed_platform::FileSystem;
+use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::PrivacyConfig;
 use moefed_protocol::{Verdict, Version};
 use moefed_test_cluster::{TestCluster, TestSite};
@@ -75,6 +76,44 @@ fn crash_at_any_step_neither_refunds_nor_repeats_a_charge() {
             run_with_cluster(async |cluster| outcomes.push(crash_round(&cluster, step_count, loses_power).await));
         }
         assert!(outcomes.contains(&Some(false)) && outcomes.contains(&Some(true)), "{outcomes:?}");
+    }
+}
+
+/// Does what an evaluation does after a start. `noisy_loss` differs in each attempt.
+async fn evaluate_version(site: &Site, noisy_loss: f64) -> Result<()> {
+    if site.list_charged_reports().is_empty() {
+        let (kind, base_version, campaign_id) = (ChargeKind::Evaluation, Version(0), (Version(0), 0));
+        let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 900_000 };
+        site.witness_charges().await?;
+        let charge = site.plan_charge(terms, vec![b"ada".to_vec()]).await?.unwrap();
+        let reports = ["loss", "error"].map(|name| MetricReport {
+            version: base_version,
+            record_count: 1,
+            metrics: [(name.into(), noisy_loss)].into(),
+        });
+        site.charge_report(charge, reports.into()).await?;
+    }
+    site.send_charged_reports().await.map(drop)
+}
+
+#[test]
+fn log_lists_exactly_the_charged_reports_after_a_crash_at_any_step() {
+    let (mut step_count, mut has_finished) = (0, false);
+    while !has_finished {
+        run_with_cluster(async |cluster| {
+            let (north, process) = (create_site(&cluster), cluster.simulation.start_process("north"));
+            let open = Site::open(north.config.clone(), north.options.clone(), north.disk.clone(), north.link.clone());
+            process.crash_after_steps(Some(step_count));
+            let result = process.run(async { evaluate_version(&open.await?, 1.0).await }).await;
+            has_finished = result.is_some_and(|result| result.is_ok());
+            north.disk.lose_power();
+            let site = north.open().await;
+            evaluate_version(&site, 2.0).await.unwrap();
+            let entries = read_privacy_log(&north.config, &*north.disk).unwrap().reports;
+            let logged_reports = Vec::from_iter(entries.into_iter().map(|entry| entry.report));
+            assert_eq!(logged_reports, site.list_charged_reports(), "step {step_count}");
+        });
+        step_count += 1;
     }
 }
 
