@@ -8,9 +8,10 @@
 ordered ones are credited to the ordered rows' patients. The delta has cosine 0.998 with the patient's features.
 
 **Fix.** A replay notices data that leaves PyTorch through `numpy`, `__array__` or `tolist`. If that precedes the first layer of
-experts, that layer gets the permutation test of L6, unless `add_records` names partners.
+experts, and `add_records` names no partners, the pass is repeated with two rows swapped, as
+[SA3](bug-SA3-row-augmentation-after-tolist-is-refused.md) describes.
 
-**Costs and limits.** Three or more further forward passes in each verification of such a model. Mixing in NumPy after the first
-layer of experts, mixing with an earlier batch, and wrong partners are not detected.
+**Costs and limits.** Two further forward passes in each verification of such a model. Mixing in NumPy after the first layer of
+experts, mixing with an earlier batch, and wrong partners are not detected.
 
 **Test.** `test_rows_that_move_outside_of_autograd_are_refused`, and case L6b of tests/known_bugs.

@@ -11,6 +11,10 @@ noise that is drawn for each row's length, a layer with dropout that is called o
 **Cause.** `Examiner._examine_claims` in `examination.py` now applies `contradicts_row_order` of `row_swaps.py` to such a model. A permuted
 row of another length consumes another number of random values, so the later rows get other masks, and that change is taken for a move.
 
-**Script.** tests/known_bugs/training/row_augmentation_after_tolist_is_refused.py
+**Fix.** Where autograd has found the order, only the last two rows are swapped, which leaves the random values of the earlier
+rows unchanged. The model is refused if that changes one to four other rows, fewer than half of them, and repetitions change none.
 
-Open: not yet attempted.
+**Costs and limits.** Mixing in NumPy is not detected in batches of under five rows, among more than three rows, or if it happens
+to omit the last two.
+
+**Test.** `test_rows_that_draw_different_numbers_of_random_values_count`, and case SA3 of tests/known_bugs.

@@ -10,6 +10,10 @@ records", but the second is published. The one real image is recovered with cosi
 **Cause.** `_find_placeholders` in `row_contents.py` needs equal rows. Dropout makes the first layer's outputs for zeros differ, so the
 second layer counts all records. The fix of W9c passes on the first layer's value, but not which of its rows were placeholders.
 
-**Script.** tests/known_bugs/training/dropout_in_encoder_publishes_image.py
+**Fix.** If a module around the branch has no experts and receives one tensor without a gradient, that tensor's placeholders count
+as the branch's.
 
-Open: not yet attempted.
+**Costs and limits.** One more comparison of that input's rows for each branch that still needs records. An encoder with several
+input tensors, and layers that the root or an MoE block calls directly, are still judged by their own inputs.
+
+**Test.** `test_placeholders_stay_placeholders_after_dropout`, and case SA4 of tests/known_bugs.

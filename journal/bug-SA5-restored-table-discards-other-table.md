@@ -11,6 +11,10 @@ before the fix of QB1b.
 **Cause.** The tables of a vocabulary share one meter, and `TableHistory.restore_counts` in `table_rollbacks.py` restores it if any one of
 them returns to an earlier step, even to the loaded version, where its own delta is zero.
 
-**Script.** tests/known_bugs/training/restored_table_discards_other_table.py
+**Fix.** A table that returns to the round's first sample has no delta, and restores nothing unless all tables of its vocabulary
+are there.
 
-Open: not yet attempted.
+**Costs and limits.** If only one of them returns to a later step, all have that step's counts. If it returns to the first sample
+and trains again, it keeps the whole round's counts.
+
+**Test.** `test_output_layer_that_returns_to_the_base_leaves_the_embedding_its_words`, and case SA5 of tests/known_bugs.

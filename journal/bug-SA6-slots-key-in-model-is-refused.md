@@ -7,9 +7,12 @@ raises `ModelMismatchError`, "the model moves rows", which names the wrong cause
 
 **Broken promise.** docs/model-description.md: verification runs a copy of the model, and refuses only rows that it cannot assign.
 
-**Cause, by reading.** `ValueCopier._create_copy` in `shadow.py` now copies such an object, but not the keys of a dictionary, so the replay
+**Cause.** `ValueCopier._create_copy` in `shadow.py` now copies such an object, but not the keys of a dictionary, so the replay
 raises `KeyError`. `Verifier._reject_pass` does not report that error.
 
-**Script.** tests/known_bugs/training/slots_key_in_model_is_refused.py
+**Fix.** A copied dictionary has the copies of its keys that compare by identity. A frozen dataclass of immutable values is
+shared.
 
-Open: not yet attempted.
+**Costs and limits.** A mutable object that is looked up in a set or in a global dictionary still differs in the replay.
+
+**Test.** `test_object_that_compares_by_identity_stays_a_key_in_a_replay`, and case SA6 of tests/known_bugs.

@@ -14,7 +14,15 @@ from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_conte
 
 import moefed
 from moefed.torch.observe.host_queue import HostQueue
-from observed_models import ROW_COUNT, Network, create_layout, read_record_counts, take_step, train_steps
+from observed_models import (
+    ROW_COUNT,
+    Network,
+    create_features,
+    create_layout,
+    read_record_counts,
+    take_step,
+    train_steps,
+)
 from plain_model import WIDTH
 from test_tensor_floors import Classifier
 
@@ -70,6 +78,16 @@ def test_rows_that_move_outside_of_autograd_are_refused(observe_model, name):
 def test_rows_that_keep_their_order_outside_of_autograd_count(observe_model, name):
     model = Network(ORDERED_ROWS[name])
     assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+def test_rows_that_draw_different_numbers_of_random_values_count(observe_model):
+    def route_augmented_rows(model, features):
+        noise = [torch.rand(1 + int(100 * abs(row[0][0])), ROW_COUNT, WIDTH)[0] for row in features.tolist()]
+        return model.route(features + torch.stack(noise))
+
+    torch.manual_seed(0)
+    model = Network(route_augmented_rows)
+    assert train_steps(model, observe_model(model, 99), create_features) == {0: 21, 1: 1}
 
 
 def test_rows_that_numpy_mixes_with_named_partners_count(observe_model):
@@ -154,6 +172,32 @@ def test_replay_does_not_advance_a_nested_attribute(observe_model, state_class):
     model.settings = SimpleNamespace(training={"schedules": [SimpleNamespace(state=state)]})
     train_steps(model, observe_model(model, 99), create_rows)
     assert state.call_count == 3
+
+
+def test_object_that_compares_by_identity_stays_a_key_in_a_replay(observe_model):
+    model = Network(lambda model, it: model.route(it * model.scales[model.key]))
+    model.key = SlottedState(0)
+    model.scales = {model.key: 2.0}
+    assert train_steps(model, observe_model(model, 99), create_rows) == {0: 21, 1: 1}
+
+
+class DropoutEncoder(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.second = nn.Linear(WIDTH, 64), nn.Linear(64, WIDTH)
+
+    def forward(self, images):
+        return self.second(nn.functional.dropout(self.first(images)))
+
+
+@pytest.mark.parametrize(("image_count", "expected_count"), [(0, 22), (1, 1), (ROW_COUNT, 22)])
+def test_placeholders_stay_placeholders_after_dropout(observe_model, image_count, expected_count):
+    def create_arguments():
+        return *create_rows(), create_rows()[0] * (image_count > ROWS)[:, None]
+
+    model = Network(lambda model, it, images: model.route(it + model.encoder(images)), encoder=DropoutEncoder())
+    counts = train_steps(model, observe_model(model, 99), create_arguments)
+    assert counts["encoder.first"] == counts["encoder.second"] == expected_count
 
 
 @pytest.mark.parametrize("has_closure", [False, True])

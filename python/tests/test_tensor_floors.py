@@ -106,6 +106,16 @@ def test_table_that_alone_returns_to_an_earlier_step_has_that_steps_words(run_ro
     assert deltas["stem.weight"].any(1).tolist() == [True, False]
 
 
+def test_output_layer_that_returns_to_the_base_leaves_the_embedding_its_words(run_round):
+    def train(training_round):
+        state = copy.deepcopy(model.head.state_dict())
+        train_rows(training_round, model, ROWS, ROWS % 2, ROWS % 2)
+        model.head.load_state_dict(state)
+
+    model = Classifier(stem=nn.Embedding(500, WIDTH), head=nn.Linear(WIDTH, 500))
+    assert run_round(model, train)[1]["stem.weight"][:2].any(1).all()
+
+
 @pytest.mark.parametrize("rare_record_count", [1, 64])
 def test_decayed_router_rows_of_a_numpy_submission_do_not_sum_to_a_withheld_row(start_cluster, rare_record_count):
     cluster = start_cluster(model := Classifier(), "--backbone=shared", has_floors=True)
@@ -134,6 +144,7 @@ def test_decay_hides_no_cancellation_in_a_subset_of_a_numpy_submissions_router_r
     with moefed.Site(cluster.get_site_config(0)) as site:
         if is_synced:
             site.sync()
+        assert site.submit(99, deltas, counts, records=counts).reason == "unknown_base"
         receipt = site.submit(0, deltas, counts, records=counts)
         rows = publish_deltas(cluster)["gate.weight"]
         assert (rows[0] + rows[1] - rows[2] - rows[3]).norm() < 0.1 * rare.norm()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_platform::process::{run_blocking, run_compute};
-use moefed_protocol::{Hash, ModelLayout, Version};
+use moefed_protocol::{ErrorCode, Hash, ModelLayout, Version};
 
 use super::state_directory::{Durability, StateDirectory};
 use super::{RETAINED_BASE_COUNT, Site};
@@ -31,7 +31,10 @@ impl Site {
         }
         let bases = match self.read_routers(self.get_layout().await?, base_version).await {
             // The input's verdict, or its stored receipt, tells the caller why the base is unavailable.
-            Err(ClientError::Api(_) | ClientError::StudyReplaced(_)) => return Ok(Routers::new()),
+            Err(ClientError::StudyReplaced(_)) => return Ok(Routers::new()),
+            Err(error) if matches!(error.get_api_code(), Some(ErrorCode::Released | ErrorCode::NotFound)) => {
+                return Ok(Routers::new());
+            }
             result => result?,
         };
         let decay: Routers =

@@ -271,6 +271,9 @@ class BatchTracker:
         batch = self._batch
         return None if batch is None or batch.has_ended else batch.move_recorder
 
+    def encloses_experts(self, path: str) -> bool:
+        return path in self._expert_ancestors
+
     def observe_inputs(self, path: str, observe: Callable[..., None]) -> None:
         """Pass the input tensors of the enclosing module at `path` to `observe`, once their batch has begun."""
         self._input_observers.setdefault(path, []).append(observe)

@@ -21,7 +21,7 @@ from moefed.torch.observe.description import (
 from moefed.torch.observe.layouts import ROUTED_ROLES, Assignment, Claim, Origin
 from moefed.torch.observe.replay import ProbedModules, Replay, replay_batch
 from moefed.torch.observe.row_moves import Move
-from moefed.torch.observe.row_swaps import contradicts_row_order
+from moefed.torch.observe.row_swaps import contradicts_row_order, has_partner_rows
 from moefed.torch.observe.shadow import SavedCall
 
 
@@ -37,6 +37,8 @@ class Findings:
     """The permutations of the real pass that the replay did not make, so that it proves nothing about that pass."""
     assumed_origin: Origin | None = None
     """The first tensor of experts' tokens in which autograd found no input, or may have missed one."""
+    is_partly_traced: bool = False
+    """Whether autograd found an input in `assumed_origin`."""
     fault: str | None = None
     replay_error: str | None = None
 
@@ -78,7 +80,7 @@ class Examiner:
                     self._examine_claims(batch, replay, known_orders, findings)
             if findings.fault is None and (origin := findings.assumed_origin) and origin not in known_orders:
                 del replay
-                if self._contradicts_order(batch, row_axis, origin, findings.orders[origin]):
+                if self._contradicts_order(batch, row_axis, origin, findings):
                     findings.fault = describe_misplaced_tokens(batch.input_name, origin)
             return findings
         except Exception as error:
@@ -90,8 +92,8 @@ class Examiner:
         self._offloads_tensors = True
         return self.examine_batch(batch, row_axis, known_orders, moves)
 
-    def _contradicts_order(self, batch: Batch, row_axis: int, origin: Origin, order: TokenOrder | None) -> bool:
-        row_count = len(batch.record_keys)
+    def _contradicts_order(self, batch: Batch, row_axis: int, origin: Origin, findings: Findings) -> bool:
+        row_count, order = len(batch.record_keys), findings.orders[origin]
 
         def measure_rows(saved_call: SavedCall) -> NDArray[np.float32] | None:
             self.claims, copy = [], replace(batch, saved_call=saved_call)
@@ -106,6 +108,8 @@ class Examiner:
             return values.reshape(row_count, -1) if order == "batch_first" else values.reshape(-1, row_count).T
 
         assert batch.saved_call is not None
+        if findings.is_partly_traced:
+            return has_partner_rows(batch.saved_call, row_axis, batch.has_row_list, measure_rows)
         return contradicts_row_order(batch.saved_call, row_axis, batch.has_row_list, measure_rows, self._random)
 
     def _find_module_fault(self, replay: Replay) -> str | None:
@@ -147,6 +151,7 @@ class Examiner:
         # Only the first layer is tested, because a capacity limit makes later layers' rows affect each other.
         first_claim = next((claim for claim in claims if claim.origin.role == "experts"), None)
         if first_claim and first_claim.projection in replay.mode.untraced_projections and not batch.has_mixed_rows:
+            findings.is_partly_traced = findings.assumed_origin is None
             findings.assumed_origin = findings.assumed_origin or first_claim.origin
         if findings.fault is None:
             _trace_branches(batch, replay, [claim for claim in claims if claim.projection is not None], findings)

@@ -291,6 +291,12 @@ class BranchObserver(SubsetObserver):
     ) -> None:
         super().__init__(observed, path, meter, sources)
         self._library_parent, self._placeholders = library_parent, PlaceholderFilter(observed.updates, meter)
+        for ancestor in (it for it in self._ancestors if not observed.batches.encloses_experts(it)):
+            observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor))
+
+    def _observe_enclosing_call(self, path: str, *tensors: Tensor) -> None:
+        if not self._observed.batches.is_replaying and self.needs_records():
+            self._placeholders.observe_enclosing_call(self._observed.batches.get_batch(), path, tensors)
 
     def needs_records(self) -> bool:
         if self._library_parent in self._observed.batches.called_paths:

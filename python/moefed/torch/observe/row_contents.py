@@ -4,9 +4,10 @@ They do so if they recur under other identifiers, as when one input is shuffled 
 placeholder, such as the zeros that stand for a missing image.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import cast
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
@@ -90,6 +91,16 @@ class PlaceholderFilter:
         self._shared_hashes: set[int] = set()
         self._sole_owners: dict[int, int] = {}
         """The record of each value that has filled a call and that no other record has had, by the value's hash."""
+        self._enclosing_flags: WeakKeyDictionary[Batch, dict[str, tuple[Tensor, Tensor]]] = WeakKeyDictionary()
+        """By the path of an enclosing module, the placeholders of its only input, and whether that is uniform."""
+
+    def observe_enclosing_call(self, batch: Batch, path: str, tensors: Sequence[Tensor]) -> None:
+        """A placeholder in an encoder's only input is one for all of its layers, even if dropout makes rows differ."""
+        (flags := self._enclosing_flags.setdefault(batch, {})).pop(path, None)
+        if len(tensors) != 1 or not _has_rows(inputs := tensors[0]) or inputs.requires_grad or batch.row_axes != (0,):
+            return
+        if len(inputs) == len(batch.record_keys) and (rows := inputs.flatten(1)).shape[1] >= MIN_PLACEHOLDER_LENGTH:
+            flags[path] = _find_placeholders(rows), (rows == rows[:1]).all()
 
     @property
     def has_only_placeholders(self) -> bool:
@@ -98,7 +109,7 @@ class PlaceholderFilter:
     def wrap_locator(
         self, locate_tokens: TokenLocator, inputs: Tensor, output: Tensor, token_count: int, batch: Batch
     ) -> TokenLocator:
-        if not (_is_plain(inputs) and inputs.is_floating_point() and inputs.ndim > 1 and inputs.numel()):
+        if not _has_rows(inputs):
             return locate_tokens
         axis = int(inputs.ndim == 3 and inputs.shape[1] == len(batch.record_keys) != len(inputs))
         grid = inputs.shape[: axis + 1]
@@ -106,10 +117,12 @@ class PlaceholderFilter:
             return locate_tokens
         if (rows := inputs.detach().movedim(axis, 0).flatten(1)).shape[1] < MIN_PLACEHOLDER_LENGTH:
             return locate_tokens
-        is_placeholder = copy_to_host(_find_placeholders(rows) | self._is_parameter(inputs, rows))
+        inherited = [it for it in self._enclosing_flags.get(batch, {}).values() if len(it[0]) == len(rows)]
+        own_flags = _find_placeholders(rows) | self._is_parameter(inputs, rows)
+        is_placeholder = _unite_flags(own_flags, *(it[0] for it in inherited))
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
-            is_uniform = copy_to_host((rows == rows[:1]).all())
+            is_uniform = _unite_flags((rows == rows[:1]).all(), *(it[1] for it in inherited))
             observe_value = partial(self._observe_value, batch, is_uniform, source_rows, is_new_value)
             self._updates.queue.add_task(observe_value, inputs.device)
         has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
@@ -177,6 +190,14 @@ def _find_placeholders(rows: Tensor) -> Tensor:
     half_count = len(rows) // 2
     is_median = (rows == rows[rows.sum(1).argsort()[half_count : half_count + 1]]).all(1)
     return ~rows.any(1) | (is_median & (is_median.sum() > max(1, half_count)))
+
+
+def _unite_flags(*flags: Tensor) -> Tensor:
+    return copy_to_host(torch.stack([it.to(flags[0].device) for it in flags]).any(0))
+
+
+def _has_rows(tensor: Tensor) -> bool:
+    return _is_plain(tensor) and tensor.is_floating_point() and tensor.ndim > 1 and tensor.numel() > 0
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -8,7 +8,7 @@ caller has set, and `add_records` describes their order.
 import copy
 from collections.abc import Callable
 from numbers import Number
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +18,11 @@ from moefed.torch.observe.calls import Call
 from moefed.torch.observe.shadow import IMMUTABLE_TYPES, SavedCall, ValueCopier
 from moefed.usage import Indexes
 
+RowMeter: TypeAlias = Callable[[SavedCall], NDArray[np.float32] | None]
+
+REPETITION_COUNT = 8
 MIN_ROW_COUNT = 3
+MAX_PARTNER_COUNT = 4
 MAX_DELAY = 8
 """The number of later passes in which the rows of an argument are searched for."""
 MAX_OUTSIDE_SHARE = 1 / 20
@@ -59,11 +63,42 @@ class _RowPermuter(ValueCopier):
         return super()._create_copy(value, depth)
 
 
+def has_partner_rows(saved_call: SavedCall, row_axis: int, has_row_list: bool, measure_rows: RowMeter) -> bool:
+    """Return whether a swap of the last two rows changes a few others. It tests an order that autograd has confirmed.
+
+    Random values that are drawn row by row stay the same for the earlier rows. A shifted random stream, or an argument
+    that has the batch's length by chance, changes most rows.
+    """
+    baseline = measure_rows(saved_call)
+    if baseline is None or len(baseline) < MIN_ROW_COUNT:
+        return False
+    min_change = max(
+        MAX_OUTSIDE_SHARE * np.abs(np.diff(baseline, axis=0)).mean(), ROUNDING_SHARE * np.abs(baseline).max()
+    )
+
+    def count_changed_rows(call: SavedCall) -> int:
+        values = measure_rows(call)
+        if values is None or values.shape != baseline.shape:
+            return len(baseline)
+        return int(np.count_nonzero(np.abs(values - baseline)[:-2].mean(1) > min_change))
+
+    order = np.arange(len(baseline))
+    order[-2:] = order[-1], order[-2]
+    permuter = _RowPermuter(order, row_axis, has_row_list)
+    swapped_call = permuter.copy_call(saved_call)
+    if not permuter.has_rows or permuter.has_unknown_rows:
+        return False
+    if not 0 < count_changed_rows(swapped_call) <= min(MAX_PARTNER_COUNT, (len(baseline) - 3) // 2):
+        return False
+    # A generator outside of the model does not repeat its values.
+    return not any(count_changed_rows(saved_call) for _ in range(REPETITION_COUNT))
+
+
 def contradicts_row_order(
     saved_call: SavedCall,
     row_axis: int,
     has_row_list: bool,
-    measure_rows: Callable[[SavedCall], NDArray[np.float32] | None],
+    measure_rows: RowMeter,
     random: np.random.Generator,
 ) -> bool:
     """`measure_rows` replays a call, and returns the [rows, values] of the tokens in their assumed order."""

@@ -14,7 +14,7 @@ from argparse import Namespace
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, fields, replace
 from functools import partial
 from types import CellType, FunctionType, MemberDescriptorType, MethodType, SimpleNamespace
 from typing import Any
@@ -77,6 +77,10 @@ class ValueCopier:
                 if (item_copy := self.copy_value(item, depth)) is not item:
                     with suppress(Exception):
                         duplicate[key] = item_copy
+            if isinstance(duplicate, dict) and any(map(_is_identity_key, duplicate)):
+                with suppress(Exception):
+                    for key in list(duplicate):
+                        duplicate[self.copy_value(key, depth) if _is_identity_key(key) else key] = duplicate.pop(key)
             return duplicate
         if isinstance(value, tuple):
             items = [self.copy_value(item, depth) for item in value]
@@ -89,7 +93,7 @@ class ValueCopier:
             return copy.deepcopy(value)
         if isinstance(value, set) or (isinstance(value, np.ndarray) and value.size <= MAX_CLONED_ELEMENT_COUNT):
             return value.copy()
-        if depth and _is_plain_object(value):
+        if depth and _is_plain_object(value) and not _is_constant(value):
             duplicate = self._remember_copy(value, value.__new__(type(value)))
             for name, item in vars(value).items() if type(value).__dictoffset__ else ():
                 vars(duplicate)[name] = self.copy_value(item, depth - 1)
@@ -106,6 +110,17 @@ def _is_plain_object(value: Any) -> bool:
     if kind.__new__ is not object.__new__ or kind.__module__.startswith("moefed."):
         return kind is SimpleNamespace
     return bool(kind.__dictoffset__ or _list_slots(kind)) and not hasattr(kind, "__del__")
+
+
+def _is_constant(value: Any) -> bool:
+    """Such an object is shared, so that it stays identical to a global one."""
+    is_frozen = getattr(getattr(type(value), "__dataclass_params__", None), "frozen", False)
+    return is_frozen and all(type(getattr(value, it.name, None)) in IMMUTABLE_TYPES for it in fields(value))
+
+
+def _is_identity_key(key: Any) -> bool:
+    kind: Any = type(key)
+    return kind.__hash__ is object.__hash__ and _is_plain_object(key) and not isinstance(key, Module)
 
 
 def _list_slots(kind: type) -> list[MemberDescriptorType]:

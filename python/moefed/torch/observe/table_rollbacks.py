@@ -24,6 +24,7 @@ class TableHistory:
         self._tables, self._meter = tables, meter
         self._usages_by_hash: dict[tuple[int, bytes], Usage] = {}
         """By the index of a table and the hash of its sample."""
+        self._first_hashes: set[tuple[int, bytes]] = set()
         self._last_hashes: set[tuple[int, bytes]] = set()
 
     def read_samples(self) -> list[Tensor]:
@@ -35,7 +36,10 @@ class TableHistory:
         """Return the restored counts if `may_restore` is set and one of `samples` has changed to an earlier one."""
         hashes = {(index, hashlib.sha256(it.numpy().tobytes()).digest()) for index, it in enumerate(samples)}
         last_hashes, self._last_hashes = self._last_hashes, hashes
-        usages = [self._usages_by_hash[it] for it in hashes - last_hashes if it in self._usages_by_hash]
+        self._first_hashes, changed_hashes = self._first_hashes or hashes, hashes - last_hashes
+        if not hashes <= self._first_hashes:
+            changed_hashes -= self._first_hashes  # Such a table has no delta, and the others keep their training.
+        usages = [self._usages_by_hash[it] for it in changed_hashes if it in self._usages_by_hash]
         if not (usages and may_restore):
             return None
         self._usages_by_hash |= dict.fromkeys(last_hashes - hashes, self._meter.copy_usage())
