@@ -9,7 +9,7 @@ use moefed_client::{Admin, ClientOptions};
 use moefed_platform::load_config;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::AdminConfig;
-use moefed_provision::{LockedDeployment, connect_admin, is_directory_owner};
+use moefed_provision::{LockedDeployment, can_update_history, connect_admin};
 
 use crate::context::Context;
 use crate::describe::describe_action;
@@ -46,7 +46,7 @@ impl AdminOptions {
     pub fn connect(&self, context: &Context) -> Result<Admin> {
         let options = ClientOptions { timeout: context.timeout.unwrap_or(DEFAULT_TIMEOUT), ..ClientOptions::default() };
         let client = connect_admin(&self.config, options)?;
-        context.history_client.replace_client(is_directory_owner(&self.config).then(|| client.clone()));
+        context.history_client.replace_client(can_update_history(&self.config).then(|| client.clone()));
         Ok(client)
     }
 
@@ -73,7 +73,7 @@ impl AdminOptions {
         }
         let rotation = deployment.begin_rotation(&caller.name, caller.role)?;
         deployment.complete_rotation(rotation)?;
-        context.history_client.replace_client(is_directory_owner(&self.config).then(|| rotated_client.clone()));
+        context.history_client.replace_client(can_update_history(&self.config).then(|| rotated_client.clone()));
         Ok(rotated_client)
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown, lchown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -22,7 +22,36 @@ pub fn read_input(path: &Path) -> Result<Vec<u8>> {
 
 /// Leaves a file that already has `content` untouched.
 pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    let content = content.as_ref();
+    write_file(path, content.as_ref(), None)
+}
+
+/// Returns the owner and the group that a new entry of `directory` must get: its own if this process is root.
+fn get_inherited_owner(directory: &Path) -> Result<Option<(u32, u32)>> {
+    let metadata = directory.metadata().with_context(|| format!("cannot read {directory:?}"))?;
+    Ok(Some((metadata.uid(), metadata.gid()))
+        .filter(|(user_id, _)| *user_id != 0 && rustix::process::geteuid().is_root()))
+}
+
+/// Like [`create_private_directory`], but root gives each new directory to the owner of its parent.
+pub fn create_inherited_directory(path: &Path) -> Result<()> {
+    if path.try_exists()? {
+        return Ok(());
+    }
+    let parent = get_parent_directory(path);
+    create_inherited_directory(parent)?;
+    create_private_directory(path)?;
+    let Some((user_id, group_id)) = get_inherited_owner(parent)? else { return Ok(()) };
+    lchown(path, Some(user_id), Some(group_id)).with_context(|| format!("cannot change the owner of {path:?}"))
+}
+
+/// Like [`write_private_file`], but root gives the file to the owner of its directory, who could not read it otherwise.
+pub fn write_inherited_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let directory = get_parent_directory(path);
+    create_inherited_directory(directory)?;
+    write_file(path, content.as_ref(), get_inherited_owner(directory)?)
+}
+
+fn write_file(path: &Path, content: &[u8], owner: Option<(u32, u32)>) -> Result<()> {
     if fs::read(path).is_ok_and(|existing| existing == content) {
         return Ok(());
     }
@@ -30,6 +59,9 @@ pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> 
     create_private_directory(directory)?;
     let write = || -> Result<()> {
         let mut file = NamedTempFile::new_in(directory)?;
+        if let Some((user_id, group_id)) = owner {
+            fchown(file.as_file(), Some(user_id), Some(group_id))?;
+        }
         file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
@@ -38,6 +70,10 @@ pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> 
     write().with_context(|| format!("cannot write {path:?}"))
 }
 
+pub fn format_toml(comment: &str, value: &impl Serialize) -> Result<String> {
+    Ok(format!("# {comment}\n{}", toml::to_string(value)?))
+}
+
 pub fn write_toml(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
-    write_private_file(path, format!("# {comment}\n{}", toml::to_string(value)?))
+    write_private_file(path, format_toml(comment, value)?)
 }

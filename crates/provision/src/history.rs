@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Deployment;
 use crate::deployment::{find_deployment_directory, get_authority_directory};
-use crate::files::{create_private_directory, read_input, write_private_file};
+use crate::files::{create_inherited_directory, read_input, write_inherited_file};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,10 +49,11 @@ pub fn connect_admin(config_path: &Path, options: ClientOptions) -> Result<Admin
     Ok(if is_provisioned { admin.with_history(Arc::new(HistoryDirectory::new(&directory))) } else { admin })
 }
 
-/// Returns whether this user owns the deployment directory of `config_path`. The owner cannot read another user's files.
-pub fn is_directory_owner(config_path: &Path) -> bool {
+/// Returns whether this user is root or owns the deployment directory of `config_path`. The owner could not read the
+/// files of any other user.
+pub fn can_update_history(config_path: &Path) -> bool {
     let metadata = get_authority_directory(&find_deployment_directory(config_path)).metadata();
-    metadata.is_ok_and(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())
+    metadata.is_ok_and(|metadata| [0, metadata.uid()].contains(&rustix::process::geteuid().as_raw()))
 }
 
 /// Returns the files of `directory` whose names begin with a number, sorted by that number.
@@ -77,7 +78,7 @@ fn write_entry(path: &Path, entry: &Entry) -> Result<()> {
     // The file that makes the entry visible is written last.
     for level in iterate_levels(entry.action.get_required_level()) {
         let entry = Entry { action: entry.action.clone().and_then(|record| restrict_record(record, level)), ..*entry };
-        write_private_file(&get_level_path(path, level), serde_json::to_vec(&entry)?)?;
+        write_inherited_file(&get_level_path(path, level), serde_json::to_vec(&entry)?)?;
     }
     Ok(())
 }
@@ -139,7 +140,7 @@ impl HistoryDirectory {
 
     /// Orders the updates of the logs and of the nodes' bootstrap token.
     fn lock_logs(&self) -> Result<fs::File> {
-        create_private_directory(&self.get_logs_path())?;
+        create_inherited_directory(&self.get_logs_path())?;
         let directory = fs::File::open(self.get_logs_path())?;
         directory.lock()?;
         Ok(directory)
@@ -157,7 +158,7 @@ impl HistoryStore for HistoryDirectory {
     fn write_action(&self, sent: &SentAction) -> moefed_client::Result<()> {
         self.access_files(|| {
             let (path, is_confirmed) = (self.find_entry_path(sent.record.request_id)?, sent.deadline_ms.is_none());
-            write_private_file(&get_sent_path(&path), serde_json::to_vec(sent)?)?;
+            write_inherited_file(&get_sent_path(&path), serde_json::to_vec(sent)?)?;
             write_entry(&path, &Entry { action: is_confirmed.then(|| sent.record.clone()), ..Entry::default() })?;
             if is_confirmed {
                 let _lock = self.lock_logs()?;
@@ -189,7 +190,7 @@ impl HistoryStore for HistoryDirectory {
             let _lock = self.lock_logs()?;
             let stored = self.read_log(incarnation)?.unwrap_or_default();
             if log.action_count >= stored.action_count {
-                write_private_file(&self.get_log_path(incarnation), serde_json::to_vec(log)?)?;
+                write_inherited_file(&self.get_log_path(incarnation), serde_json::to_vec(log)?)?;
             }
             if log.records.len() > stored.records.len() || log.accounts != stored.accounts {
                 Deployment::open(&self.deployment_directory)?.update_bootstrap_token()?;

@@ -18,7 +18,7 @@ pub mod site_list;
 pub use child_guard::ChildGuard;
 pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
-pub use history::{connect_admin, is_directory_owner};
+pub use history::{can_update_history, connect_admin};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node_process::NodeProcess;
 pub use ports::PortReservation;

@@ -11,7 +11,7 @@ use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE};
 use crate::authority::Listener;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
 use crate::description::NodeDescription;
-use crate::files::{read_input, write_private_file, write_toml};
+use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
 use crate::{Deployment, LockedDeployment, ensure_input};
 
 const PEER_CA_FILE: &str = "peer-ca.pem";
@@ -36,7 +36,7 @@ impl Deployment {
             if path.try_exists()? {
                 let mut config: toml::Table = load_config(&path)?;
                 if config.insert("bootstrap_token_hash".into(), token_hash.clone()).as_ref() != Some(&token_hash) {
-                    write_toml(&path, NODE_CONFIG_COMMENT, &config)?;
+                    write_inherited_file(&path, format_toml(NODE_CONFIG_COMMENT, &config)?)?;
                 }
             }
         }

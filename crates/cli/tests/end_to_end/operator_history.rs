@@ -1,6 +1,7 @@
 //! The state that the operator's directory carries across a restore, a next study and a repeated `cluster init`.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Once};
 
 use moefed_client::{Admin, ClientOptions, Event, Observer};
@@ -143,6 +144,31 @@ fn read_only_command_copies_the_actions_of_another_directory() {
     });
     run_on_empty_nodes(&cluster, "", "backup restore backup");
     assert_eq!(get_account_state(&cluster, "north"), "revoked");
+}
+
+#[test]
+fn root_copies_actions_into_files_that_the_directorys_owner_can_read() {
+    const OWNER_ID: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the test needs root");
+    }
+    let (cluster, _) = start_three_nodes("");
+    copy_directory(&cluster);
+    fs::remove_dir_all(cluster.get_path("authority/history")).ok();
+    for path in ["authority", "nodes/node-0"] {
+        std::os::unix::fs::chown(cluster.get_path(path), Some(OWNER_ID), None).unwrap();
+    }
+    run_commands(&cluster, "copy", &["account revoke north"]);
+    wait_until("`moefed status` to copy the action log", || {
+        cluster.run_admin_command("status");
+        fs::read_to_string(cluster.get_path("authority/history/logs/0.json")).is_ok_and(|log| log.contains("revoked"))
+    });
+    cluster.run_admin_command("account rotate-token operator");
+    for path in
+        ["authority/history", "authority/history/logs/0.json", "authority/history/sent", "nodes/node-0/node.toml"]
+    {
+        assert_eq!(fs::metadata(cluster.get_path(path)).unwrap().uid(), OWNER_ID, "{path}");
+    }
 }
 
 #[test]
