@@ -11,6 +11,7 @@ the next. That patient's features follow from three published routers, with a co
 sum to zero, so the rows that the same round sent have already disclosed that row. `Withholding._count_records` nevertheless counts its records
 in the next round, whose row is a multiple of the known one plus one patient's gradient. Before, that round was withheld.
 
-**Test.** tests/known_bugs/training/carried_router_row_reveals_record.py.
+**Fix.** If the carried progress alone meets the floors and a round's own records do not, `Withholding.compute_total` discards that round's
+router row. The expert's tensors keep that round, because no version has disclosed their carried progress.
 
-Open: not yet attempted.
+**Test.** `test_round_adds_to_the_router_row_of_a_waiting_expert_only_if_it_meets_the_floors` in python/tests/test_carry.py, and case SC3.

@@ -234,10 +234,18 @@ class Withholding:
 
     def compute_total(self, key: Key, progress: Progress) -> Progress:
         """Add `progress` to the carried one. The records of either count only for the tensors that it changed."""
-        total = self._carry.compute_total(key, progress)
         if key not in self._carried_keys or not progress.has_changes():
-            return total
-        is_round_short = self._site._find_shortfall(key, _count_keys(progress.record_sets)) is not None
+            return self._carry.compute_total(key, progress)
+        shortfall = self._site._find_shortfall(key, _count_keys(progress.record_sets))
+        is_round_short = shortfall is not None
+        if is_round_short and not self.needs_records(key):
+            # The rows that were sent while this expert waited may sum to its carried row, which then hides nothing.
+            rows = {
+                name: np.zeros_like(it) for name, it in progress.deltas.items() if self._parts[name].role == "router"
+            }
+            progress = replace(progress, deltas=progress.deltas | rows)
+            self._discarded_progress |= dict.fromkeys(rows, f"this round's row of expert {key} has {shortfall}")
+        total = self._carry.compute_total(key, progress)
         deltas = dict(total.deltas)
         for name, delta in total.deltas.items():
             if name in progress.deltas and progress.deltas[name].any():
