@@ -12,6 +12,6 @@ passes and methods that were bound before the `Site` was opened.
 **Cause.** Since the fix of ZB3, `OutsidePasses._wrap_module` adds the code of `Module._call_impl` to `_method_codes`. All modules share that
 code, so `_begin_call` takes any unobserved module on the stack for a method of the model that was bound early.
 
-**Test.** tests/known_bugs/privacy/validation_through_wrapper_hides_own_change.py.
+**Fix.** A frame counts only if its first argument is an observed module.
 
-Open: not yet attempted.
+**Test.** `test_own_change_before_a_validation_through_an_enclosing_module_is_visible` in python/tests/test_outside_passes.py, and case SC1.

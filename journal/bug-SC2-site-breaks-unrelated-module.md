@@ -15,6 +15,10 @@ neither the model nor a callback refers to it:
 **Cause.** `OutsidePasses._observe_external_modules` stores bound wrappers in the `__dict__` of each module that `find_external_modules`
 returns. A shallow copy or a pickle includes them, and their `StateRecord` reads the storage of functorch's tensors.
 
-**Test.** tests/known_bugs/privacy/site_breaks_unrelated_module.py.
+**Fix.** A module outside the model gets its own `__getstate__` and replication method, which omit the wrappers. The comparisons suspend
+`torch.func` and skip its tensors.
 
-Open: not yet attempted.
+**Test.** `test_copies_and_pickles_of_an_external_module_have_no_wrappers` and `test_per_sample_gradients_of_an_external_module_are_unchanged`
+in python/tests/test_outside_passes.py, and case SC2.
+
+**Limit.** Code that copies `__dict__` itself, such as a class's own `__copy__`, still gets the wrappers. Observed calls remain slower.

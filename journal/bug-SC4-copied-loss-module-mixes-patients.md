@@ -11,6 +11,9 @@ The writes also stay visible for the second of two `Site` objects in a process t
 **Cause.** `_is_auxiliary` in external_modules.py rejects every module with `_call_impl` in its `__dict__`. A copy of an observed module has
 that attribute, although its wrappers observe nothing, and so has a module that only another `Site` observes.
 
-**Test.** tests/known_bugs/privacy/copied_loss_module_mixes_patients.py.
+**Fix.** Since the fix of SC2, a copy has no wrappers, so the next search finds it.
 
-Open: not yet attempted.
+**Test.** `test_validation_of_a_copy_of_an_external_module_is_hidden` in python/tests/test_outside_passes.py, and case SC4.
+
+**Still open.** A module that two `Site` objects share. Two observers would wrap each other's wrappers, and could not remove them in any order.
+`test_validation_of_an_external_module_that_another_site_observes_is_hidden` is expected to fail.

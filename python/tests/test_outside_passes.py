@@ -132,6 +132,16 @@ def test_validation_through_a_method_that_was_bound_earlier_is_hidden(model):
                 assert model.loss_weight == model.scaler.temperature == weight
 
 
+def test_own_change_before_a_validation_through_an_enclosing_module_is_visible(model):
+    model.class_weights, predictor = torch.ones(4), torch.nn.Sequential(model, torch.nn.Softmax(1))
+    with closing(OutsidePasses(model)) as outside_passes:
+        model.class_weights[0] = 5
+        predictor(RECORDS)
+        model.class_weights[1] = 6
+        with outside_passes.hide_changes(None):
+            assert (model.class_weights.tolist(), model.scaler.peak) == ([5, 6, 1, 1], 4)
+
+
 def test_changes_by_the_method_that_opens_the_site_are_visible(model):
     def validate_and_train():
         with closing(OutsidePasses(model)) as outside_passes:
@@ -180,6 +190,55 @@ def test_validation_of_a_large_external_module_is_hidden(model):
         criterion(RECORDS)
         with outside_passes.hide_changes(criterion):
             assert criterion[0].peak == 4
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_copies_and_pickles_of_an_external_module_have_no_wrappers(model, is_used):
+    names = set(vars(module := Scaler()))
+    with closing(OutsidePasses(model)) as outside_passes:
+        with outside_passes.hide_changes(module if is_used else None):
+            pass
+        module._replicate_for_data_parallel()(RECORDS)
+        assert "forward" in vars(module)
+        for duplicate in copy.copy(module), copy.deepcopy(module), pickle.loads(pickle.dumps(module)):
+            duplicate(RECORDS)
+            assert (vars(duplicate).keys(), duplicate.peak, module.peak) == (names, 100, 4)
+    assert vars(module).keys() == names
+
+
+def test_validation_of_a_copy_of_an_external_module_is_hidden(model):
+    template = Scaler()
+    with closing(OutsidePasses(model)) as outside_passes:
+        criterion = copy.deepcopy(template)
+        model(RECORDS)
+        criterion(RECORDS)
+        with outside_passes.hide_changes(criterion):
+            assert criterion.peak == 4
+
+
+def test_per_sample_gradients_of_an_external_module_are_unchanged(model):
+    baseline = torch.nn.Sequential(torch.nn.Linear(WIDTH, 1), Scaler())
+    parameters = {name: it.detach() for name, it in baseline.named_parameters()}
+
+    def compute_gradients():
+        compute_gradient = torch.func.grad(lambda *it: torch.func.functional_call(baseline, *it).sum())
+        gradients = torch.func.vmap(compute_gradient, in_dims=(None, 0))(parameters, RECORDS)
+        baseline[1].peak = torch.tensor(4.0)
+        return gradients
+
+    expected = compute_gradients()
+    with closing(OutsidePasses(model)):
+        for _ in range(2):
+            torch.testing.assert_close(compute_gradients(), expected)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="SC4: a module has one observer until a callback uses it")
+def test_validation_of_an_external_module_that_another_site_observes_is_hidden(model):
+    criterion = Scaler()
+    with closing(OutsidePasses(ScalingModel())), closing(OutsidePasses(model)) as outside_passes:
+        criterion(RECORDS)
+        with outside_passes.hide_changes(criterion):
+            assert criterion.peak == 4
 
 
 def test_unused_external_modules_are_released(model):

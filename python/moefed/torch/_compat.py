@@ -3,7 +3,7 @@
 import inspect
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial, wraps
 from types import FrameType
 from typing import Any, NoReturn
@@ -42,6 +42,12 @@ def is_exporting() -> bool:
     """In torch 2.8, `torch.compiler.is_exporting` is also true under `torch.compile`."""
     compiler: Any = torch.compiler
     return bool(compiler._is_exporting_flag if _HAS_EXPORTING_FLAG else compiler.is_exporting())
+
+
+def suspend_transforms() -> AbstractContextManager[object]:
+    """Within this context, `torch.func` does not wrap the results of operators on ordinary tensors."""
+    guard: AbstractContextManager[object] = torch._C._DisableFuncTorch()
+    return guard
 
 
 def get_version(tensor: Tensor) -> int:

@@ -29,7 +29,7 @@ def _list_registered(module: Module, registry_name: str) -> list[Any]:
 
 
 def _is_auxiliary(graph: ModelGraph, modules: list[Module], model_class: type) -> bool:
-    # A copy of an observed module has its wrappers.
+    # Another observer has wrapped a module that has its own `_call_impl`.
     if any(type(it) is model_class or "_call_impl" in vars(it) for it in modules):
         return False
     parameters = [it for module in modules for it in _list_registered(module, "_parameters")]

@@ -12,7 +12,7 @@ import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from types import CodeType, FunctionType, MethodType
+from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any
 
 import numpy as np
@@ -36,6 +36,7 @@ from moefed.torch.loop.private.model_state import (
     list_names,
     traverse_objects,
 )
+from moefed.torch.loop.private.module_copies import INSTANCE_FUNCTIONS, create_copy_methods
 from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES, MISSING, restore_globals
 from moefed.torch.loop.private.state_record import Change, StateRecord
 from moefed.torch.observe.hooks import call_observer, create_handle
@@ -50,6 +51,8 @@ class OutsidePasses:
 
     def __init__(self, model: Module, *, is_external: bool = False) -> None:
         self._model, self._graph, self._is_external = model, ModelGraph(model), is_external
+        self._model_module_ids = set() if is_external else set(map(id, model.modules()))
+        """The token counter's hooks define how these are copied."""
         self._callback_modules = weakref.WeakValueDictionary[int, Module]()
         self._external_observers = weakref.WeakValueDictionary[int, OutsidePasses]()
         """By the module's id. Its wrappers keep the observer alive."""
@@ -159,10 +162,13 @@ class OutsidePasses:
                 vars(module)[name] = self._wrap_method(module, name, getattr(original, "__func__", None))
                 wrappers[name] = vars(module)[name], original
                 self._method_codes.add(_get_code(getattr(type(module), name)))
+        if id(module) not in self._model_module_ids:
+            for name, method in create_copy_methods(module).items():
+                vars(module)[name], wrappers[name] = method, (method, MISSING)
         self._wrappers[id(module)], self._has_wrappers = (module, wrappers), True
 
     def _wrap_method(self, module: Module, name: str, instance_function: Any) -> MethodType:
-        """A copy or a pickle of the module gets a method that observes nothing."""
+        """A deep copy or a pickle that includes the wrapper gets a method that observes nothing."""
 
         @functools.wraps(instance_function or getattr(type(module), name))
         def observe_call(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
@@ -178,14 +184,14 @@ class OutsidePasses:
             finally:
                 self._end_call()
 
-        observe_call.__name__ = name
+        observe_call.__name__, INSTANCE_FUNCTIONS[observe_call] = name, instance_function
         return MethodType(observe_call, module)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _begin_call(self, is_pass: bool) -> None:
-        with self._lock:
+        with self._lock, _compat.suspend_transforms():
             if self._depth == 0:
-                self._enclosing_codes = (_list_running_codes() & self._method_codes) - self._loop_codes
+                self._enclosing_codes = self._list_running_methods() - self._loop_codes
                 if not self._enclosing_codes:
                     self._collect_changes()
             if is_pass:
@@ -200,11 +206,16 @@ class OutsidePasses:
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _end_call(self) -> None:
-        with self._lock:
+        with self._lock, _compat.suspend_transforms():
             self._depth -= 1
             if self._depth == 0 and self._has_pass_run:
                 self._collect_changes()
                 self._unobserved_codes = set(self._enclosing_codes)
+
+    def _list_running_methods(self) -> set[CodeType]:
+        """Other modules share code with the observed ones, such as `Module._call_impl`, so the instance must match."""
+        frames = (it for it, _ in traceback.walk_stack(inspect.currentframe()) if it.f_code in self._method_codes)
+        return {it.f_code for it in frames if id(_get_first_argument(it)) in self._wrappers}
 
     def _begin_compiled_pass(self) -> None:
         """A compiled graph writes attributes after its last operator, so its end cannot be observed."""
@@ -325,6 +336,13 @@ def _get_code(function: Any) -> CodeType:
 
 def _list_running_codes() -> set[CodeType]:
     return {frame.f_code for frame, _ in traceback.walk_stack(inspect.currentframe())}
+
+
+def _get_first_argument(frame: FrameType) -> object:
+    names, variadic_name, _, values = inspect.getargvalues(frame)
+    if frame.f_code.co_argcount:
+        return values.get(names[0])
+    return next(iter(values.get(variadic_name or "", ())), None)
 
 
 def _list_callees(codes: Iterable[CodeType], caller: CodeType) -> list[CodeType]:

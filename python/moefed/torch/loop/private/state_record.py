@@ -61,7 +61,7 @@ def _list_accessors(graph: ModelGraph, value: Any) -> Iterator[Accessor]:
         return Accessor(value, lambda: {None: read()}, lambda _, state: write(state), is_same)
 
     if has_type(value, Tensor):
-        if not (value.is_meta or torch.nn.parameter.is_lazy(value)):
+        if not (value.is_meta or torch.nn.parameter.is_lazy(value) or _compat.is_transformed(value)):
             yield access_whole(partial(SavedTensor, value), SavedTensor.write_values, SavedTensor.has_same_values)
     elif has_type(value, FunctionType):
         if graph.is_site_code((namespace := value.__globals__).get("__name__")):
