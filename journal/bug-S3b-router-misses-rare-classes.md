@@ -22,3 +22,6 @@ change the clinics' rate, only the hospitals'.
 
 Every variant that helps also routes other sites' tokens to the reserved experts, and those sites cannot lower the reserved rows. That
 costs all hospitals up to 23 points with uncentered inputs, which is worse than the bug. Select reserved experts by task.
+
+**Test.** `test_router_selects_the_reserved_experts_for_rare_classes` in python/tests/test_private_rare_classes.py is expected to fail. With
+three sites, 15 steps and seeded noise, the rare classes score 92% by task and 42% by the router, or 93% if the clinic's step is not damped.
