@@ -21,7 +21,6 @@ DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
 MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "encoding", "nonce", "site", "tokens"}
 # An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
 STRIPE_HEADER_BYTES = 10
-MAX_LISTED_REFUSAL_COUNT = 16
 # A small expert is split further than `stripe_bytes` requires.
 SMALL_EXPERT_MAX_STRIPE_COUNT = 8
 
@@ -58,12 +57,6 @@ class Analysis:
         self.receipts += [event["receipt"] for event in self.select_events("early_chunks") if event["receipt"]]
         self.receipts += [receipt["original"] for receipt in self.receipts if receipt.get("original")]
         self.first_submits = {event["input_id"]: event for event in reversed(self.submits)}
-        decided_last_first = sorted(self.decided_submits, key=lambda event: -event["end"])
-        self.first_decisions = {event["output"]["submission_id"]: event for event in decided_last_first}
-        self.start_times_by_id = {
-            event["output"]["submission_id"]: self.first_submits[event["input_id"]]["start"]
-            for event in self.decided_submits
-        }
         self.observations = sorted(self.syncs + self.reads, key=lambda event: event["end"])
         self.highest_versions = list(itertools.accumulate((e["output"]["version"] for e in self.observations), max))
 
@@ -204,49 +197,15 @@ def check_early_chunks(analysis):
             yield f"expected the verdict expired in {event}"
 
 
-def select_earlier_receipts(analysis, receipts, time):
-    """Return `receipts` without those whose input was first submitted after `time`."""
-    return [it for it in receipts if analysis.start_times_by_id.get(it["submission_id"], -math.inf) <= time]
-
-
-def bound_counted_version(analysis, refusal):
-    """Return the bounds on the version toward whose limit `refusal` counts: its base or, if stale, the latest."""
-    submit = analysis.first_decisions.get(refusal["submission_id"])
-    if refusal["reason"] != "stale_base" or submit is None:
-        return refusal["base_version"], refusal["base_version"]
-    start_time = analysis.start_times_by_id[refusal["submission_id"]]
-    return analysis.get_version_before(start_time), analysis.get_upper_bound("version", submit["end"])
-
-
-def exceeds_refusal_limit(receipt, listed_receipts, bound_version):
-    """Return whether the list already has as many refusals for the receipt's version as docs/guarantees.md promises."""
-    if receipt["reason"] not in ("duplicate", "stale_base"):
-        return False
-    low, high = bound_version(receipt)
-    bounds = [bound_version(it) for it in listed_receipts if it["status"] == "refused"]
-    return sum(other_low <= high and low <= other_high for other_low, other_high in bounds) >= MAX_LISTED_REFUSAL_COUNT
-
-
 def check_permanent_records(analysis):
-    """P2, P5: a round's record never changes, and the cluster lists every verdict that a site received.
-
-    docs/guarantees.md exempts a duplicate with a stale base from the list, and refusals beyond a limit.
-    """
+    """P2, P5: a round's record never changes, and the cluster lists every verdict that a site received."""
     for event in analysis.select_events("record", status=200):
         if event["output"] != analysis.records[event["output"]["round"]]:
             yield f"{event} differs from the last record read, {analysis.records[event['output']['round']]}"
     for listing in analysis.select_events("receipts"):
         expected_ids = {c["submission_id"] for _, c in analysis.contributions if c["site"] == listing["site"]}
         expected_ids |= {
-            event["output"]["submission_id"]
-            for event in analysis.decided_submits
-            if event["site"] == listing["site"]
-            and not (event["output"]["reason"] == "duplicate" and can_base_be_stale(analysis, event))
-            and not exceeds_refusal_limit(
-                event["output"],
-                select_earlier_receipts(analysis, listing["receipts"], event["end"]),
-                functools.partial(bound_counted_version, analysis),
-            )
+            event["output"]["submission_id"] for event in analysis.decided_submits if event["site"] == listing["site"]
         }
         if missing_ids := expected_ids - {receipt["submission_id"] for receipt in listing["receipts"]}:
             yield f"the receipts of {listing['site']} lack {missing_ids}"

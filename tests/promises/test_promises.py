@@ -3,7 +3,6 @@
 import copy
 import os
 import shutil
-from types import SimpleNamespace
 
 import pytest
 
@@ -550,41 +549,3 @@ def test_check_detects_planted_defect_in_training_history(fault_histories, check
     events = copy.deepcopy(fault_histories["training"])
     mutate_history(events)
     assert list(check(checks.Analysis(events)))
-
-
-@pytest.mark.parametrize(
-    ("reason", "listed_status", "listed_base", "listed_count", "is_exempt"),
-    [
-        ("duplicate", "refused", 3, 16, True),
-        ("stale_base", "refused", 3, 16, True),
-        ("duplicate", "refused", 3, 15, False),
-        ("duplicate", "refused", 2, 16, False),
-        ("duplicate", "accepted", 3, 16, False),
-        ("superseded", "refused", 3, 16, False),
-        (None, "refused", 3, 16, False),
-    ],
-)
-def test_only_a_derivable_refusal_beyond_the_limit_may_be_unlisted(
-    reason, listed_status, listed_base, listed_count, is_exempt
-):
-    listed_receipts = [{"status": listed_status, "base_version": listed_base}] * listed_count
-    receipt = {"reason": reason, "base_version": 3}
-    assert checks.exceeds_refusal_limit(receipt, listed_receipts, lambda it: [it["base_version"]] * 2) == is_exempt
-
-
-def test_stale_refusal_counts_toward_the_version_that_was_the_latest():
-    analysis = SimpleNamespace(
-        first_decisions={"id": {"end": 9}},
-        start_times_by_id={"id": 7},
-        get_version_before=lambda time: time,
-        get_upper_bound=lambda _, time: time,
-    )
-    refusal = {"submission_id": "id", "base_version": 3}
-    assert checks.bound_counted_version(analysis, refusal | {"reason": "stale_base"}) == (7, 9)
-    assert checks.bound_counted_version(analysis, refusal | {"reason": "duplicate"}) == (3, 3)
-
-
-def test_later_submissions_do_not_count_toward_the_refusal_limit():
-    analysis = SimpleNamespace(start_times_by_id={"earlier": 1.0, "later": 3.0})
-    earlier, later, abandoned = ({"submission_id": name} for name in ("earlier", "later", "abandoned"))
-    assert checks.select_earlier_receipts(analysis, [earlier, later, abandoned], time=2.0) == [earlier, abandoned]
