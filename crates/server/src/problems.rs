@@ -106,7 +106,7 @@ fn list_blocking_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterVi
         if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_reachable) {
             problems.push(format!(
                 "There is {description}. Submissions and rounds that need them are blocked. Start these nodes, and do \
-                 not wipe or remove them (runbook MoefedStripesWithoutMajority)."
+                 not wipe or remove them. If they run, repair their links to the voters' peer ports (runbook MoefedStripesWithoutMajority)."
             ));
         } else if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_writable) {
             problems.push(format!(

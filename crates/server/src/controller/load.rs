@@ -21,7 +21,9 @@ impl Controller {
         });
         let has_majorities =
             view.down_nodes.is_empty() || self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
-        let is_available = has_majorities && !self.is_freeing_space.load(Ordering::Relaxed);
+        let is_available = has_majorities
+            && !self.is_freeing_space.load(Ordering::Relaxed)
+            && !self.is_api_unreachable.load(Ordering::Relaxed);
         let delays = self.map_reports(|report| report.load.has_delayed_chunks);
         let sample = LoadSample {
             term: view.term,

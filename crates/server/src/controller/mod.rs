@@ -3,6 +3,7 @@
 //! The controller keeps no durable state and proposes only commands that the ledger checks again, so two nodes that
 //! both believe they lead cannot cause a wrong result.
 
+mod api_probe;
 mod archive_index;
 mod disk_space;
 mod heartbeats;
@@ -37,6 +38,7 @@ struct Controller {
     publication_delay: Mutex<Option<String>>,
     /// Sites are refused for a lack of disk space that a release or an eviction is about to end.
     is_freeing_space: AtomicBool,
+    is_api_unreachable: AtomicBool,
     /// The space that old history takes on each node. Empty unless there is a shortage, or reservations exceed the free space.
     releasable_bytes: Mutex<BytesByNode>,
 }
@@ -47,11 +49,13 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
         is_freeing_space: AtomicBool::default(),
+        is_api_unreachable: AtomicBool::default(),
         releasable_bytes: Mutex::default(),
     });
     spawn_essential(controller.clone().run_manifest_archival());
     spawn_essential(controller.clone().run_archive_indexing());
     spawn_essential(controller.clone().run_heartbeats());
+    spawn_essential(controller.clone().run_api_probes());
     spawn_essential(controller.clone().run_leadership());
     spawn_essential(controller.clone().run_disk_space());
     spawn_essential(controller.clone().run_holds());

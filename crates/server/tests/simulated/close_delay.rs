@@ -100,3 +100,27 @@ fn drained_node_that_is_down_delays_no_close() {
         assert_eq!(record.closed_at_ms, record.due_at_ms);
     });
 }
+
+#[test]
+fn api_addresses_that_only_the_nodes_have_lost_stop_delaying_the_close() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let leader_index = cluster.find_leader().await;
+        sleep(Duration::from_secs(10)).await;
+        // Sites use the leader's address, which it does not probe.
+        let stopped_process = cluster.simulation.start_process("unreachable-api");
+        for index in (0..3).filter(|index| *index != leader_index) {
+            let address = cluster.options.create_node_spec(index).api_address;
+            cluster.network.serve(&address, &stopped_process, |_| std::future::pending());
+        }
+        stopped_process.crash();
+        let leader = cluster.get_node(leader_index);
+        let mut delays_ms = Vec::new();
+        for round in 1..=3 {
+            RawSubmission::new(&cluster, 0, round - 1, &[1]).submit(&leader).await.unwrap();
+            cluster.admin.wait_for_version(Version(round)).await.unwrap();
+            let record = cluster.admin.get_round_record(Version(round)).await.unwrap();
+            delays_ms.push(record.closed_at_ms.unwrap() - record.due_at_ms.unwrap());
+        }
+        assert!(delays_ms[0] >= 30_000 && delays_ms[2] == 0, "delays_ms = {delays_ms:?}");
+    });
+}
