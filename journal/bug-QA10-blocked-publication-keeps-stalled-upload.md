@@ -7,5 +7,5 @@ Found by a model, as tester. Evicting the upload would have sufficed.
 **Fix.** They report them during every shortage.
 
 **Test.** `full_disks::abandoned_upload_yields_to_a_publication_before_old_versions`.
-It first closed the round before the nodes had measured their disks, so on most seeds the publication was not blocked, and nothing had
-to be evicted. It now waits for that measurement.
+On 18 of 20 seeds the nodes first reclaimed enough dead records for the publication, so nothing had to be evicted and the test failed.
+It now fills the disks again after that reclamation.

@@ -450,8 +450,9 @@ fn abandoned_upload_yields_to_a_publication_before_old_versions() {
         RawSubmission::new(&cluster, 0, 8, &[0]).submit(&node).await.unwrap();
         sleep(Duration::from_secs(12)).await;
         set_free_bytes(&cluster, 0..3, RESERVED_BYTES / 4);
-        // The weights fit in the reserve, so the publication is blocked only once the nodes have measured their disks.
+        // The nodes now reclaim their dead records, whose space would otherwise suffice for the publication.
         sleep(Duration::from_secs(7)).await;
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES / 4);
         let expected_versions = list_versions(&cluster).await;
         cluster.admin.close_round().await.unwrap();
         assert_error(abandoned.commit(&node).await, ErrorCode::NotFound, "no pending or recorded submission");
