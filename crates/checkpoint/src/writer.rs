@@ -7,6 +7,7 @@ use std::fs::{File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use half::vec::HalfFloatVecExt;
 use half::{bf16, f16};
@@ -20,6 +21,10 @@ use crate::parts::{TensorPart, list_group_parts};
 use crate::ties::{ALIAS_KEY_PREFIX, iterate_ties};
 
 const TEMPORARY_FILE_PREFIX: &str = ".moefed-export-";
+/// Marks the temporary files that their writer locks. Releases before 0.3.1 lock none.
+const LOCKED_FILE_SUFFIX: &str = ".locked";
+/// A temporary file without [`LOCKED_FILE_SUFFIX`] counts as abandoned this long after its last write.
+const UNLOCKED_FILE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -161,8 +166,13 @@ fn resolve_symbolic_links(path: &Path) -> PathBuf {
 /// Removes the temporary files of killed processes. An empty one may not have been locked yet.
 fn remove_abandoned_files(directory: &Path) {
     for entry in directory.read_dir().into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_FILE_PREFIX)
-            && entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(TEMPORARY_FILE_PREFIX)
+            && let Ok(metadata) = entry.metadata()
+            && metadata.is_file()
+            && metadata.len() > 0
+            && (name.ends_with(LOCKED_FILE_SUFFIX)
+                || metadata.modified().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > UNLOCKED_FILE_TIMEOUT)))
             && File::options().write(true).open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
         {
             let _ = std::fs::remove_file(entry.path());
@@ -174,6 +184,7 @@ fn remove_abandoned_files(directory: &Path) {
 pub(crate) fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
     let file = tempfile::Builder::new()
         .prefix(TEMPORARY_FILE_PREFIX)
+        .suffix(LOCKED_FILE_SUFFIX)
         .permissions(Permissions::from_mode(0o666))
         .tempfile_in(get_directory(path))
         .map_err(CheckpointError::from_write(path))?;

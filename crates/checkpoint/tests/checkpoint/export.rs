@@ -116,10 +116,14 @@ fn finish_with_zeros(writer: CheckpointWriter) {
 #[test]
 fn export_removes_the_temporary_file_of_a_killed_process_but_not_of_a_running_one() {
     let (directory, layout) = (TestDirectory::new(), build_default_layout(Dtype::F32));
-    let abandoned_path = directory.write_file(".moefed-export-a1B2c3", "header");
+    let abandoned_path = directory.write_file(".moefed-export-a1B2c3.locked", "header");
+    // Earlier releases do not lock their files.
+    let [running_path, expired_path] =
+        [".moefed-export-d4E5f6", ".moefed-export-g7H8i9"].map(|name| directory.write_file(name, "header"));
+    std::fs::File::open(&expired_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     let create_writer = |name| CheckpointWriter::create(directory.get_path(name), &layout, Default::default()).unwrap();
     ["first", "second"].map(create_writer).into_iter().for_each(finish_with_zeros);
-    assert!(!abandoned_path.exists());
+    assert_eq!([abandoned_path, running_path, expired_path].map(|path| path.exists()), [false, true, false]);
 }
 
 #[test]
