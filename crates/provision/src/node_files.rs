@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use moefed_platform::https::tls::{is_valid_identity, parse_certificates};
 use moefed_platform::load_config;
 use moefed_protocol::Hash;
 use moefed_protocol::admin::{OPERATOR_NAME, find_bootstrap_operator};
@@ -10,12 +11,23 @@ use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE};
 
 use crate::authority::Listener;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
-use crate::description::NodeDescription;
+use crate::description::{ExternalCertificate, NodeDescription};
 use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
 use crate::{Deployment, LockedDeployment, ensure_input};
 
 const PEER_CA_FILE: &str = "peer-ca.pem";
 const NODE_CONFIG_COMMENT: &str = "Written by `moefed cluster provision`, which overwrites it. Edit the description.";
+
+/// A running node ignores invalid files, and would fail only at its next start.
+fn check_external_certificate(external: &ExternalCertificate) -> Result<()> {
+    let ExternalCertificate { certificate_file, key_file, .. } = external;
+    let (certificate, key) = (read_input(certificate_file)?, read_input(key_file)?);
+    ensure_input!(
+        parse_certificates(certificate.as_ref()).is_ok_and(|chain| is_valid_identity(chain, key.as_ref())),
+        "[api_certificate] is invalid: expected a PEM certificate in {certificate_file:?} and its private key in {key_file:?}"
+    );
+    Ok(())
+}
 
 impl Deployment {
     fn choose_bootstrap_token(&self) -> Result<Hash> {
@@ -75,6 +87,7 @@ impl LockedDeployment {
         for name in node_names {
             ensure_input!(nodes.iter().any(|node| node.name == *name), "the description has no node named {name:?}");
         }
+        self.inventory.description.api_certificate.iter().try_for_each(check_external_certificate)?;
         let mut renewed_names = Vec::new();
         for node in nodes.iter().filter(|node| node_names.is_empty() || node_names.contains(&node.name)) {
             self.write_certificate(node, Listener::Api, valid_days)?;

@@ -185,11 +185,20 @@ fn renewal_in_a_copy_does_not_install_the_certificate_of_the_original_directory(
     fs::write(original.path().join("own.pem"), "old certificate").unwrap();
     provision_nodes(original.path(), EXTERNAL_CERTIFICATE, 0, &addresses);
     assert!(Command::new("cp").arg("-a").arg(original.path().join(".")).arg(copy.path()).status().unwrap().success());
-    fs::write(copy.path().join("own.pem"), "new certificate").unwrap();
+    let read_node_file = |name: &str| fs::read(copy.path().join("nodes").join(name)).unwrap();
+    let identity = ["node-1/peer.pem", "node-1/peer.key"].map(read_node_file).concat();
+    fs::write(copy.path().join("own.pem"), &identity).unwrap();
     build_renewal(copy.path()).expect_error(2, "[api_certificate] has changed");
     provision_nodes(copy.path(), EXTERNAL_CERTIFICATE, 0, &addresses);
     build_renewal(copy.path()).expect_json(0);
-    assert_eq!(fs::read(copy.path().join("nodes/node-0/api.pem")).unwrap(), b"new certificate");
+    assert_eq!(read_node_file("node-0/api.pem"), identity);
+
+    let mismatched_identity = ["node-1/peer.pem", "node-2/peer.key"].map(read_node_file).concat();
+    for invalid_identity in [mismatched_identity, Vec::new()] {
+        fs::write(copy.path().join("own.pem"), invalid_identity).unwrap();
+        build_renewal(copy.path()).expect_error(2, "expected a PEM certificate");
+        assert_eq!(read_node_file("node-0/api.pem"), identity);
+    }
 }
 
 #[test]
