@@ -207,6 +207,14 @@ fn restore_of_a_finished_study_takes_only_account_actions_from_the_next() {
 }
 
 #[test]
+fn audit_of_the_first_version_of_a_next_study_names_the_imported_model() {
+    let (cluster, _) = start_three_nodes("");
+    run_commands(&cluster, "", &["study finish", "backup create backup"]);
+    run_on_empty_nodes(&cluster, "", START_STUDY);
+    cluster.build_admin_command("audit").expect_error(2, "is the imported model");
+}
+
+#[test]
 fn restore_with_an_unknown_token_does_not_reinstate_the_revoked_first_operator() {
     let (cluster, addresses) = start_three_nodes("");
     run_commands(&cluster, "", &["account add alice --role operator", "account revoke operator"]);

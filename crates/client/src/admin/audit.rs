@@ -69,15 +69,18 @@ pub(super) struct RoundReader {
 impl Admin {
     pub(super) async fn open_round_reader(&self, version: Version) -> Result<RoundReader> {
         let connection = require_token(self.auditor.as_ref(), "auditor_token")?.clone();
-        let Some(previous) = version.get_previous() else {
-            return Err(ClientError::InvalidInput("version 0 is the imported model, which no round produced".into()));
-        };
+        let create_import_error =
+            || ClientError::InvalidInput(format!("version {version} is the imported model, which no round produced"));
+        let previous = version.get_previous().ok_or_else(create_import_error)?;
         let (published_hashes, record, _) = tokio::try_join!(
             biased;
             self.get_stripe_hashes(version),
             self.get_round_record(version),
             connection.fetch_cluster_info()
         )?;
+        if record.contributions.is_empty() && self.get_round().await?.first_version == version {
+            return Err(create_import_error());
+        }
         let mut hashes = BTreeMap::from([(version, published_hashes)]);
         let mut manifests = Vec::new();
         if record.reverted_to.is_none() {

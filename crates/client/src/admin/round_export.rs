@@ -17,6 +17,7 @@ use crate::stripe_io::map_stripes;
 use crate::{ClientError, Result};
 
 const EXPORT_FORMAT: u32 = 3;
+const DESCRIPTION_FILE: &str = "round.json";
 
 #[derive(Serialize)]
 struct RoundDescription<'a> {
@@ -88,7 +89,7 @@ impl Admin {
             return Err(ClientError::InvalidInput(message));
         }
         let (creator, path) = (file_system.clone(), output_directory.to_owned());
-        run_blocking(move || creator.create_directory(&path).map_err(ClientError::wrap_io(&path))).await?;
+        run_blocking(move || prepare_directory(&*creator, &path).map_err(ClientError::wrap_io(&path))).await?;
         let stripes = reader.list_touched_stripes();
         let description =
             serde_json::to_vec(&describe_round(&reader, &stripes)).expect("the description is valid JSON");
@@ -97,11 +98,20 @@ impl Admin {
         })
         .await?;
         // It is written last, so an interrupted export cannot be taken for a complete one.
-        let path = output_directory.join("round.json");
+        let path = output_directory.join(DESCRIPTION_FILE);
         run_blocking(move || {
             file_system.write_file_atomically(&path, &description).map_err(ClientError::wrap_io(&path))
         })
         .await
+    }
+}
+
+/// Creates `path`, and removes the description of an earlier export, whose stripe files are about to be overwritten.
+fn prepare_directory(file_system: &dyn FileSystem, path: &Path) -> std::io::Result<()> {
+    file_system.create_directory(path)?;
+    match file_system.remove_file(&path.join(DESCRIPTION_FILE)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| file_system.sync_directory(path)),
     }
 }
 
