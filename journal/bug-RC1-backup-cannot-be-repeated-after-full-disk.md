@@ -6,6 +6,5 @@
 - **Promise:** OPS-02, docs/backup.md: "The same command replaces an interrupted one".
 - **Cause:** `create_incremental_backup` in crates/client/src/admin/backup/creation.rs declares neither `index` nor `index-copy.tmp`, and
   `write_index` writes `index` first. `find_damage` requires both files.
+- **Fix:** `index` is written last. The marker declares `index-copy` and both temporary files, so the next run removes them.
 - **Test:** tests/known_bugs/operations/backup_cannot_be_repeated_after_full_disk.py.
-
-Open: not yet attempted.

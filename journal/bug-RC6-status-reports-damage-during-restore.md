@@ -6,6 +6,5 @@
   says to check and replace disks.
 - **Promise:** OPS-30: the status names what is affected.
 - **Cause:** `describe_lost_history` in crates/server/src/problems.rs also reports the missing blobs of a cluster that is not open.
+- **Fix:** A node reports no lost weights until its ledger is open.
 - **Test:** tests/known_bugs/operations/status_reports_damage_during_restore.py.
-
-Open: not yet attempted.

@@ -24,6 +24,15 @@ use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version}
 /// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
 pub const LOST_RECORD: &[u8] = b"lost";
 
+/// Returns the entry of a page of records for a lost record that had `hash`. For callers from feature level 4 on.
+pub fn encode_lost_record(hash: Hash) -> Vec<u8> {
+    [LOST_RECORD, &hash.0].concat()
+}
+
+pub fn parse_lost_record(value: &[u8]) -> Option<Hash> {
+    value.strip_prefix(LOST_RECORD)?.try_into().ok().map(Hash)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordQuery {
     pub key: String,

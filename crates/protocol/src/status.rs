@@ -92,6 +92,9 @@ pub struct ClusterStatus {
     pub retained_versions: Vec<Version>,
     /// The best version by `best_metric` is among them.
     pub pinned_versions: Vec<Version>,
+    /// The retained versions of which some weights are damaged on every replica.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_versions: BTreeSet<Version>,
     pub settings: Settings,
     /// It rises once every node supports a higher one. Absent if a node of release 0.1.0 answers.
     pub feature_level: Option<u32>,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use moefed_blobs::DiskReport;
 use moefed_consensus::ConsensusStatus;
+use moefed_ledger::Ledger;
 use moefed_platform::Lane;
 use moefed_protocol::status::{ClusterStatus, ShardReport, StripeStatus};
 use moefed_protocol::{Capacity, FeatureLevel, NodeId, NodeSpec, StripePlacement, SubmissionId, Version};
@@ -199,6 +200,10 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     if consensus.is_disk_full || consensus.has_stalled_write {
         // This node's ledger is stale, so it may expect blobs that the other nodes have released.
         (shard.lost_chunks, disk.lost_blob_count, disk.lost_versions) = Default::default();
+    }
+    if !context.ledger.read(Ledger::is_open) {
+        // The weights that no replica has are yet to be imported.
+        (disk.lost_blob_count, disk.lost_versions) = Default::default();
     }
     NodeReport {
         space_refusal_age,

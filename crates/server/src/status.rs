@@ -56,6 +56,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         pending_count: ledger.get_pending_count(),
         retained_versions: ledger.iterate_versions().map(|(version, _)| version).collect(),
         pinned_versions: pinned_versions.into_iter().collect(),
+        lost_versions: probes.list_lost_versions(),
         settings: ledger.get_settings().clone(),
         feature_level: Some(ledger.get_feature_level().into()),
         ledger_leader: probes.find_leader().map(|node| probes.get_name(node)),

@@ -126,12 +126,17 @@ fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Opti
         "version": ledger.version,
         "pinned_versions": ledger.pinned_versions,
         "lost_records": lost_keys,
+        "lost_versions": backup.get_lost_versions(),
     });
     if let Some(added_bytes) = added_bytes {
         eprintln!("Downloaded {} of new weights and records.", format_bytes(added_bytes));
     }
     if !lost_keys.is_empty() {
         eprintln!("warning: the backup lacks records that every node had lost: {}", format_list(&lost_keys));
+    }
+    if !backup.get_lost_versions().is_empty() {
+        let versions = format_list(backup.get_lost_versions());
+        eprintln!("warning: the backup lacks versions that were damaged on every replica: {versions}");
     }
     context.print_result(&contents, || {
         format!(

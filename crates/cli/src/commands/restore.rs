@@ -48,6 +48,8 @@ struct RestoreReport {
     damage: Vec<String>,
     /// The records and the versions that are not restored because of it.
     damaged_records: BTreeSet<String>,
+    /// The records that the cluster had lost when the backup was taken.
+    lost_records: Vec<String>,
     damaged_versions: BTreeSet<Version>,
     repeated_actions: Vec<String>,
     failed_actions: Vec<String>,
@@ -108,6 +110,7 @@ impl RestoreCommand {
             weights_version,
             damage: damage.causes,
             damaged_records: damage.record_keys,
+            lost_records: backup.list_lost_records().into_iter().map(String::from).collect(),
             damaged_versions: damage.versions,
             repeated_actions: describe_actions(true),
             failed_actions: describe_actions(false),
@@ -219,6 +222,10 @@ fn describe_report(report: &RestoreReport) -> String {
             report.damaged_records.len(),
             format_list(report.damaged_records.iter().take(8))
         ));
+    }
+    if !report.lost_records.is_empty() {
+        let (count, keys) = (report.lost_records.len(), format_list(report.lost_records.iter().take(8)));
+        lines.push(format!("The backup lacks {count} records that the cluster had lost, among them {keys}."));
     }
     lines.extend(report.repeated_actions.iter().map(|action| format!("Repeated: {action}.")));
     lines.extend(report.failed_actions.iter().map(|action| format!("Could not repeat: {action}.")));

@@ -59,6 +59,20 @@ fn select_repeated_actions(later_actions: &[KnownAction], backup: &Backup) -> Ve
     actions.into_iter().map(|action| action.record.clone()).collect()
 }
 
+/// Returns whether `saved_actions` finished the study with a final version that follows `backup_version`.
+fn has_unpublished_final_version(saved_actions: &[ActionRecord], backup_version: Version) -> bool {
+    let mut is_unpublished = false;
+    for record in saved_actions.iter().rev() {
+        match record.action {
+            AdminAction::ResumeRounds => break,
+            AdminAction::RevertModel { .. } => is_unpublished |= record.version > Some(backup_version),
+            AdminAction::FinishStudy => return is_unpublished || record.version > Some(backup_version),
+            _ => {}
+        }
+    }
+    false
+}
+
 /// Returns the version before `backup_version` that the reverts published after it lead back to, if there is one.
 fn find_revert_target(actions: &[&ActionRecord], backup_version: Version) -> Option<Version> {
     let mut ancestor = Version(u64::MAX);
@@ -97,6 +111,8 @@ impl Admin {
             if has_all_actions { later_actions.clone() } else { history.list_actions(Some(ledger)) };
         study_actions.retain(|action| action.first_version == ledger.first_version);
         let actions: Vec<_> = saved_actions.iter().chain(study_actions.iter().map(|action| action.record)).collect();
+        let is_finished = ledger.is_finished || has_unpublished_final_version(&saved_actions, ledger.version);
+        let ledger = &Backup { is_finished, ..ledger.clone() };
         let mut restore = Restore {
             backup: ledger.clone(),
             version: Version(0),

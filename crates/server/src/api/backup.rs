@@ -15,9 +15,9 @@ use moefed_ledger::archive::{
 };
 use moefed_ledger::{Ledger, Operation};
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery};
+use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery, encode_lost_record};
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, validate_name};
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, RequiredLevel};
 use moefed_record::{decode_message, encode_message};
 
 use super::authentication::{Caller, Operator};
@@ -33,16 +33,38 @@ const CONCURRENT_READ_COUNT: usize = 4;
 /// Get the ledger as of its latest published version
 ///
 /// A finished study refuses metrics and charges from then on, because the next study starts from this backup.
+/// A caller below the cluster's feature level is refused with `conflict`, because it would store an incomplete backup.
 #[utoipa::path(get, path = "/v1/backup", tag = "operator", responses((status = 200, body = Backup)))]
-pub(super) async fn get_backup(_: Caller<Operator>, State(context): State<NodeContext>) -> HttpResult<Json<Backup>> {
+pub(super) async fn get_backup(
+    caller: Caller<Operator>,
+    State(context): State<NodeContext>,
+) -> HttpResult<Json<Backup>> {
     context.ledger.wait_for_barrier().await?;
     loop {
-        if let Some(backup) = context.ledger.read(|ledger| ledger.is_ready_for_backup().then(|| create_backup(ledger)))
-        {
-            return Ok(Json(backup?));
+        let backup = context.ledger.read(|ledger| {
+            check_caller_level(ledger, caller.feature_level)?;
+            ledger.is_ready_for_backup().then(|| create_backup(ledger)).transpose()
+        })?;
+        if let Some(backup) = backup {
+            return Ok(Json(backup));
         }
         context.ledger.propose(Operation::SetStudyReadOnly).await?;
     }
+}
+
+/// An earlier release silently omits the fields that it does not know from the backup's index.
+fn check_caller_level(ledger: &Ledger, caller_level: FeatureLevel) -> Result<(), ApiError> {
+    // A caller without the header is a generic HTTP client, or release 0.1.0, which itself rejects later settings.
+    let is_exempt = caller_level == FeatureLevel::V1 && ledger.get_settings().get_required_level() > FeatureLevel::V1;
+    let cluster_level = ledger.get_feature_level();
+    if caller_level >= cluster_level || is_exempt {
+        return Ok(());
+    }
+    let message = format!(
+        "this client has feature level {caller_level}, so its backup of a cluster at level {cluster_level} would be \
+         incomplete: upgrade `moefed` on this machine"
+    );
+    Err(ApiError::new(ErrorCode::Conflict, message))
 }
 
 fn create_backup(ledger: &Ledger) -> Result<Backup, ApiError> {
@@ -92,7 +114,8 @@ async fn load_record(context: &NodeContext, key: &str) -> Result<Vec<u8>, ApiErr
 /// Download a page of the records that a backup lists
 ///
 /// The response is a MessagePack array for a nonempty prefix of the queries: each record's bytes, nil if it has the
-/// known hash, or the bytes `lost` if no node has it.
+/// known hash, or the bytes `lost` if no node has it. For a caller from feature level 4 on, the record's original
+/// 32-byte hash follows `lost` if it is known.
 #[utoipa::path(
     post, path = "/v1/archive", tag = "operator", request_body = Vec<RecordQuery>,
     responses((status = 200, body = Binary, content_type = "application/octet-stream"))
@@ -105,7 +128,9 @@ pub(super) async fn download_records(
     let (queries, _reservation) =
         read_json::<Vec<RecordQuery>>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
     context.ledger.wait_for_barrier().await?;
-    let mut values = stream::iter(queries).map(|query| answer_query(&context, query)).buffered(CONCURRENT_READ_COUNT);
+    let mut values = stream::iter(queries)
+        .map(|query| answer_query(&context, query, caller.feature_level))
+        .buffered(CONCURRENT_READ_COUNT);
     let (mut page, mut page_bytes) = (Vec::new(), 0);
     while page_bytes < PAGE_BYTES
         && let Some(value) = values.try_next().await?
@@ -119,17 +144,23 @@ pub(super) async fn download_records(
 async fn answer_query(
     context: &NodeContext,
     RecordQuery { key, known_hash }: RecordQuery,
+    caller_level: FeatureLevel,
 ) -> Result<Option<Bytes>, ApiError> {
     let lost_hash = context.ledger.read(|ledger| *ledger.get_lost_records().get(&key)?);
-    if known_hash.is_some()
-        && [lost_hash, context.ledger.consensus.get_archive_hash(&key).map(Hash)].contains(&known_hash)
-    {
+    let archive_hash = context.ledger.consensus.get_archive_hash(&key).map(Hash);
+    if known_hash.is_some() && [lost_hash, archive_hash].contains(&known_hash) {
         return Ok(None);
     }
     let value = match load_record(context, &key).await {
         Err(error) if error.code == ErrorCode::Released => LOST_RECORD.to_vec(),
         result => result?,
     };
+    if value == LOST_RECORD
+        && caller_level >= FeatureLevel::V4
+        && let Some(hash) = lost_hash.or(archive_hash).filter(|hash| *hash != Hash::compute(LOST_RECORD))
+    {
+        return Ok(Some(encode_lost_record(hash).into()));
+    }
     Ok(known_hash.is_none_or(|hash| hash != Hash::compute(&value)).then(|| value.into()))
 }
 

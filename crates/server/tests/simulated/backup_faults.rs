@@ -1,5 +1,6 @@
 //! Backups that are interrupted, overlap, outlast retention or are damaged.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,9 @@ use moefed_client::BackupDirectory;
 use moefed_platform::simulation::SimulatedDisk;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::api::FEATURE_LEVEL_HEADER;
 use moefed_protocol::{ErrorCode, Version};
-use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
+use moefed_test_cluster::{ClusterOptions, TestCluster, build_request, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
 use crate::backup::{create_backup, replace_all_disks};
@@ -253,5 +255,40 @@ fn backup_has_the_metrics_that_selected_its_best_version_and_no_later_report() {
         cluster.restore_backup(&backup, None).await.unwrap();
         let restored = cluster.admin.list_evaluations(Default::default()).await.unwrap().versions;
         assert!(restored.iter().map(|it| &it.means).eq(expected.iter().map(|it| &it.means)), "{restored:?}");
+    });
+}
+
+#[test]
+fn backup_is_refused_to_a_client_below_the_feature_level_of_the_cluster() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        for (feature_level, expected_status) in [(2, 409), (3, 409), (4, 200)] {
+            let mut request = build_request("operator", "GET /v1/backup", ().into());
+            request.headers_mut().insert(FEATURE_LEVEL_HEADER, feature_level.into());
+            assert_eq!(cluster.get_node(0).send_request(request).await.status(), expected_status);
+        }
+    });
+}
+
+#[test]
+fn interrupted_export_into_a_used_directory_leaves_no_description_of_the_earlier_round() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        cluster.run_round().await;
+        cluster.run_round().await;
+        let (disk, directory) = (cluster.simulation.create_disk(), Path::new("/export"));
+        cluster.admin.export_round(Version(1), disk.clone(), directory).await.unwrap();
+        let read_files = || {
+            let names = disk.list_directory(directory).unwrap().into_iter();
+            BTreeMap::from_iter(names.map(|name| (name.clone(), disk.read_file(&directory.join(name)).unwrap())))
+        };
+        let earlier_files = read_files();
+        for timeout_ms in 1.. {
+            let export = cluster.admin.export_round(Version(2), disk.clone(), directory);
+            if let Ok(result) = timeout(Duration::from_millis(timeout_ms), export).await {
+                return result.unwrap();
+            }
+            sleep(Duration::from_millis(100)).await;
+            let files = read_files();
+            assert!(files == earlier_files || files.get("round.json") != earlier_files.get("round.json"));
+        }
     });
 }

@@ -214,5 +214,12 @@ fn lost_record_is_named_blocks_no_backup_and_is_repaired_from_an_earlier_one() {
         cluster.restore_backup(&partial, None).await.unwrap();
         assert_eq!(admin.get_round_record(Version(1)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
         cluster.run_round().await;
+
+        // The original hash passes through a further backup and restore.
+        let next = create_backup(&cluster, &disk, "/next", Some(&partial)).await.backup;
+        wipe_nodes(&cluster, &[0, 1, 2]).await;
+        cluster.restore_backup(&next, None).await.unwrap();
+        admin.repair_records(&earlier, &admin.list_lost_records().await.unwrap()).await.unwrap();
+        assert_eq!(admin.get_round_record(Version(1)).await.unwrap(), record);
     });
 }

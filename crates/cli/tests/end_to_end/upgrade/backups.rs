@@ -8,6 +8,7 @@ use moefed_platform::OsFileSystem;
 use serde_json::json;
 
 use super::{get_previous_binary, start_previous_cluster};
+use crate::restore::replace_disks;
 
 /// Signals the start of a download, and blocks it until the receiver is dropped.
 struct DownloadBarrier(SyncSender<()>);
@@ -46,4 +47,22 @@ fn backup_outlasts_retention_in_a_cluster_without_holds() {
         cluster.run_admin_command(&format!("backup create {}", cluster.get_path("next").display()))["pinned_versions"],
         json!([])
     );
+}
+
+#[test]
+fn backup_of_a_next_study_by_release_0_2_is_restored() {
+    let binary = get_previous_binary("0.3.0");
+    let mut cluster = start_previous_cluster(&binary);
+    let [finished, backup, model] =
+        ["finished", "backup", "model.safetensors"].map(|name| cluster.get_path(name).display().to_string());
+    cluster.client_binaries.insert("admin", binary);
+    cluster.run_admin_command("study finish");
+    cluster.run_admin_command(&format!("backup create {finished}"));
+    replace_disks(&cluster, "first-study");
+    let study = cluster.run_admin_command(&format!("study start --after {finished} --model {model}"));
+    cluster.client_binaries.insert("admin", get_previous_binary("0.2.0"));
+    cluster.run_admin_command(&format!("backup create {backup} --full"));
+    cluster.client_binaries.remove("admin");
+    replace_disks(&cluster, "next-study");
+    assert_eq!(cluster.run_admin_command(&format!("backup restore {backup}"))["weights_version"], study["version"]);
 }

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_platform::OpenMode;
-use moefed_protocol::backup::RecordQuery;
+use moefed_protocol::backup::{LOST_RECORD, RecordQuery, parse_lost_record};
 use moefed_protocol::{ErrorCode, Hash};
 use moefed_record::decode_message;
+use parking_lot::Mutex;
 
 use super::{ARCHIVE_FILE, BackupDirectory, BackupFile, CONCURRENT_PAGE_COUNT, FileRange, list_pages};
 use crate::connection::Request;
@@ -30,6 +31,7 @@ pub(super) struct ArchiveWriter<'a> {
     damaged_records: Records<'a>,
     /// By key, values that replace the cluster's current ones.
     pub fixed_values: BTreeMap<String, Vec<u8>>,
+    pub lost_record_hashes: Mutex<BTreeMap<String, Hash>>,
     pub verification_offset: u64,
     pub written_bytes: AtomicU64,
     _file_lock: Option<Box<dyn Send + Sync>>,
@@ -97,6 +99,7 @@ impl<'a> ArchiveWriter<'a> {
             intact_records,
             damaged_records,
             fixed_values: BTreeMap::new(),
+            lost_record_hashes: Mutex::default(),
             verification_offset: 0,
             written_bytes,
             _file_lock: None,
@@ -133,6 +136,10 @@ impl<'a> ArchiveWriter<'a> {
             if let Some(fixed_value) = self.fixed_values.get(key) {
                 let stored_hash = self.intact_records.get(&**key).map(|file_range| file_range.hash);
                 value = (stored_hash != Some(Hash::compute(fixed_value))).then(|| fixed_value.clone().into());
+            }
+            if let Some(hash) = value.as_deref().and_then(parse_lost_record) {
+                self.lost_record_hashes.lock().insert(key.clone(), hash);
+                value = Some(Bytes::from_static(LOST_RECORD));
             }
             let Some(value) = value else {
                 let file_range = self.intact_records.get(&**key);
@@ -178,7 +185,12 @@ impl Admin {
     async fn download_page(&self, archive: &ArchiveWriter<'_>, keys: &[String]) -> Result<Vec<Option<Bytes>>> {
         let build_query = |key: &String| RecordQuery {
             key: key.clone(),
-            known_hash: archive.intact_records.get(&**key).map(|file_range| file_range.hash),
+            // A lost record is requested again, because the response has its original hash.
+            known_hash: archive
+                .intact_records
+                .get(&**key)
+                .filter(|range| !range.is_lost_record())
+                .map(|range| range.hash),
         };
         let request = Request::post_json("/v1/archive".into(), &Vec::from_iter(keys.iter().map(build_query)));
         let connection = self.get_operator()?;

@@ -2,6 +2,7 @@
 //!
 //! A file that may have other names is never truncated. Only a damaged stripe in it is written, with its original bytes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -102,7 +103,7 @@ impl BackupDirectory {
         let encoded = encode_record(BACKUP_FORMAT, &self.index);
         let write = self.access_directory(move |file_system, path| {
             file_system.sync_directory(path)?;
-            INDEX_FILES.iter().try_for_each(|name| file_system.write_file_atomically(&path.join(name), &encoded))
+            INDEX_FILES.iter().rev().try_for_each(|name| file_system.write_file_atomically(&path.join(name), &encoded))
         });
         write.await
     }
@@ -126,11 +127,19 @@ impl Admin {
         let destination = run_blocking(move || Destination::acquire(directory_system, directory_path)).await?;
         let mut ledger: Backup = self.get_operator()?.request_json(Request::get("/v1/backup".into())).await?;
         let open_metrics = std::mem::take(&mut ledger.open_metrics);
-        // The index is not declared, because the backup is complete as soon as it exists.
+        // `index` is not declared, because the backup is complete as soon as it exists.
         let mut names = Vec::from_iter(ledger.stripe_hashes.keys().copied().map(format_weights_name));
-        names.extend([ARCHIVE_FILE.into(), format!("{}.tmp", INDEX_FILES[0])]);
+        names.extend([ARCHIVE_FILE.into(), INDEX_FILES[1].into()]);
+        names.extend(INDEX_FILES.map(|name| format!("{name}.tmp")));
         let destination = run_blocking(move || destination.declare_files(&names).map(|()| destination)).await?;
-        let index = BackupIndex { ledger, records: Vec::new(), verification_offset: 0, has_copy: true };
+        let index = BackupIndex {
+            ledger,
+            records: Vec::new(),
+            verification_offset: 0,
+            has_copy: true,
+            lost_versions: BTreeSet::new(),
+            lost_record_hashes: BTreeMap::new(),
+        };
         let mut backup = BackupDirectory { path: path.to_owned(), file_system, index, shares_files: false };
 
         // The weights come first, because the cluster has to retain them until they are saved.
@@ -146,6 +155,7 @@ impl Admin {
         archive.fixed_values = open_metrics;
         backup.index.records = self.save_records(&archive, &backup.index.ledger.archive_keys).await?;
         backup.index.verification_offset = archive.verification_offset;
+        backup.index.lost_record_hashes = std::mem::take(archive.lost_record_hashes.get_mut());
         backup.write_index().await?;
         run_blocking(move || destination.remove_marker()).await?;
         Ok(BackupOutcome { backup, added_bytes: weights_bytes + archive.written_bytes.into_inner() })
@@ -195,32 +205,45 @@ impl Admin {
         }
     }
 
-    /// Returns the bytes downloaded. An old version that the cluster has released meanwhile is left out.
+    /// Returns the bytes downloaded. An old version that the cluster has released meanwhile, or has lost, is left out.
     async fn save_versions(&self, backup: &mut BackupDirectory, previous: Option<&BackupDirectory>) -> Result<u64> {
-        let mut total_bytes = 0;
+        let (mut total_bytes, mut lost_versions) = (0, BTreeSet::new());
         for version in Vec::from_iter(backup.index.ledger.stripe_hashes.keys().rev().copied()) {
-            match self.save_weights(backup, version, previous).await {
-                Err(error)
-                    if error.get_api_code() == Some(ErrorCode::Released) && version < backup.index.ledger.version =>
-                {
+            let (file, stripes) = backup.prepare_weights(version, previous).await?;
+            // Versions share stripes, and each download of a lost one lasts until the timeout.
+            if stripes.is_empty() || !lost_versions.contains(&version) {
+                let error = match self.save_weights(&backup.index.ledger, version, file, stripes).await {
+                    Ok(byte_count) => {
+                        total_bytes += byte_count;
+                        continue;
+                    }
+                    Err(error) if version == backup.index.ledger.version => return Err(error),
+                    Err(error) => error,
+                };
+                if error.get_api_code() == Some(ErrorCode::Released) {
                     tracing::warn!(%version, "leaving out a version that lost its pin or its best mean during the backup");
-                    backup.index.ledger.remove_version(version);
-                    let name = format_weights_name(version);
-                    backup.access_directory(move |file_system, path| file_system.remove_file(&path.join(name))).await?;
+                } else {
+                    lost_versions = self.get_status().await.map(|status| status.lost_versions).unwrap_or_default();
+                    if !lost_versions.contains(&version) {
+                        return Err(error);
+                    }
                 }
-                result => total_bytes += result?,
             }
+            backup.index.lost_versions.extend(lost_versions.get(&version));
+            backup.index.ledger.remove_version(version);
+            let name = format_weights_name(version);
+            backup.access_directory(move |file_system, path| file_system.remove_file(&path.join(name))).await?;
         }
         Ok(total_bytes)
     }
 
     async fn save_weights(
         &self,
-        backup: &BackupDirectory,
+        ledger: &Backup,
         version: Version,
-        previous: Option<&BackupDirectory>,
+        file: BackupFile,
+        stripes: Vec<StripeIndex>,
     ) -> Result<u64> {
-        let ((file, stripes), ledger) = (backup.prepare_weights(version, previous).await?, &backup.index.ledger);
         if stripes.is_empty() {
             // A copy is not durable yet, and an interrupted backup may have repaired a shared file without an fsync.
             return file.access_file(|file| file.sync()).await.map(|()| 0);

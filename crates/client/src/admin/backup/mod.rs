@@ -38,6 +38,7 @@ const BACKUP_FORMAT: u32 = 1;
 const INDEX_FILES: [&str; 2] = ["index", "index-copy"];
 const ARCHIVE_FILE: &str = "archive";
 const ACTION_KEY_PREFIX: &str = "action-";
+const ROUND_KEY_PREFIX: &str = "round-";
 /// A page of records ends with the one that reaches this size. In a restore each is a log entry, and nodes keep the
 /// last 512 entries in memory.
 const PAGE_BYTES: usize = 256 << 10;
@@ -54,6 +55,12 @@ struct BackupIndex {
     /// Releases before 0.3.1 do not state whether they wrote `index-copy`.
     #[serde(default)]
     has_copy: bool,
+    /// The old versions that were left out because they were damaged on every replica.
+    #[serde(default)]
+    lost_versions: BTreeSet<Version>,
+    /// By key, the original hash of each record that is stored as [`LOST_RECORD`], if the cluster reported it.
+    #[serde(default)]
+    lost_record_hashes: BTreeMap<String, Hash>,
 }
 
 /// A range of a file, with the hash of its bytes.
@@ -122,6 +129,15 @@ impl BackupIndex {
         self.ledger.archive_keys.iter().map(String::as_str).zip(self.records.iter().copied())
     }
 
+    /// Release 0.2.0 omits `first_version`, which is the lowest version that `archive_keys` lists.
+    fn recover_first_version(&mut self) {
+        let parse_round = |key: &String| key.strip_prefix(ROUND_KEY_PREFIX)?.parse().ok();
+        if self.ledger.first_version == Version(0) {
+            self.ledger.first_version =
+                self.ledger.archive_keys.iter().filter_map(parse_round).min().unwrap_or_default();
+        }
+    }
+
     fn is_consistent(&self) -> bool {
         let stripe_count = self.ledger.layout.iterate_stripes().count();
         self.records.len() == self.ledger.archive_keys.len()
@@ -175,10 +191,12 @@ impl BackupDirectory {
                 let encoded = file_system.read_file(&path.join(name)).map_err(|error| create_error(&error))?;
                 decode_record(BACKUP_FORMAT, &encoded).map_err(|error| create_error(&error))
             };
-            let index = read_index(INDEX_FILES[0]).or_else(|error| read_index(INDEX_FILES[1]).map_err(|_| error))?;
+            let mut index =
+                read_index(INDEX_FILES[0]).or_else(|error| read_index(INDEX_FILES[1]).map_err(|_| error))?;
             if !index.is_consistent() {
                 return Err(create_error(&"it does not have one entry for each record and stripe"));
             }
+            index.recover_first_version();
             Ok(Self { path, file_system, index, shares_files: false })
         })
         .await
@@ -206,6 +224,11 @@ impl BackupDirectory {
         self.index.iterate_records().filter(|(_, file_range)| file_range.is_lost_record()).map(|(key, _)| key).collect()
     }
 
+    /// Returns the old versions that the backup lacks because the cluster had lost them.
+    pub fn get_lost_versions(&self) -> &BTreeSet<Version> {
+        &self.index.lost_versions
+    }
+
     /// Returns the intact records whose keys satisfy `is_selected`.
     async fn read_intact_records(&self, is_selected: impl Fn(&str) -> bool) -> Vec<(&str, Bytes)> {
         let mut records = Vec::new();
@@ -221,14 +244,15 @@ impl BackupDirectory {
     /// Returns the hashes of the action records from the index, so those of damaged records are included.
     pub(super) fn collect_action_hashes(&self) -> BTreeSet<Hash> {
         let records = self.index.iterate_records().filter(|(key, _)| key.starts_with(ACTION_KEY_PREFIX));
-        records.map(|(_, file_range)| file_range.hash).collect()
+        records.map(|(key, file_range)| *self.index.lost_record_hashes.get(key).unwrap_or(&file_range.hash)).collect()
     }
 
-    /// Returns the hashes of the records with `keys` from the index, except for those that the cluster had lost.
+    /// Returns the hashes of the records with `keys`, and the known original hashes of those that the cluster had lost.
     pub(super) fn collect_record_hashes(&self, keys: &BTreeSet<String>) -> BTreeMap<String, Hash> {
         let records =
             self.index.iterate_records().filter(|(key, range)| keys.contains(*key) && !range.is_lost_record());
-        records.map(|(key, file_range)| (key.into(), file_range.hash)).collect()
+        let hashes = records.map(|(key, file_range)| (key.into(), file_range.hash));
+        hashes.chain(self.index.lost_record_hashes.clone()).collect()
     }
 
     /// Returns the operators' actions whose records are intact, oldest first.
