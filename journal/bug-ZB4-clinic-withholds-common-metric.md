@@ -12,6 +12,9 @@ metric's marks, are lower bounds of a metric's count. The counts are encoded as 
 
 **Test.** `test_clinic_reports_the_metrics_that_most_of_its_patients_have` in python/tests/test_private_evaluation.py, and case ZB4.
 
+The excess is a maximum over the other metrics, so exhausted patients' noise was reported in 1.1% of evaluations with 64 metrics. Its threshold
+now grows with their number, unless the patients are known to have budgets (`test_noise_of_exhausted_patients_is_rarely_reported_among_many_metrics`).
+
 **Cost.** A single sparse metric whose values are at its bounds needs 60 patients instead of 54.
 
 **Limit.** If every patient lacks different metrics, only the count is evidence, and it needs 30 * (1 + sqrt(m)) patients. If each of 16

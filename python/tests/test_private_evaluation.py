@@ -7,6 +7,8 @@ import pytest
 import torch
 
 import moefed.torch
+from moefed.torch.loop.private.estimates import NoisySum
+from moefed.torch.loop.private.evaluation import compute_means
 from moefed.torch.loop.private.passes import MetricMeasurement
 from private_sites import create_patients, remove_noise
 from seeded_noise import SeededCharge, seed_noise  # noqa: F401
@@ -47,6 +49,15 @@ def test_exhausted_patients_report_nothing(cluster, site):
     spend_campaign(cluster, site, patients := create_values("returning", 0.9), 1)
     assert evaluate_values(site, patients) is None
     assert not any(evaluation.values for evaluation in site.client.list_metrics())
+
+
+def test_noise_of_exhausted_patients_is_rarely_reported_among_many_metrics():
+    generator, bounds = np.random.default_rng(0), {f"metric-{index}": (0, 1) for index in range(64)}
+    report_count = 0
+    for _ in range(4000):
+        sums = {"patients": NoisySum(generator.normal(size=65), 1), "metrics": NoisySum(generator.normal(size=129), 1)}
+        report_count += bool(compute_means(sums, bounds, 1, have_budgets=False))
+    assert report_count <= 6
 
 
 def test_returning_and_new_patients_have_the_same_weight(cluster, site):

@@ -71,8 +71,13 @@ def compute_means(
     # Scores are in deviations of the noise. Only patients who have a metric add to `complete_mark`, or raise another
     # metric's marks above its own.
     nan_scores = math.sqrt(COUNT_SHARE) * nan_count_scores + math.sqrt(1 - COUNT_SHARE) * nan_marks / deviation
-    min_counts = np.maximum(complete_mark, (nan_marks.max() - nan_marks) / math.sqrt(2))
-    value_scores = np.maximum(count_scores, min_counts / deviation)
+    mark_differences = (nan_marks.max() - nan_marks) / math.sqrt(2)
+    min_counts = np.maximum(complete_mark, mark_differences)
+    # If the sums may be only noise, correct for the maximum over the other metrics, as in Bonferroni's method.
+    comparison_count = 1 if have_budgets else max(1, len(bounds) - 1)
+    correction = math.sqrt(MIN_VALUE_DEVIATIONS**2 + 2 * math.log(comparison_count)) - MIN_VALUE_DEVIATIONS
+    mark_scores = np.maximum(complete_mark / deviation, mark_differences / deviation - correction)
+    value_scores = np.maximum(count_scores, mark_scores)
     means: dict[int, dict[str, float]] = {}
     for index, name in enumerate(bounds):
         # A low count of patients who all have a budget and a value is that of a small site.
