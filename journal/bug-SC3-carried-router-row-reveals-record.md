@@ -13,5 +13,7 @@ in the next round, whose row is a multiple of the known one plus one patient's g
 
 **Fix.** If the carried progress alone meets the floors and a round's own records do not, `Withholding.compute_total` discards that round's
 router row. The expert's tensors keep that round, because no version has disclosed their carried progress.
+In the opposite order, a round that meets the floors and waits replaces the carried row, which a reader could otherwise isolate later.
 
-**Test.** `test_round_adds_to_the_router_row_of_a_waiting_expert_only_if_it_meets_the_floors` in python/tests/test_carry.py, and case SC3.
+**Test.** `test_round_adds_to_the_router_row_of_a_waiting_expert_only_if_it_meets_the_floors` and
+`test_round_that_meets_the_floors_and_waits_replaces_a_router_row_below_them` in python/tests/test_carry.py, and case SC3.

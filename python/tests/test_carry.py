@@ -211,6 +211,19 @@ def test_round_adds_to_the_router_row_of_a_waiting_expert_only_if_it_meets_the_f
     assert rows[0].any() and np.array_equal(*rows) == (record_count < 64)
 
 
+def test_round_that_meets_the_floors_and_waits_replaces_a_router_row_below_them(start_cluster, model):
+    cluster = start_cluster(create_plain_model(seed=0), has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), model, moefed.torch.UploadPolicy(max_experts=1)) as site:
+        for count, training_round in zip((3, 80), site.iterate_rounds(2), strict=True):
+            base_row = model.gate.weight[2].detach().clone()
+            training_round.add_records([f"{count}-{row}" for row in range(200 + count)])
+            run_training_step(model, [1] * 200 + [2] * count)
+            assert training_round.submit().selection.carried_tokens.keys() == {2}
+            carried_row = site._session.carry.read_progress(2).deltas["gate.weight"][0]
+            assert carried_row.any() and np.array_equal(carried_row, (model.gate.weight[2] - base_row).detach())
+            cluster.close_round()
+
+
 @pytest.mark.parametrize("has_free_space", [False, True])
 def test_training_without_a_turn_is_published_later_if_the_disk_has_room(cluster, model, monkeypatch, has_free_space):
     if not has_free_space:

@@ -135,7 +135,7 @@ class SubmissionBuilder:
             return True
         return Progress(self._compute_expert_deltas(expert)).has_changes()
 
-    def _read_progress(self, expert: int) -> Progress:
+    def _read_progress(self, expert: int, *, is_sent: bool = False) -> Progress:
         """Return the carried progress plus this round's, of the expert and of its row of each router."""
         deltas = self._compute_expert_deltas(expert) if expert in self._token_counts else {}
         if not Progress(deltas).has_changes():
@@ -145,7 +145,7 @@ class SubmissionBuilder:
         progress = Progress(
             deltas, self._token_counts[expert], self._withholding.record_sets[expert], base_checksum=checksum
         )
-        return self._withholding.compute_total(expert, progress)
+        return self._withholding.compute_total(expert, progress, is_sent=is_sent)
 
     def measure_encoded_fraction(self, experts: Sequence[int], encoding: Encoding) -> float:
         """Predict the encoded size of the gate and `experts`, as a fraction of their float32 size, from samples."""
@@ -187,7 +187,7 @@ class SubmissionBuilder:
             names = (part.name for part in self._site.layout.experts[expert].parts)
             if expert not in carried_keys and self._edited_names.isdisjoint(names):
                 continue
-            deltas = self._withholding.bound_deltas(expert, self._read_progress(expert))
+            deltas = self._withholding.bound_deltas(expert, self._read_progress(expert, is_sent=True))
             base = self._snapshot.read_expert(expert)
             if self._withholding.withholds_statistics(expert):
                 weights |= base

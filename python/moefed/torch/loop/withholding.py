@@ -232,21 +232,21 @@ class Withholding:
         decay[[first_expert + row in self._carried_keys for row in range(len(base))]] = 0
         return decay
 
-    def compute_total(self, key: Key, progress: Progress) -> Progress:
+    def compute_total(self, key: Key, progress: Progress, *, is_sent: bool = False) -> Progress:
         """Add `progress` to the carried one. The records of either count only for the tensors that it changed."""
         if key not in self._carried_keys or not progress.has_changes():
             return self._carry.compute_total(key, progress)
         shortfall = self._site._find_shortfall(key, _count_keys(progress.record_sets))
         is_round_short = shortfall is not None
+        rows = {name: it for name, it in progress.deltas.items() if self._parts[name].role == "router"}
+        # The rows that a round sends may sum to the row that it carries, which then hides no other round's records.
         if is_round_short and not self.needs_records(key):
-            # The rows that were sent while this expert waited may sum to its carried row, which then hides nothing.
-            rows = {
-                name: np.zeros_like(it) for name, it in progress.deltas.items() if self._parts[name].role == "router"
-            }
-            progress = replace(progress, deltas=progress.deltas | rows)
+            progress = replace(progress, deltas=progress.deltas | {name: np.zeros_like(rows[name]) for name in rows})
             self._discarded_progress |= dict.fromkeys(rows, f"this round's row of expert {key} has {shortfall}")
         total = self._carry.compute_total(key, progress)
         deltas = dict(total.deltas)
+        if not (is_round_short or is_sent) and self.needs_records(key):
+            deltas |= rows
         for name, delta in total.deltas.items():
             if name in progress.deltas and progress.deltas[name].any():
                 is_discarded = is_round_short and np.array_equal(delta, progress.deltas[name])
