@@ -6,10 +6,14 @@
 
 **Cause.** Only a checksum failure started a new generation.
 
-**Fix.** A read error that lasts 3 s does so too, once a majority of the voters report that they have the ledger. Without that condition, a
-transient error on a majority would lose committed entries. The node asks them as one with an empty directory would.
+**Fix.** A read error that lasts 3 s does so too, once a leader has committed an entry without this node. The node asks its peers as
+one with an empty directory would.
 
-**Cost.** Without such a majority the node exits after 30 s instead of at once. SIGTERM ends that wait.
+**What remains.** After a power loss no leader exists without this node, so the ledger waits for
+`moefed cluster resume --no-disk-was-restored`. Replacing the log unaided can lose acknowledged entries: see
+[SB1](bug-SB1-transient-read-error-discards-last-copy.md).
+
+**Cost.** Without such a leader the node exits after 30 s instead of at once. SIGTERM ends that wait.
 
 **Tests.** `damaged_stores::node_with_an_unreadable_log_recovers_from_its_peers`, `read_errors::a_majority_with_unreadable_logs_keeps_them`,
-and case QA2.
+and case QA2, which is expected to fail.

@@ -1,15 +1,16 @@
-# SB1: A transient read error discarded the only ledger with an acknowledged submission
+# SB1: A transient read error discarded the last copy of acknowledged entries
 
-**Found by.** A model, as tester.
+**Found by.** A model, as tester of the fix of [QA2](bug-QA2-ledger-bad-sector-prevents-start.md). No release had the bug.
 
-**Symptom.** Two of three voters store a submission, and all nodes stop. One of the two returns with an older image of its disk. The
-other's disk is intact, but its log is unreadable for 6 s. The submission is then in no round, and the status reports nothing
-(CORE-01, CORE-12). Only one disk was rolled back, which docs/guarantees.md lists as survived. Release 0.3.0 exits on the read error,
-and keeps the submission after a restart.
+**Symptom.** All voters restarted: one lagging, one from an older disk image, and one whose intact log was unreadable for 6 s. The
+third started an empty ledger, and an acknowledged submission was lost (CORE-01, CORE-12).
 
-**Cause.** The fix of QA2. `has_complete_majority` (crates/consensus/src/unreadable_ledger.rs) accepts the reports of restarted voters,
-which cannot know whether their disks are old. After 3 s the intact ledger is replaced, so a transient error becomes a second lost disk.
+**Cause.** The node trusted a majority that reported a complete ledger, but a restarted voter cannot tell that its disk was rolled back.
 
-**Test.** Case SB1, tests/known_bugs/nodes/transient_read_error_discards_last_copy.py.
+**Fix.** The node replaces its ledger only after a leader has committed a fence without it. That leader has every committed entry.
 
-Open: not yet attempted.
+**Cost.** A permanent read error after a power loss needs `moefed cluster resume --no-disk-was-restored`. No rule avoids that: until the
+error ends, the nodes observe the same in both cases.
+
+**Tests.** `read_errors::an_unreadable_log_is_kept_beside_a_rolled_back_and_a_lagging_voter`, and case SB1. The tests of QA2 now have a
+running majority or a resume.

@@ -30,7 +30,7 @@ use crate::report::{LogSummary, Report};
 use crate::{ConsensusError, StateMachine};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader may have a quorum for its heartbeats and none for a commit, because a voter's disk is full or stalled.
 const FENCE_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Covers the election and the first commit after an operator's resume.

@@ -8,6 +8,7 @@ use moefed_platform::FileSystem;
 use tokio::time::sleep;
 
 use crate::archive::{assert_records, update_archive};
+use crate::returning_voters::resume_on_majority;
 use crate::run_seeds;
 use crate::storage::{has_second_generation, list_files};
 use crate::workload::{Cluster, DIRECTORY, wait_until};
@@ -90,12 +91,36 @@ fn a_node_with_one_unreadable_file_recovers_from_its_peers_after_a_power_loss() 
                 sleep(Duration::from_secs(5)).await;
                 cluster.start_node(0).await;
                 cluster.start_node(1).await;
+                if subdirectory == "raft-0" {
+                    sleep(Duration::from_secs(10)).await;
+                    assert!(!has_second_generation(&cluster, 2));
+                    resume_on_majority(&cluster, 0).await.unwrap();
+                }
             });
             cluster.wait_for_settled_roles().await;
             assert!(cluster.try_check_node(2).await);
             assert_eq!(has_second_generation(&cluster, 2), subdirectory == "raft-0");
         });
     }
+}
+
+#[test]
+fn an_unreadable_log_is_kept_beside_a_rolled_back_and_a_lagging_voter() {
+    run_seeds(2, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let image = cluster.disks[1].take_snapshot();
+        cluster.crash_node(0);
+        cluster.add_values(1, 20).await;
+        cluster.cut_power(0..3);
+        cluster.disks[1].restore_snapshot(&image);
+        cluster.start_node(0).await;
+        cluster.start_node(1).await;
+        inject_read_errors(&cluster, 2, "raft-0");
+        cluster.try_start_node(2, cluster.build_config(2)).await.unwrap_err();
+        cluster.disks[2].set_unreadable_directory(None);
+        cluster.start_node(2).await;
+        cluster.check_running_nodes().await;
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tokio::time::{sleep, timeout};
 use crate::run_seeds;
 use crate::workload::{Cluster, wait_until};
 
-async fn resume_on_majority(cluster: &Cluster, node_id: usize) -> Result<(), String> {
+pub async fn resume_on_majority(cluster: &Cluster, node_id: usize) -> Result<(), String> {
     let result = cluster.call_node(node_id, |node| async move { node.resume_on_majority().await }).await;
     result.unwrap().map_err(|error| error.to_string())
 }
