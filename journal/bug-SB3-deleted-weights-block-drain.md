@@ -1,14 +1,13 @@
-# SB3: Deleted weights are never reported as lost, and block a drain
+# SB3: Deleted weights blocked a drain, and the status did not say why
 
-**Found by.** A model, as tester.
+**Found by.** A model, as tester of the fix of [ZC3](bug-ZC3-drain-deletes-temporarily-absent-segments.md). No release had the bug.
 
-**Symptom.** An old version's segments are deleted on every running replica. Every node stays `catching up`, a drain never ends, and the
-status says only that the nodes are fetching weights. It names neither the versions nor the restart that ends this state (OPS-17).
+**Symptom.** An old version's files were deleted on every running replica. The nodes stayed `catching up`, a drain never ended, and the
+status named no version (OPS-17).
 
-**Cause.** The fix of ZC3. `ReadError::may_be_transient` (crates/store/src/segment.rs) holds for `NotFound` without a time limit, so the
-blobs never count as absent. `revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost` checked that report on running
-nodes, and now restarts them first.
+**Cause.** The status named only lost data, and an absent file counts as unreadable, because it may return.
 
-**Test.** Case SB3, tests/known_bugs/nodes/deleted_weights_block_drain.py.
+**Fix.** A node also reports the old blobs that it can neither read nor fetch. The status names their versions, the nodes, and the
+restart after which deleted files count as lost. The moves still wait, as ZC3 requires.
 
-Open: not yet attempted.
+**Tests.** `damaged_stores::revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost`, and case SB3.

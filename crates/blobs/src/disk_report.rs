@@ -44,6 +44,10 @@ pub struct DiskReport {
     pub lost_blob_count: u64,
     /// The retained versions whose weights are among those.
     pub lost_versions: BTreeSet<Version>,
+    /// The blobs of old versions and published rounds that this node can neither read nor fetch. They may return.
+    pub unreadable_blob_count: u64,
+    /// The retained versions whose weights are among those.
+    pub unreadable_versions: BTreeSet<Version>,
 }
 
 struct UploadProgress {

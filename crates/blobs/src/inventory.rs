@@ -60,6 +60,8 @@ pub(crate) struct Inventory {
     pub corrupt_blob_count: u64,
     pub lost_blob_count: u64,
     pub lost_versions: BTreeSet<Version>,
+    pub unreadable_blob_count: u64,
+    pub unreadable_versions: BTreeSet<Version>,
     /// The incoming moves whose blobs are all here or lost, each with the epoch that began it.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub chunk_bytes: BTreeMap<Version, ChunkBytes>,
@@ -86,8 +88,13 @@ pub(crate) struct Scanner {
 }
 
 impl Scanner {
-    /// No holder has `absent_blobs`. Those that are not urgent count as lost.
-    pub async fn scan_store(&mut self, replica: &Replica, absent_blobs: &BTreeSet<BlobId>) -> Inventory {
+    /// No holder has `absent_blobs`. Those that are not urgent count as lost. No peer has sent `unfetched_blobs`.
+    pub async fn scan_store(
+        &mut self,
+        replica: &Replica,
+        absent_blobs: &BTreeSet<BlobId>,
+        unfetched_blobs: &BTreeSet<BlobId>,
+    ) -> Inventory {
         let StoreUsage { corrupt_blob_count, removed_weights_count, .. } = replica.store.get_usage();
         let expected = replica.peers.catalog.list_expected_blobs();
         if (self.placement_epoch, self.corrupt_blob_count) != (expected.placement.epoch, corrupt_blob_count) {
@@ -104,13 +111,18 @@ impl Scanner {
         self.scan_chunks(replica, &expected, &mut inventory).await;
         let mut incomplete_stripes = BTreeSet::new();
         for MissingBlob { blob, is_urgent, .. } in &inventory.missing_blobs {
-            if *is_urgent || !absent_blobs.contains(blob) {
-                incomplete_stripes.insert(blob.stripe);
+            let versions = expected.versions.iter().filter(|(_, hashes)| hashes[blob.stripe.to_usize()] == blob.hash);
+            let versions = versions.map(|(version, _)| *version);
+            if !is_urgent && absent_blobs.contains(blob) {
+                inventory.lost_versions.extend(versions);
+                inventory.lost_blob_count += 1;
                 continue;
             }
-            let versions = expected.versions.iter().filter(|(_, hashes)| hashes[blob.stripe.to_usize()] == blob.hash);
-            inventory.lost_versions.extend(versions.map(|(version, _)| *version));
-            inventory.lost_blob_count += 1;
+            incomplete_stripes.insert(blob.stripe);
+            if !is_urgent && unfetched_blobs.contains(blob) && replica.store.may_hold_blob(&blob.get_key()) {
+                inventory.unreadable_versions.extend(versions);
+                inventory.unreadable_blob_count += 1;
+            }
         }
         for (stripe, placement) in expected.placement.iterate_stripes() {
             let incoming_node = placement.replica_move.map(|replica_move| replica_move.incoming);

@@ -120,7 +120,9 @@ impl Repairer {
             let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
             let revisions = (catalog.get_revision(), self.replica.store.get_revision());
             if complete_revisions != Some(revisions) && (backlog.is_empty() || started_at >= next_scan_at) {
-                let mut inventory = scanner.scan_store(&self.replica, &self.list_absent_blobs()).await;
+                let unfetched_blobs = self.failure_counts.lock().keys().copied().collect();
+                let mut inventory =
+                    scanner.scan_store(&self.replica, &self.list_absent_blobs(), &unfetched_blobs).await;
                 let missing_blobs = &mut inventory.missing_blobs;
                 complete_revisions = (missing_blobs.is_empty() && inventory.unscanned_count == 0).then_some(revisions);
                 missing_blobs
@@ -192,6 +194,8 @@ impl Repairer {
             upload_bytes: reserve.upload_bytes,
             lost_blob_count: inventory.lost_blob_count,
             lost_versions: inventory.lost_versions.clone(),
+            unreadable_blob_count: inventory.unreadable_blob_count,
+            unreadable_versions: inventory.unreadable_versions.clone(),
             ..DiskReport::default()
         };
     }

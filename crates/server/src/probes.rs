@@ -200,6 +200,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     if consensus.is_disk_full || consensus.has_stalled_write {
         // This node's ledger is stale, so it may expect blobs that the other nodes have released.
         (shard.lost_chunks, disk.lost_blob_count, disk.lost_versions) = Default::default();
+        (disk.unreadable_blob_count, disk.unreadable_versions) = Default::default();
     }
     if !context.ledger.read(Ledger::is_open) {
         // The weights that no replica has are yet to be imported.

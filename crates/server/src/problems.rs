@@ -7,7 +7,7 @@ use std::fmt::Display;
 use moefed_consensus::ArchiveStatus;
 use moefed_ledger::Ledger;
 use moefed_protocol::evaluation::{describe_unreported_metric, find_best_metric};
-use moefed_protocol::{ModelLayout, NodeId, StripeIndex, StripePlacement};
+use moefed_protocol::{ModelLayout, NodeId, StripeIndex, StripePlacement, Version};
 
 use crate::cluster_view::ClusterView;
 use crate::connection_limit::describe_exceeded_limit;
@@ -72,6 +72,7 @@ pub(crate) fn list_problems(
     problems.extend(describe_voter_change(ledger, probes, voters));
     problems.extend(describe_placement(ledger, probes));
     problems.extend(describe_lost_history(probes));
+    problems.extend(describe_unreadable_history(probes));
     problems.extend(describe_merged_outliers(ledger));
     problems.extend(describe_best_metric(ledger));
     problems.extend(describe_outliers(ledger));
@@ -335,12 +336,28 @@ fn describe_voter_change(ledger: &Ledger, probes: &NodeProbes, voters: &BTreeSet
     })
 }
 
-fn describe_lost_history(probes: &NodeProbes) -> Option<String> {
-    let versions = probes.list_lost_versions();
-    let effect = match versions.is_empty() {
+fn describe_missing_history(versions: BTreeSet<Version>) -> String {
+    match versions.is_empty() {
         true => "some published rounds cannot be audited".to_owned(),
         false => format!("these versions cannot be downloaded or reverted to: {}", format_list(versions)),
-    };
+    }
+}
+
+fn describe_unreadable_history(probes: &NodeProbes) -> Option<String> {
+    let reports = probes.iterate_probes().map(|(node, probe)| (&node.name, probe.report.get_disk_report()));
+    let (names, reports): (Vec<_>, Vec<_>) = reports.filter(|(_, report)| report.unreadable_blob_count > 0).unzip();
+    let effect = describe_missing_history(reports.into_iter().flat_map(|report| report.unreadable_versions).collect());
+    (!names.is_empty()).then(|| {
+        format!(
+            "No running replica can read some old data, so {effect}. Moves of that data wait. Check the storage of {}, \
+             and restart these nodes if their files were deleted (runbook MoefedCorruptData).",
+            format_list(names)
+        )
+    })
+}
+
+fn describe_lost_history(probes: &NodeProbes) -> Option<String> {
+    let effect = describe_missing_history(probes.list_lost_versions());
     let has_lost_blobs = probes.iterate_probes().any(|(_, probe)| probe.report.get_disk_report().lost_blob_count > 0);
     has_lost_blobs.then(|| {
         format!("Old data is damaged on every replica, so {effect}. Rounds go on (runbook MoefedCorruptData).")

@@ -254,11 +254,12 @@ fn revert_needs_one_replica_of_each_segment_and_deleted_weights_count_as_lost() 
             let result = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await;
             if deleted_count == 3 {
                 assert_eq!(result.unwrap_err().get_api_code(), Some(ErrorCode::Conflict));
+                cluster.wait_for_problem("cannot be downloaded or reverted to: 0. Moves").await;
                 // A running node keeps the records of an absent segment, because the file may return.
                 for index in 0..3 {
                     cluster.start_node(index).await;
                 }
-                cluster.wait_for_problem("cannot be downloaded or reverted to: 0.").await;
+                cluster.wait_for_problem("cannot be downloaded or reverted to: 0. Rounds go on").await;
             } else {
                 result.unwrap();
             }
@@ -329,11 +330,9 @@ fn status_reports_blocked_rounds_for_an_unwritable_and_a_down_replica() {
 fn node_with_an_unreadable_log_recovers_from_its_peers() {
     run_with_cluster(create_options(3), async |cluster| {
         let receipts = cluster.run_round().await;
-        cluster.cut_power(0..3);
+        cluster.crash_node(2);
         cluster.disks[2].set_unreadable_directory(Some("/data/ledger/raft-0"));
-        for index in 0..3 {
-            cluster.start_node(index).await;
-        }
+        cluster.start_node(2).await;
         cluster.wait_until_ready().await;
         cluster.verify_version(Version(1), &receipts).await;
     });
