@@ -248,6 +248,23 @@ fn flooding_site_adds_bounded_state_and_can_still_commit() {
     // The rate limit admits one duplicate at once.
     assert_eq!((duplicate_count, count_receipts("site-1")), (MAX_REFUSALS_PER_BASE + 1, duplicate_count + 1));
     assert_eq!(harness.commit(pending.last().unwrap()).unwrap().status, Verdict::Accepted);
+    for (elapsed_ms, is_refusal_expected) in [(29_999, false), (1, true), (0, false)] {
+        harness.time_ms += elapsed_ms;
+        let repeated = harness.create_manifest(1, 0);
+        match is_refusal_expected {
+            true => assert_refused(&harness.begin(&repeated).unwrap().unwrap(), RefusalReason::Duplicate),
+            false => assert_error(harness.begin(&repeated), ErrorCode::Overloaded, "one such refusal"),
+        }
+    }
+}
+
+#[test]
+fn duplicates_add_bounded_state_at_feature_level_3() {
+    let mut harness = Harness::with_feature_level(FeatureLevel::V3);
+    harness.submit(1, 0);
+    (0..200).for_each(|_| assert_refused(&harness.submit(1, 0).1, RefusalReason::Duplicate));
+    let receipts = harness.ledger.iterate_histories("site-1").flat_map(|(_, history)| history.iterate_receipts());
+    assert!(receipts.count() <= MAX_REFUSALS_PER_BASE);
 }
 
 #[test]
