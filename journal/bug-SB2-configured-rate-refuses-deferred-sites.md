@@ -1,13 +1,12 @@
-# SB2: A configured rise of the learning rate refuses deferred submissions
+# SB2: A configured rise of the learning rate refused deferred sites
 
-**Found by.** A model, as tester.
+**Found by.** A model, as tester of the fix of [N13](bug-N12-N13-limits-of-the-outlier-rule.md).
 
-**Symptom.** `learning_rate` in `training_config` rises 100 times, and the sites' submissions are deferred. Three of ten are refused as
-outliers. docs/merge.md, rule 7, says that no site loses a round to such a rise.
+**Symptom.** After a rise of `learning_rate` by a factor of 100, the first third of the deferred submissions were refused as outliers.
 
-**Cause.** `scale_to_previous_rate` (crates/ledger/src/outliers.rs) compares the open round's rate with the previous round's. A deferred
-submission was trained at the rate of the round after its base, so the larger deltas arrive when the two rates are equal again.
+**Cause.** The ledger compared the rates of the open round and the previous one. Deferred submissions with the new rate arrive when both have it.
 
-**Test.** Case SB2, tests/known_bugs/recovery/configured_rate_refuses_deferred_sites.py.
+**Fix.** It takes the rates from the base versions: the highest since the site's base, and the one that over a third of the previous round's
+submissions reach. A few late peers therefore do not extend the exemption. A released round counts with the rate of the oldest retained one.
 
-Open: not yet attempted.
+**Tests.** `deferred_sites_pass_after_a_rise_of_the_configured_learning_rate_until_their_peers_have_it`, and case SB2.

@@ -8,7 +8,7 @@ use moefed_protocol::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize}
 use moefed_protocol::{Outlier, OutlierMeasure, Settings, Version};
 
 /// The reference is the value that one in this many other sites reaches.
-const SITES_PER_AGREEING_SITE: usize = 3;
+pub(crate) const SITES_PER_AGREEING_SITE: usize = 3;
 const MIN_PEER_COUNT: usize = 2;
 /// The first sites to submit are the smallest, so the first round needs more of them.
 const MIN_FIRST_PEER_COUNT: usize = 4;

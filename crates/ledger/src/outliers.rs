@@ -9,7 +9,9 @@ use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
 use moefed_protocol::{FeatureLevel, Outlier, Settings, Version};
 
 use crate::Ledger;
-use crate::outlier_rule::{Peers, record_close, record_revert, record_submission, remove_departed_sites};
+use crate::outlier_rule::{
+    Peers, SITES_PER_AGREEING_SITE, record_close, record_revert, record_submission, remove_departed_sites,
+};
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
@@ -39,13 +41,13 @@ impl Ledger {
     }
 
     /// Returns the reason to refuse a submission that is being committed, if there is one.
-    pub(crate) fn find_outlier(&self, site: &str, size: &SubmissionSize) -> Option<Outlier> {
+    pub(crate) fn find_outlier(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<Outlier> {
         let peers = Peers::select(&self.site_sizes, site, |other| other.has_noise() == size.has_noise());
         if peers.can_justify_refusal() {
             let usual = self.site_sizes.find_usual_size(site, size);
             let outlier = self.compare_with_peers(&peers, size, usual, 0.0)?;
             let earlier_peers = peers.retain_earlier();
-            let is_expected = self.scale_to_previous_rate(size).is_some_and(|size| {
+            let is_expected = self.scale_to_previous_rate(base_version, size).is_some_and(|size| {
                 earlier_peers.can_justify_refusal()
                     && self.compare_with_peers(&earlier_peers, &size, usual, 0.0).is_none()
             });
@@ -63,10 +65,31 @@ impl Ledger {
         self.outlier_window.find_outlier(self.open_round, size, &self.settings).filter(|_| has_earlier_rule)
     }
 
-    /// Returns `size` at the previous round's `learning_rate`, if the open round's `training_config` has a higher one.
-    fn scale_to_previous_rate(&self, size: &SubmissionSize) -> Option<SubmissionSize> {
-        let get_rate = |round| self.rounds.get(&round)?.training_config.get("learning_rate")?.as_f64();
-        let (previous_rate, rate) = (get_rate(self.open_round.get_previous()?)?, get_rate(self.open_round)?);
+    /// Yields the `learning_rate` of each retained round in which a site can have trained on `base_version`.
+    fn iterate_learning_rates(&self, base_version: Version) -> impl Iterator<Item = Option<f64>> {
+        let rounds = self.rounds.range(Version(base_version.0 + 1)..);
+        rounds.map(|(_, round)| round.training_config.get("learning_rate")?.as_f64())
+    }
+
+    /// Returns the `learning_rate` with which over a third of the previous round's submissions were trained, at least.
+    fn find_previous_rate(&self) -> Option<f64> {
+        let round = self.rounds.get(&self.open_round.get_previous()?)?;
+        let mut rates = Vec::from_iter(round.submissions.iter().filter_map(|id| {
+            let base_version = match self.submissions.get(id) {
+                Some(record) => record.manifest.base_version,
+                None => self.archived_submissions.get(id)?.base_version,
+            };
+            self.iterate_learning_rates(base_version).next()?
+        }));
+        rates.sort_by(|left, right| right.total_cmp(left));
+        let rate = rates.get(rates.len() / SITES_PER_AGREEING_SITE).copied();
+        rate.or_else(|| round.training_config.get("learning_rate")?.as_f64())
+    }
+
+    /// Returns `size` at the rate of the previous round's submissions, if a round since `base_version` has a higher one.
+    fn scale_to_previous_rate(&self, base_version: Version, size: &SubmissionSize) -> Option<SubmissionSize> {
+        let rate = self.iterate_learning_rates(base_version).flatten().reduce(f64::max)?;
+        let previous_rate = self.find_previous_rate()?;
         let ratio = (previous_rate / rate) as f32;
         (self.feature_level >= FeatureLevel::V4 && !size.has_noise() && 0.0 < previous_rate && previous_rate < rate)
             .then_some(SubmissionSize { rms: size.rms * ratio, group_rms: size.group_rms * ratio, ..*size })

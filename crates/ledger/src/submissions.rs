@@ -208,7 +208,7 @@ impl Ledger {
         let round = self.open_round;
         if self.feature_level >= FeatureLevel::V2 {
             let size = SubmissionSize::new(&record.manifest, magnitude);
-            if let Some(outlier) = self.find_outlier(site, &size) {
+            if let Some(outlier) = self.find_outlier(site, base_version, &size) {
                 let response = self.refuse_outlier(site, id, base_version, outlier);
                 return response.inspect(|_| self.record_size(site, size, Some(outlier)));
             }

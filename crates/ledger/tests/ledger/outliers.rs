@@ -49,7 +49,11 @@ fn create_configured_federation(sizes: &[Size], config: instructions::TrainingCo
 }
 
 fn begin_sized(harness: &mut Harness, site: usize, size: Size) -> Arc<Manifest> {
-    let mut manifest = Manifest::clone(&harness.create_manifest(site, harness.ledger.get_latest_version().0));
+    begin_sized_for_base(harness, site, size, harness.ledger.get_latest_version().0)
+}
+
+fn begin_sized_for_base(harness: &mut Harness, site: usize, size: Size, base_version: u64) -> Arc<Manifest> {
+    let mut manifest = Manifest::clone(&harness.create_manifest(site, base_version));
     manifest.tokens.0.insert(ExpertIndex(0), size.count);
     manifest.privacy = size.noise.map(|deviation| PrivacyDeclaration {
         mode: PrivacyMode::Differential,
@@ -366,6 +370,25 @@ fn private_counts_that_may_be_patient_counts_are_no_reference() {
     assert!(harness.ledger.list_merged_outliers().is_empty());
     let mut harness = create_federation(&[Size { count: 30, ..USUAL }; SITE_COUNT]);
     assert_eq!(run_round(&mut harness, &[Size { count: hospital.count, ..USUAL }]), [0]);
+}
+
+#[test]
+fn deferred_sites_pass_after_a_rise_of_the_configured_learning_rate_until_their_peers_have_it() {
+    let create_config = |rate: f64| instructions::TrainingConfig::from([("learning_rate".into(), rate.into())]);
+    let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_config(1e-5));
+    harness.update_settings(|settings| settings.training_config = Some(create_config(1e-3)));
+    assert_eq!(run_round(&mut harness, &[USUAL]), NONE);
+    // Round 3 has the higher rate, so base version 2 is the first that is trained with it.
+    for (base_version, factor, first_factor) in [(1, 1.0, 1.0), (2, 100.0, 100.0), (3, 100.0, 10_000.0)] {
+        for site in 1..SITE_COUNT {
+            let site_factor = if site == 1 { first_factor } else { factor };
+            let manifest = begin_sized_for_base(&mut harness, site, USUAL.scale_deltas(site_factor), base_version);
+            let expected = if site_factor > factor { Verdict::Refused } else { Verdict::Deferred };
+            assert_eq!(harness.commit(&manifest).unwrap().status, expected, "site {site}, base {base_version}");
+        }
+        harness.close_round().unwrap();
+        harness.publish_round();
+    }
 }
 
 #[test]
