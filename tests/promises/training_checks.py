@@ -54,18 +54,19 @@ def get_marker_weight(analysis, name, contribution):
     return get_merge_weight(name, contribution["tokens"])
 
 
-def list_sent_sizes(analysis, name, record_trainings):
-    """Return the record counts of the rounds that may set the size of a sum. It takes each record's `training` event.
+def list_sent_sizes(name, record_trainings):
+    """Return the record count that sets the size of a sum of tensor `name`. It takes each record's `training` event.
 
-    An earlier round may do so only if it is twice as large as each later one, and no version has changed tensor `name`
-    since. It need not, because another download format also changes the site's copy.
+    A round sets the size unless the earlier size is over twice as large, and the previous round had the same base
+    weights. At exactly twice, the site's rounding decides, so both counts are returned.
     """
-    changed_versions = [it["version"] for it in analysis.select_events("markers") if it["changes"].get(name)]
-    counts = Counter((it["first_record"], it["base_version"]) for it in record_trainings)
-    sizes, previous_base = [], 0
-    for (_, base), count in sorted(counts.items()):
-        is_unchanged = not any(previous_base < version <= base for version in changed_versions)
-        sizes, previous_base = [count, *(it for it in sizes if is_unchanged and it >= 2 * count)], base
+    group = name.removesuffix(".marker")
+    counts = Counter((it["first_record"], it["base_digests"][group]) for it in record_trainings)
+    sizes, previous_digest = set(), None
+    for (_, digest), count in sorted(counts.items()):
+        earlier_sizes = sizes if digest == previous_digest else {0}
+        sizes = {it for it in earlier_sizes if it >= 2 * count} | {count for it in earlier_sizes if it <= 2 * count}
+        previous_digest = digest
     return sizes
 
 
@@ -99,7 +100,7 @@ def list_merged_records(analysis):
             for index, own_changes in changes_by_index.items():
                 last_records = {it for it in own_changes if it >= trainings[max(own_changes)][0]["first_record"]}
                 step = LEARNING_RATE / len(own_changes) * weights[index] / sum(weights)
-                sizes = list_sent_sizes(analysis, name, [trainings[it][0] for it in own_changes])
+                sizes = list_sent_sizes(name, [trainings[it][0] for it in own_changes])
                 median_change = statistics.median(own_changes.values())
                 expected = min((size * step for size in sizes), key=lambda it: abs(it - median_change))
                 for record, change in own_changes.items():

@@ -4,6 +4,7 @@ Each synthetic record trains once. It adds LEARNING_RATE to its own element of t
 and changes nothing else. The published versions therefore show which records each round merged, and how many times.
 """
 
+import hashlib
 import os
 import random
 import signal
@@ -14,7 +15,7 @@ import torch
 import moefed.torch
 
 from .history import History
-from .model import EXPERT_COUNT, ROUTER_WIDTH, TRAINING_LAYOUT, is_statistic
+from .model import EXPERT_COUNT, ROUTER_SHAPES, ROUTER_WIDTH, TRAINING_LAYOUT, is_statistic
 from .training import LEARNING_RATE, MIN_RECORDS, RECORDS_PER_SITE, RESERVED_EXPERT, TRAINING_SITES
 
 # Expert 0 usually meets the floor in one or two rounds, and the others are carried for several.
@@ -47,6 +48,15 @@ class MarkerModel(torch.nn.Module):
             [indexes] = torch.where(experts == expert)
             outputs = outputs.index_add(0, indexes, self.experts[expert](rows[indexes]))
         return -outputs.gather(1, records[:, None]).sum()
+
+
+def compute_base_digests(model):
+    """Return a digest of the gate's shared parameters and of each expert's parameters, by module name."""
+    digests = {}
+    for name, parameter in model.named_parameters():
+        if name not in ROUTER_SHAPES:
+            digests.setdefault(name.rsplit(".", 1)[0], hashlib.sha256()).update(parameter.detach().numpy().tobytes())
+    return {group: digest.hexdigest()[:16] for group, digest in digests.items()}
 
 
 def kill_process(history):
@@ -83,11 +93,12 @@ def run_site(directory, name, seed, used_record_count, is_finishing):
             used_record_count.value += len(experts)
             records = list(range(first_record, first_record + len(experts)))
             training_round.add_records(records)
+            base_digests = compute_base_digests(model)
             optimizer.zero_grad()
             model(torch.randn(len(records), ROUTER_WIDTH), torch.tensor(records), torch.tensor(experts)).backward()
             optimizer.step()
             fields = {"site": name, "base_version": training_round.base_version, "first_record": first_record}
-            history.record_event("training", experts=experts, **fields)
+            history.record_event("training", experts=experts, base_digests=base_digests, **fields)
             site.set_encodings(
                 encoding=generator.choice(["lossless", "quantized"]),
                 weights_format=generator.choice(["f32", "quantized"]),
