@@ -1,0 +1,15 @@
+# SF3: an encoder that receives strings and a float mask is withheld
+
+**Found by** a tester (a model).
+
+**Symptom.** The encoder parses a list of strings, and its only tensor argument is a float mask whose rows are mostly all ones. 1,024 patients
+train it, but the receipt says "26 of 64 records", and its layers are not published. Before the fix of SA4, they were.
+
+**Broken promise.** docs/floors.md: a branch is sent if 64 records trained it. A placeholder is a row of an encoder's only input.
+
+**Cause.** `BatchTracker._enter_module` passes only tensors to `PlaceholderFilter.observe_enclosing_call`, which takes the mask for the only
+input, and its majority row for a placeholder.
+
+**Script.** tests/known_bugs/training/mask_withholds_text_encoder.py
+
+Open: not yet attempted.
