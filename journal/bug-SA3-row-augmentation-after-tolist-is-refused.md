@@ -14,7 +14,7 @@ row of another length consumes another number of random values, so the later row
 **Fix.** Where autograd has found the order, only the last two rows are swapped, which leaves the random values of the earlier
 rows unchanged. The model is refused if that changes one to four other rows, fewer than half of them, and repetitions change none.
 
-**Costs and limits.** Mixing in NumPy is not detected in batches of under five rows, among more than three rows, or if it happens
+**Costs and limits.** Mixing in NumPy is not detected in batches of under three rows, among more than three rows, or if it happens
 to omit the last two.
 
 **Test.** `test_rows_that_draw_different_numbers_of_random_values_count`, and case SA3 of tests/known_bugs.

@@ -11,4 +11,6 @@ its second is published. A plain inversion of that delta has cosine 0.42 with th
 
 **Script.** tests/known_bugs/training/integer_images_pass_through_dropout.py
 
-Open: not yet attempted.
+**Fix.** Inputs of 8 and 16 bits are examined like floating-point ones. Wider integers are indexes, and are not.
+
+**Test.** `test_integer_placeholders_stay_placeholders_after_dropout` in python/tests/test_replays.py.

@@ -12,4 +12,6 @@ input, and its majority row for a placeholder.
 
 **Script.** tests/known_bugs/training/mask_withholds_text_encoder.py
 
-Open: not yet attempted.
+**Fix.** Of an input with `mask` in its name, only rows of zeros are placeholders. A mask with another name is still misread.
+
+**Test.** `test_equal_rows_of_a_mask_are_no_placeholders` in python/tests/test_replays.py.

@@ -49,7 +49,7 @@ class Network(nn.Module):
         return self.compute(self, inputs, *others)
 
     def route(self, tokens):
-        return self.moe(tokens, CHOICES.view(-1, *[1] * (tokens.ndim - 2)).expand(tokens.shape[:-1]))
+        return self.moe(tokens, CHOICES[: len(tokens)].view(-1, *[1] * (tokens.ndim - 2)).expand(tokens.shape[:-1]))
 
 
 def train_steps(model, counter, create_arguments, step_count=3, run_model=None):

@@ -90,6 +90,16 @@ def test_rows_that_draw_different_numbers_of_random_values_count(observe_model):
     assert train_steps(model, observe_model(model, 99), create_features) == {0: 21, 1: 1}
 
 
+@pytest.mark.parametrize("row_count", [3, 4, 6])
+def test_rows_that_numpy_mixes_in_a_small_batch_are_refused(observe_model, row_count):
+    counter = observe_model(model := Network(MOVED_ROWS["added"]), 99)
+    with pytest.raises(moefed.ModelMismatchError, match="not in the order of the rows"):
+        counter.add_records(range(row_count))
+        model(torch.randn(row_count, WIDTH)).square().mean().backward()
+        take_step(model)
+        read_record_counts(counter)
+
+
 def test_rows_that_numpy_mixes_with_named_partners_count(observe_model):
     counter = observe_model(model := Network(MOVED_ROWS["added"]), 99)
     counter.add_records(ROWS, ROWS.roll(1))
@@ -198,6 +208,35 @@ def test_placeholders_stay_placeholders_after_dropout(observe_model, image_count
     model = Network(lambda model, it, images: model.route(it + model.encoder(images)), encoder=DropoutEncoder())
     counts = train_steps(model, observe_model(model, 99), create_arguments)
     assert counts["encoder.first"] == counts["encoder.second"] == expected_count
+
+
+class ScalingEncoder(DropoutEncoder):
+    def forward(self, images):
+        return super().forward(images / 255)
+
+
+@pytest.mark.parametrize(("image_count", "expected_count"), [(1, 1), (ROW_COUNT, 22)])
+def test_integer_placeholders_stay_placeholders_after_dropout(observe_model, image_count, expected_count):
+    def create_arguments():
+        return *create_rows(), torch.randint(256, (ROW_COUNT, WIDTH), dtype=torch.uint8) * (image_count > ROWS)[:, None]
+
+    model = Network(lambda model, it, images: model.route(it + model.encoder(images)), encoder=ScalingEncoder())
+    assert train_steps(model, observe_model(model, 99), create_arguments)["encoder.second"] == expected_count
+
+
+class MaskedEncoder(DropoutEncoder):
+    def forward(self, values, mask):
+        return super().forward(torch.tensor(values) * mask)
+
+
+def test_equal_rows_of_a_mask_are_no_placeholders(observe_model):
+    def create_arguments():
+        mask = torch.ones(ROW_COUNT, WIDTH)
+        mask[0, -1] = 0
+        return *create_rows(), create_rows()[0].tolist(), mask
+
+    model = Network(lambda model, it, *inputs: model.route(it + model.encoder(*inputs)), encoder=MaskedEncoder())
+    assert train_steps(model, observe_model(model, 99), create_arguments)["encoder.second"] == 22
 
 
 @pytest.mark.parametrize("has_closure", [False, True])

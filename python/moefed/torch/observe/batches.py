@@ -274,8 +274,8 @@ class BatchTracker:
     def encloses_experts(self, path: str) -> bool:
         return path in self._expert_ancestors
 
-    def observe_inputs(self, path: str, observe: Callable[..., None]) -> None:
-        """Pass the input tensors of the enclosing module at `path` to `observe`, once their batch has begun."""
+    def observe_inputs(self, path: str, observe: Callable[[dict[str, Tensor]], None]) -> None:
+        """Pass the named input tensors of the enclosing module at `path` to `observe`, once their batch has begun."""
         self._input_observers.setdefault(path, []).append(observe)
 
     def _enter_module(
@@ -294,7 +294,7 @@ class BatchTracker:
             mask = tensors.get(mask_input)
             batch.masks[path] = copy_to_host(mask != 0) if mask is not None and mask.ndim == 2 else None
         for observe in self._input_observers.get(path, ()):
-            observe(*tensors.values())
+            observe(tensors)
 
     def _start_batch(
         self, path: str, module: Module, call: Call, tensors: dict[str, Tensor], name: str | None

@@ -294,7 +294,7 @@ class BranchObserver(SubsetObserver):
         for ancestor in (it for it in self._ancestors if not observed.batches.encloses_experts(it)):
             observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor))
 
-    def _observe_enclosing_call(self, path: str, *tensors: Tensor) -> None:
+    def _observe_enclosing_call(self, path: str, tensors: dict[str, Tensor]) -> None:
         if not self._observed.batches.is_replaying and self.needs_records():
             self._placeholders.observe_enclosing_call(self._observed.batches.get_batch(), path, tensors)
 

@@ -4,7 +4,7 @@ They do so if they recur under other identifiers, as when one input is shuffled 
 placeholder, such as the zeros that stand for a missing image.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import partial
 from typing import cast
 from weakref import WeakKeyDictionary
@@ -28,6 +28,7 @@ MIN_VALUE_CHANGE_COUNT = 15
 """A row with fewer changes between adjacent elements, such as a label, can be equal for two patients."""
 MAX_OWNER_COUNT = 2**18
 MIN_PLACEHOLDER_LENGTH = 8
+PIXEL_DTYPES = (torch.uint8, torch.int16, torch.uint16)
 SOURCE_ROW_KEY = "moefed.source_row"
 """In the metadata of a branch's output node, the first row of its input, if that input needs no gradient."""
 
@@ -94,13 +95,19 @@ class PlaceholderFilter:
         self._enclosing_flags: WeakKeyDictionary[Batch, dict[str, tuple[Tensor, Tensor]]] = WeakKeyDictionary()
         """By the path of an enclosing module, the placeholders of its only input, and whether that is uniform."""
 
-    def observe_enclosing_call(self, batch: Batch, path: str, tensors: Sequence[Tensor]) -> None:
+    def observe_enclosing_call(self, batch: Batch, path: str, tensors: Mapping[str, Tensor]) -> None:
         """A placeholder in an encoder's only input is one for all of its layers, even if dropout makes rows differ."""
         (flags := self._enclosing_flags.setdefault(batch, {})).pop(path, None)
-        if len(tensors) != 1 or not _has_rows(inputs := tensors[0]) or inputs.requires_grad or batch.row_axes != (0,):
+        if len(tensors) != 1 or batch.row_axes != (0,):
+            return
+        [(name, inputs)] = tensors.items()
+        if _is_plain(inputs) and inputs.dtype in PIXEL_DTYPES:
+            inputs = inputs.float()
+        if not _has_rows(inputs) or inputs.requires_grad:
             return
         if len(inputs) == len(batch.record_keys) and (rows := inputs.flatten(1)).shape[1] >= MIN_PLACEHOLDER_LENGTH:
-            flags[path] = _find_placeholders(rows), (rows == rows[:1]).all()
+            # Most rows of a mask are equal, whatever the data that accompanies it.
+            flags[path] = ~rows.any(1) if "mask" in name else _find_placeholders(rows), (rows == rows[:1]).all()
 
     @property
     def has_only_placeholders(self) -> bool:

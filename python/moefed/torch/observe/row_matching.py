@@ -87,7 +87,7 @@ class RowSources:
         self.consumers: list[Callable[[], bool]] = []
         self._batches = batches
         self._keys = [(path, source) for source in (path, *children)]
-        batches.observe_inputs(path, partial(self._hash_tensors, (path, path)))
+        batches.observe_inputs(path, lambda tensors: self._hash_tensors((path, path), *tensors.values()))
         for child in children:
             hash_tensors = partial(self._hash_tensors, (path, child))
             hooks.observe_output(model.get_submodule(child), _select_tensors, hash_tensors, select_output=None)

@@ -23,6 +23,8 @@ RowMeter: TypeAlias = Callable[[SavedCall], NDArray[np.float32] | None]
 REPETITION_COUNT = 8
 MIN_ROW_COUNT = 3
 MAX_PARTNER_COUNT = 4
+MIN_CONCLUSIVE_ROW_COUNT = 7
+"""In a smaller batch, the partners of two rows can be most of the others, so `contradicts_row_order` must decide."""
 MAX_DELAY = 8
 """The number of later passes in which the rows of an argument are searched for."""
 MAX_OUTSIDE_SHARE = 1 / 20
@@ -88,7 +90,10 @@ def has_partner_rows(saved_call: SavedCall, row_axis: int, has_row_list: bool, m
     swapped_call = permuter.copy_call(saved_call)
     if not permuter.has_rows or permuter.has_unknown_rows:
         return False
-    if not 0 < count_changed_rows(swapped_call) <= min(MAX_PARTNER_COUNT, (len(baseline) - 3) // 2):
+    max_count = MAX_PARTNER_COUNT
+    if len(baseline) >= MIN_CONCLUSIVE_ROW_COUNT:
+        max_count = min(max_count, (len(baseline) - 3) // 2)
+    if not 0 < count_changed_rows(swapped_call) <= max_count:
         return False
     # A generator outside of the model does not repeat its values.
     return not any(count_changed_rows(saved_call) for _ in range(REPETITION_COUNT))
