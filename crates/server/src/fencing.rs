@@ -4,6 +4,7 @@
 //! gets it refuses all requests, also after a restart. A member moves its data aside and restarts as an empty node.
 //! Only a node that reaches a majority of its voters sends notices, so a single misplaced disk cannot stop a cluster.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::NodeContext;
-use crate::peer_filter::{create_superseded_error, parse_incarnation};
+use crate::peer_filter::{REJECTED_INCARNATIONS_PATH, create_superseded_error, parse_incarnation};
 
 pub(crate) const NOTICE_PATH: &str = "/peer/restore-notice";
 const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
@@ -171,10 +172,33 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     if member != Some(context.config.node_id) {
         return Ok(());
     }
+    // A node without a ledger may be leaving the later incarnation.
+    if !has_no_ledger {
+        record_rejected_incarnation(&context).await?;
+    }
     let marker_path = context.config.data_directory.join(MARKER_PATH);
     let written = run_blocking(move || context.file_system.write_file_atomically(&marker_path, &[])).await;
     written.map_err(|error| ApiError::unavailable(format!("cannot write {MARKER_PATH}: {error}")))?;
     restart_process().await
+}
+
+async fn record_rejected_incarnation(context: &NodeContext) -> Result<(), ApiError> {
+    let mut incarnations = context.peer_filter.rejected_incarnations.clone();
+    incarnations.extend(context.peer_filter.get_incarnation());
+    let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(REJECTED_INCARNATIONS_PATH));
+    let written = run_blocking(move || disk.write_file_atomically(&path, &encode_message(&incarnations))).await;
+    written.map_err(|error| ApiError::unavailable(format!("cannot write {REJECTED_INCARNATIONS_PATH}: {error}")))
+}
+
+/// An unreadable file does not prevent the start, because it matters only until the node has joined an incarnation.
+pub(crate) fn read_rejected_incarnations(file_system: &dyn FileSystem, data_directory: &Path) -> BTreeSet<u64> {
+    let incarnations = match file_system.read_file(&data_directory.join(REJECTED_INCARNATIONS_PATH)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return BTreeSet::new(),
+        result => result.and_then(|bytes| decode_message(&bytes).map_err(io::Error::other)),
+    };
+    incarnations
+        .inspect_err(|error| tracing::warn!(%error, "cannot read {REJECTED_INCARNATIONS_PATH}"))
+        .unwrap_or_default()
 }
 
 /// Returns the version of the restore or the study that has left this node out, if a notice of it ever arrived.

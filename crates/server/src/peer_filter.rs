@@ -1,7 +1,8 @@
 //! Which nodes this node exchanges messages with.
 //!
 //! Every peer request and response names its sender's incarnation, and both ends discard one of another incarnation. A
-//! node with an empty directory has none, and joins that of the peers from which it recovers.
+//! node with an empty directory has none, and joins that of the peers from which it recovers, unless it has
+//! left that one after a restore.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -13,6 +14,8 @@ use moefed_protocol::{ApiError, NodeSpec, Version};
 use parking_lot::Mutex;
 
 const INCARNATION_HEADER: &str = "moefed-incarnation";
+/// The file of [`PeerFilter::rejected_incarnations`]. It stays in the data directory when the ledger moves aside.
+pub(crate) const REJECTED_INCARNATIONS_PATH: &str = "rejected-incarnations";
 
 /// As a [`Transport`], it carries this node's requests to the nodes of its incarnation.
 pub(crate) struct PeerFilter {
@@ -22,6 +25,8 @@ pub(crate) struct PeerFilter {
     pub read_incarnation: OnceLock<Box<dyn Fn() -> Option<u64> + Send + Sync>>,
     /// The version of a restore that has replaced this node's cluster.
     pub superseding_version: OnceLock<Version>,
+    /// The incarnations that this node has left after a restore. Their majority may still run and contact it.
+    pub rejected_incarnations: BTreeSet<u64>,
     /// When a restored cluster of another incarnation first contacted this node.
     pub first_notice_at: OnceLock<tokio::time::Instant>,
     pub removed_names: Mutex<BTreeSet<String>>,
@@ -45,11 +50,12 @@ pub(crate) fn create_superseded_error(version: Version) -> ApiError {
 }
 
 impl PeerFilter {
-    pub fn new(unfiltered_transport: Arc<dyn Transport>) -> Arc<Self> {
+    pub fn new(unfiltered_transport: Arc<dyn Transport>, rejected_incarnations: BTreeSet<u64>) -> Arc<Self> {
         Arc::new(Self {
             unfiltered_transport,
             read_incarnation: OnceLock::new(),
             superseding_version: OnceLock::new(),
+            rejected_incarnations,
             first_notice_at: OnceLock::new(),
             removed_names: Mutex::default(),
             added_nodes: Mutex::default(),
@@ -60,7 +66,7 @@ impl PeerFilter {
 
     /// Returns a filter for the requests that precede the loading of the ledger. It acts as for an empty directory.
     pub fn create_startup_filter(&self) -> Arc<Self> {
-        let filter = Self::new(self.unfiltered_transport.clone());
+        let filter = Self::new(self.unfiltered_transport.clone(), self.rejected_incarnations.clone());
         filter.read_incarnation.get_or_init(|| Box::new(|| None));
         self.superseding_version.get().into_iter().for_each(|version| _ = filter.superseding_version.set(*version));
         filter
@@ -84,6 +90,12 @@ impl PeerFilter {
                 "the peer belongs to another incarnation of the cluster: one of the two nodes has a disk from before \
                  a restore, or runs release 0.1.0",
             ));
+        }
+        if incarnation.is_some_and(|id| self.rejected_incarnations.contains(&id)) && self.get_incarnation().is_none() {
+            return Err(ApiError::unavailable(format!(
+                "a restore has replaced the incarnation of one of the two nodes, according to the file \
+                 {REJECTED_INCARNATIONS_PATH} in the other's data directory"
+            )));
         }
         self.check_not_superseded()
     }

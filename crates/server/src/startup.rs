@@ -13,7 +13,7 @@ use crate::admission::{Admission, validate_budgets};
 use crate::api::bootstrap_token::BootstrapTokens;
 use crate::cluster_view::ViewTracker;
 use crate::error::NodeError;
-use crate::fencing::{move_superseded_data, read_superseding_version, send_notices};
+use crate::fencing::{move_superseded_data, read_rejected_incarnations, read_superseding_version, send_notices};
 use crate::node::{Components, NodeContext};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
@@ -59,12 +59,13 @@ impl Node {
         let moved = run_blocking(move || {
             move_superseded_data(&*disk, &data_directory)
                 .and_then(|()| read_superseding_version(&*disk, &data_directory))
+                .map(|version| (version, read_rejected_incarnations(&*disk, &data_directory)))
         })
         .await;
-        let superseding_version =
+        let (superseding_version, rejected_incarnations) =
             moved.map_err(|source| NodeError::Io { action: format!("open {:?}", config.data_directory), source })?;
         divergence::check_marker(&config, file_system.clone()).await?;
-        let peer_filter = PeerFilter::new(transport);
+        let peer_filter = PeerFilter::new(transport, rejected_incarnations);
         superseding_version.into_iter().for_each(|version| _ = peer_filter.superseding_version.set(version));
         let consensus_config = ConsensusConfig {
             node_id: config.node_id.0,

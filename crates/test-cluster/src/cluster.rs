@@ -162,9 +162,15 @@ impl TestCluster {
     }
 
     pub async fn start_node_with_capacity(&self, index: u32, capacity: Option<Capacity>) {
+        let mut nodes = self.options.list_node_specs();
+        nodes.extend((index >= self.options.node_count).then(|| self.options.create_node_spec(index)));
+        self.start_configured_node(index, nodes, capacity).await;
+    }
+
+    /// Starts a node whose configuration lists `nodes`.
+    pub async fn start_configured_node(&self, index: u32, nodes: Vec<NodeSpec>, capacity: Option<Capacity>) {
         self.crash_node(index as usize);
-        let (spec, mut nodes) = (self.options.create_node_spec(index), self.options.list_node_specs());
-        nodes.extend((index >= self.options.node_count).then(|| spec.clone()));
+        let spec = self.options.create_node_spec(index);
         let config =
             NodeConfig { capacity, resources: self.options.resources.clone(), ..build_node_config(spec.id, nodes) };
         let start = self.start_service(index as usize, async |process, disk, transport| {

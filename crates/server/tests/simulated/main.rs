@@ -15,6 +15,7 @@ mod early_chunks;
 mod evaluations;
 mod expert_advice;
 mod faults;
+mod fencing;
 mod full_disks;
 mod fuzz;
 mod history;
