@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
-use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
+use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
 use crate::requests::RawSubmission;
@@ -122,5 +122,30 @@ fn api_addresses_that_only_the_nodes_have_lost_stop_delaying_the_close() {
             delays_ms.push(record.closed_at_ms.unwrap() - record.due_at_ms.unwrap());
         }
         assert!(delays_ms[0] >= 30_000 && delays_ms[2] == 0, "delays_ms = {delays_ms:?}");
+    });
+}
+
+/// Known issue SE2. The simulated links deliver queued messages at the old rate, while later heartbeats pass at once.
+#[test]
+#[should_panic(expected = "P9: the status is Deferred")]
+fn close_waits_for_chunks_that_are_still_in_transit_after_a_congestion() {
+    run_with_cluster(ClusterOptions { parameter_count: 16 << 10, ..create_options(3) }, async |cluster| {
+        cluster.submit_accepted(0).await;
+        let site = cluster.create_site("site-1");
+        site.link.set_shape(50.0, 30);
+        let client = site.open().await;
+        client.sync(None).await.unwrap();
+        sleep_until_before_deadline(&cluster, 2500).await;
+        let limit_links = |bytes_per_second| {
+            (0..3).for_each(|index| cluster.network.limit_link(&format_host(index), bytes_per_second));
+        };
+        let congest_links = async {
+            limit_links(10e3);
+            sleep(Duration::from_secs(1)).await;
+            limit_links(f64::INFINITY);
+        };
+        let (receipt, ()) = tokio::join!(biased; client.submit(create_input(Version(0), 1)), congest_links);
+        let status = receipt.unwrap().status;
+        assert!(status == Verdict::Accepted, "P9: the status is {status:?}");
     });
 }
