@@ -1,15 +1,11 @@
-# SD1: A renewal by root blocks the owner's rotations and restores
+# SD1: a renewal by root blocked the owner's rotations and restores
 
-**Found by.** A model, as tester.
-
-**Symptom.** Release 0.3.0 wrote the directory, and a kit in it has a `[privacy]` section. Root runs `cluster renew-certificates` there
-once. The owner's `account add`, `account rotate-token`, `cluster provision`, `cluster renew-certificates` and `backup restore` then exit
-with `Permission denied (os error 13)`, which names no path. This breaks COMPAT-02 and the restore of docs/backup.md. They worked
-before the fix of QC2.
-
-**Cause.** `Deployment::lock` (crates/provision/src/deployment.rs) calls `update_privacy_copies`, which creates `authority/privacy` with
-root as its owner and mode 0700. Every later `lock` fails in `write_privacy_copy` (credentials.rs), even if the command needs no copy.
-
-**Test.** Case SD1, tests/known_bugs/operations/renewal_by_root_blocks_directory.py.
-
-Open: not yet attempted.
+- **Found by:** A model, as tester.
+- **Symptom:** After root had run `cluster renew-certificates` in a user's directory of release 0.3.0, the owner's rotations, provisioning
+  and restores failed with `Permission denied`. A regression of the fix of QC2.
+- **Cause:** `Deployment::lock` created `authority/privacy` with root as its owner, and failed if it could not update a copy there.
+- **Fix:** Root gives the copies to the owner of `authority`. `lock` logs a warning for a copy that it cannot update. A site's rotation
+  needs the copy, so it fails before it is sent, and names the path.
+- **Test:** `root_writes_privacy_copies_that_the_directorys_owner_can_read` and
+  `unwritable_privacy_copy_blocks_only_the_changes_that_need_it` (crates/provision), and case SD1.
+- **Cost and limits:** The certificates and kits that root writes still belong to root.

@@ -20,7 +20,7 @@ use moefed_protocol::{ErrorCode, Hash};
 use crate::authority::Listener;
 use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
 use crate::description::TrustAnchor;
-use crate::files::{read_input, write_private_file, write_toml};
+use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
 const AUDITOR_NAME: &str = "auditor";
@@ -112,22 +112,25 @@ impl LockedDeployment {
 
     fn write_privacy_copy(&self, name: &str, privacy: &PrivacyConfig) -> Result<()> {
         let copy_path = self.get_privacy_path(name);
-        let stored =
-            if copy_path.try_exists()? { load_config(&copy_path).ok() } else { Some(PrivacyConfig::default()) };
+        let has_copy = copy_path.try_exists().with_context(|| format!("cannot read {copy_path:?}"))?;
+        let stored = if has_copy { load_config(&copy_path).ok() } else { Some(PrivacyConfig::default()) };
         if stored.as_ref() != Some(privacy) {
-            write_toml(&copy_path, "The [privacy] section for a rotation after the kit is deleted.", privacy)?;
+            let content = format_toml("The [privacy] section for a rotation after the kit is deleted.", privacy)?;
+            write_inherited_file(&copy_path, content)?;
         }
         Ok(())
     }
 
-    /// Copies the `[privacy]` section of each readable kit, which the operator may have edited.
-    pub(crate) fn update_privacy_copies(&self) -> Result<()> {
+    /// Copies the `[privacy]` section of each readable kit, which the operator may have edited. A failure does not block
+    /// the command, which may need no copy.
+    pub(crate) fn update_privacy_copies(&self) {
         for name in self.inventory.accounts.keys() {
-            if let Ok(kit) = load_config::<SiteConfig>(get_site_config_path(&self.directory, name)) {
-                self.write_privacy_copy(name, &kit.privacy)?;
+            if let Ok(kit) = load_config::<SiteConfig>(get_site_config_path(&self.directory, name))
+                && let Err(error) = self.write_privacy_copy(name, &kit.privacy)
+            {
+                tracing::warn!(site = name, "cannot copy the kit's [privacy] section: {error:#}");
             }
         }
-        Ok(())
     }
 
     /// A deleted kit may have been edited since its copy was written, so the site's declared mode applies if stricter.
@@ -234,7 +237,9 @@ impl LockedDeployment {
         let token_path = self.get_pending_token_path(name)?;
         // The inputs of the account's file must be readable before the cluster invalidates the old token.
         self.read_token(name, role)?;
-        self.read_site_privacy(name)?;
+        if role == Role::Site {
+            self.write_privacy_copy(name, &self.read_site_privacy(name)?)?;
+        }
         self.prepare_connection(get_parent_directory(&self.get_credentials_path(name, role)), role)
             .context("the rotation was not sent (if the directory has moved, run `moefed cluster provision` again)")?;
         let token = self.read_pending_token(name)?.unwrap_or_else(generate_token);

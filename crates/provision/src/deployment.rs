@@ -84,7 +84,8 @@ impl Deployment {
     pub fn lock(self) -> Result<LockedDeployment> {
         let lock = lock_directory(&self.directory)?;
         let locked = LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock };
-        locked.update_privacy_copies().map(|()| locked)
+        locked.update_privacy_copies();
+        Ok(locked)
     }
 
     pub(crate) fn load_authority(&self, listener: Listener) -> Result<Authority> {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 
 use moefed_platform::load_config;
 use moefed_protocol::admin::Role;
 use moefed_protocol::config::{AdminConfig, NodeConfig, SiteConfig};
+use moefed_protocol::privacy::PrivacyMode;
 use moefed_protocol::{FeatureLevel, RequiredLevel, Settings};
 use moefed_provision::{Deployment, Description, LockedDeployment};
 
@@ -244,4 +245,38 @@ fn defaults_that_release_0_2_0_stored_are_replaced_and_an_explicit_factor_is_kep
         let deployment = Deployment::open(&directory.path().join("output")).unwrap();
         assert_eq!(deployment.get_description().settings.outlier_rms_factor, Some(expected_factor));
     }
+}
+
+/// Returns the path of a directory that has a `consortium` kit and, like one of release 0.3.0, no privacy copies.
+fn provision_without_privacy_copies(directory: &Path) -> PathBuf {
+    let deployment = provision(directory, &describe_nodes(&["a", "b", "c"]), &["north"]).unwrap();
+    deployment.set_privacy_mode(&["north".into()], Some(PrivacyMode::Consortium)).unwrap();
+    fs::remove_dir_all(directory.join("output/authority/privacy")).unwrap();
+    directory.join("output")
+}
+
+#[test]
+fn root_writes_privacy_copies_that_the_directorys_owner_can_read() {
+    const OWNER_ID: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the test needs root");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = provision_without_privacy_copies(directory.path());
+    chown(output.join("authority"), Some(OWNER_ID), None).unwrap();
+    Deployment::open(&output).unwrap().lock().unwrap();
+    for path in ["authority/privacy", "authority/privacy/north.toml"] {
+        assert_eq!(output.join(path).metadata().unwrap().uid(), OWNER_ID, "{path}");
+    }
+}
+
+#[test]
+fn unwritable_privacy_copy_blocks_only_the_changes_that_need_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = provision_without_privacy_copies(directory.path());
+    fs::write(output.join("authority/privacy"), "not a directory").unwrap();
+    let deployment = Deployment::open(&output).unwrap().lock().unwrap();
+    deployment.renew_certificates(&[], 30).unwrap();
+    let error = deployment.begin_rotation("north", Role::Site).err().expect("the rotation needs the privacy copy");
+    assert!(format!("{error:#}").contains("authority/privacy/north.toml"), "{error:#}");
 }
