@@ -1,15 +1,10 @@
-# SD2: A second `cluster init` undoes a rotation by release 0.1.0
+# SD2: a second `cluster init` undid a rotation by release 0.1.0
 
-**Found by.** A model, as tester.
-
-**Symptom.** After a restore or a next study, the `moefed` of release 0.1.0 rotates a token in the deployment directory. If this release's
-next command there is a second `cluster init`, the old token works again and the directory's kit does not, without a message. For the
-token of `operator`, the command is refused. This breaks the promise that a rotated token no longer works, and the command's own
-statement that it keeps the accounts. Before the fix of QC8 the inventory's token applied.
-
-**Cause.** `ActionLogCopy::apply_accounts` (crates/client/src/admin/history.rs) replaces the inventory's token with the one that the log's
-copy stored earlier. Release 0.1.0 updates only the inventory, and records no action.
-
-**Test.** Case SD2, tests/known_bugs/operations/second_init_undoes_rotation_by_first_release.py.
-
-Open: not yet attempted.
+- **Found by:** A model, as tester.
+- **Symptom:** After a restore, release 0.1.0 rotated a token. After a second `cluster init`, the old token worked and the directory's kit
+  did not. A regression of the fix of QC8.
+- **Cause:** The accounts that a log copy had stored overrode the inventory, which is the only file in which 0.1.0 records a rotation.
+- **Fix:** The log copy also stores the inventory's accounts. A token that has changed in the inventory since then replaces the stored one.
+- **Test:** `init_after_a_restore_keeps_a_rotation_that_only_the_inventory_records` (end to end), and case SD2.
+- **Cost and limits:** Log copies add `provisioned_accounts`. By reading, the history still prevails over such a rotation if the inventory
+  lacked the account, or if the history has an earlier rotation of it in the same incarnation.

@@ -190,7 +190,13 @@ impl HistoryStore for HistoryDirectory {
             let _lock = self.lock_logs()?;
             let stored = self.read_log(incarnation)?.unwrap_or_default();
             if log.action_count >= stored.action_count {
-                write_inherited_file(&self.get_log_path(incarnation), serde_json::to_vec(log)?)?;
+                let provisioned_accounts = if log.accounts == stored.accounts {
+                    stored.provisioned_accounts
+                } else {
+                    Deployment::open(&self.deployment_directory)?.list_accounts()
+                };
+                let log = ActionLogCopy { provisioned_accounts, ..log.clone() };
+                write_inherited_file(&self.get_log_path(incarnation), serde_json::to_vec(&log)?)?;
             }
             if log.records.len() > stored.records.len() || log.accounts != stored.accounts {
                 Deployment::open(&self.deployment_directory)?.update_bootstrap_token()?;

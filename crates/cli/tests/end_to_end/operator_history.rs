@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Once};
 
 use moefed_client::{Admin, ClientOptions, Event, Observer};
-use moefed_protocol::admin::{AccountState, AdminAction};
-use moefed_provision::{NodeProcess, connect_admin};
+use moefed_protocol::admin::{AccountState, AdminAction, Role};
+use moefed_provision::{Deployment, NodeProcess, connect_admin};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -319,6 +319,23 @@ fn init_keeps_the_account_states_and_tokens_that_a_study_inherited() {
     assert_eq!(["south", "east"].map(|name| get_account_state(&cluster, name)), ["revoked", "active"]);
     cluster.build_sync_command("north").expect_json(3);
     assert_eq!(run_commands(&cluster, "", &[INIT]), report);
+}
+
+#[test]
+fn init_after_a_restore_keeps_a_rotation_that_only_the_inventory_records() {
+    let (cluster, _) = start_three_nodes("");
+    run_commands(&cluster, "", &["backup create backup"]);
+    run_on_empty_nodes(&cluster, "", "backup restore backup");
+    let config_path = cluster.get_path("admin.toml");
+    Runtime::new().unwrap().block_on(async {
+        connect_admin(&config_path, ClientOptions::default()).unwrap().update_history().await.unwrap();
+        // Like release 0.1.0, this client has no history.
+        let admin = Admin::connect(&config_path, ClientOptions::default()).unwrap();
+        let mut deployment = Deployment::open_beside(&config_path).unwrap().lock().unwrap();
+        deployment.rotate_token(&admin, "north", Role::Site).await.unwrap();
+    });
+    run_on_empty_nodes(&cluster, "", INIT);
+    cluster.build_sync_command("north").expect_json(0);
 }
 
 #[test]

@@ -33,12 +33,20 @@ pub struct ActionLogCopy {
     /// The accounts at some index of the prefix. No action records the states and tokens that an incarnation inherits.
     #[serde(default)]
     pub accounts: Vec<AccountInfo>,
+    /// The inventory's accounts when `accounts` was stored.
+    #[serde(default)]
+    pub provisioned_accounts: Vec<AccountSpec>,
 }
 
 impl ActionLogCopy {
     /// Updates `accounts`, which result from the earlier incarnations. A revoked token stays revoked.
-    fn apply_accounts(&self, accounts: &mut BTreeMap<String, Account>) {
+    fn apply_accounts(&self, accounts: &mut BTreeMap<String, Account>, provisioned: &BTreeMap<String, Hash>) {
+        // A token that the inventory has received since is newer. Release 0.1.0 records a rotation nowhere else.
+        let rotated_hashes: BTreeMap<_, _> = (self.provisioned_accounts.iter())
+            .filter_map(|spec| provisioned.get_key_value(&spec.name).filter(|(_, hash)| **hash != spec.token_hash))
+            .collect();
         for AccountInfo { name, role, state, token_hash } in self.accounts.iter().cloned() {
+            let token_hash = rotated_hashes.get(&name).map(|hash| **hash).or(token_hash);
             let known = accounts.get(&name).map(|account| (account.spec.token_hash, account.state));
             if let Some(token_hash) = token_hash.or(known.map(|(known_hash, _)| known_hash))
                 && known != Some((token_hash, AccountState::Revoked))
@@ -260,13 +268,14 @@ impl OperatorHistory {
     /// Returns the accounts after every known action, given the `provisioned` ones.
     pub fn list_accounts(&self, provisioned: Vec<AccountSpec>) -> Vec<Account> {
         let create_entry = |spec: AccountSpec| (spec.name.clone(), Account { spec, state: AccountState::Active });
+        let provisioned_hashes = provisioned.iter().map(|spec| (spec.name.clone(), spec.token_hash)).collect();
         let mut accounts: BTreeMap<_, _> = provisioned.into_iter().map(create_entry).collect();
         let (mut logs, log_start) = (self.logs.iter().peekable(), LogPosition::Copied { action_index: 0 });
         for action in select_effective_actions(&self.list_actions(None)) {
             // Repeating the actions that a log's accounts already reflect leads to the same accounts.
             let position = (action.incarnation, action.position);
             while let Some((_, log)) = logs.next_if(|(incarnation, _)| (**incarnation, log_start) <= position) {
-                log.apply_accounts(&mut accounts);
+                log.apply_accounts(&mut accounts, &provisioned_hashes);
             }
             match &action.record.action {
                 AdminAction::AddAccounts { accounts: specs } => {
@@ -283,7 +292,7 @@ impl OperatorHistory {
                 _ => {}
             }
         }
-        logs.for_each(|(_, log)| log.apply_accounts(&mut accounts));
+        logs.for_each(|(_, log)| log.apply_accounts(&mut accounts, &provisioned_hashes));
         accounts.into_values().collect()
     }
 
