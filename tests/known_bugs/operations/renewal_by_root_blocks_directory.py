@@ -4,6 +4,7 @@ MOEFED_PREVIOUS_BINARY is release 0.3.0. With --control the directory's owner re
 """
 
 import shutil
+import stat
 import subprocess
 
 from harness import BINARY, IS_CONTROL, PREVIOUS_BINARY, Cluster, report_result, upgrade_cluster
@@ -21,6 +22,8 @@ cluster.run_command("account", "add", "s9", "--privacy", "consortium", check=Tru
 upgrade_cluster(cluster)
 # The owner may not have access to the directory of BINARY.
 shutil.copy(BINARY, cluster.directory / "moefed")
+# moefed creates temporary files by absolute path, and the test runner's TMPDIR is private to root.
+cluster.directory.parent.chmod(cluster.directory.parent.stat().st_mode | stat.S_IXOTH)
 subprocess.run(["chown", "-R", str(OWNER_ID), cluster.directory], check=True)
 assert run_as_owner("backup", "create", "backup").returncode == 0
 
