@@ -401,6 +401,10 @@ fn next_study_fences_replaced_nodes_and_they_stay_fenced_after_a_restart() {
             let output = cluster.build_site_command("old-north", "site check --timeout 1s").run();
             String::from_utf8_lossy(&output.stdout).matches("restored on other nodes").count() == 3
         });
+        // A node refuses requests from the notice on, before it has written the marker.
+        wait_until("every old node to write its marker", || {
+            (0..3).all(|index| cluster.get_path(&format!("nodes/node-{index}/data/ledger/replaced")).exists())
+        });
         cluster.nodes.stop().unwrap();
     };
     check_old_nodes();
