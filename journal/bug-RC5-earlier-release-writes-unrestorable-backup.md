@@ -7,9 +7,11 @@
 - **Promise:** OPS-01, OPS-03 and OPS-05: a verified backup is complete and can be restored.
 - **Cause:** `get_backup` in crates/server/src/api/backup.rs ignores the caller's feature level, and 0.2.0 drops the fields that it does not
   know, such as `first_version` and `site_privacy`. `BackupIndex::is_consistent` does not check the keys against the versions.
-- **Fix:** `GET /v1/backup` refuses a caller below the cluster's feature level, before it makes a finished study read-only. That includes
-  0.3.0 at level 4, which would drop the other searches' best versions and the known nodes. A caller without the level's header is served if
+- **Fix:** `GET /v1/backup` refuses a caller below the cluster's feature level, before it makes a finished study read-only. Level 3
+  suffices: 0.3.0 drops only the other searches' best versions, the searches' first versions and the known nodes, which it never saved, and
+  a refusal would stop its scheduled backups. A caller without the level's header is served if
   the settings have a field that 0.1.0 rejects. An existing backup by 0.2.0 gets its `first_version` from its keys, and is restored; the
   privacy records and the study's end that it dropped cannot be recovered.
 - **Test:** tests/known_bugs/operations/earlier_release_writes_unrestorable_backup.py, with 0.2.0.
-  Also `backup_is_refused_to_a_client_below_the_feature_level_of_the_cluster` and `backup_of_a_next_study_by_release_0_2_is_restored`.
+  Also `backup_is_refused_to_a_client_below_feature_level_3`,
+  `backup_by_release_0_3_at_feature_level_4_is_restored_with_its_privacy_records` and `backup_of_a_next_study_by_release_0_2_is_restored`.

@@ -33,7 +33,7 @@ const CONCURRENT_READ_COUNT: usize = 4;
 /// Get the ledger as of its latest published version
 ///
 /// A finished study refuses metrics and charges from then on, because the next study starts from this backup.
-/// A caller below the cluster's feature level is refused with `conflict`, because it would store an incomplete backup.
+/// A caller below both level 3 and the cluster's feature level gets `conflict`, because its backup would be incomplete.
 #[utoipa::path(get, path = "/v1/backup", tag = "operator", responses((status = 200, body = Backup)))]
 pub(super) async fn get_backup(
     caller: Caller<Operator>,
@@ -52,12 +52,13 @@ pub(super) async fn get_backup(
     }
 }
 
-/// An earlier release silently omits the fields that it does not know from the backup's index.
+/// An earlier release silently omits the fields that it does not know from the backup's index. Those of level 4
+/// only refine a restore, so a backup without them is better than none.
 fn check_caller_level(ledger: &Ledger, caller_level: FeatureLevel) -> Result<(), ApiError> {
     // A caller without the header is a generic HTTP client, or release 0.1.0, which itself rejects later settings.
     let is_exempt = caller_level == FeatureLevel::V1 && ledger.get_settings().get_required_level() > FeatureLevel::V1;
     let cluster_level = ledger.get_feature_level();
-    if caller_level >= cluster_level || is_exempt {
+    if caller_level >= cluster_level.min(FeatureLevel::V3) || is_exempt {
         return Ok(());
     }
     let message = format!(

@@ -259,9 +259,9 @@ fn backup_has_the_metrics_that_selected_its_best_version_and_no_later_report() {
 }
 
 #[test]
-fn backup_is_refused_to_a_client_below_the_feature_level_of_the_cluster() {
+fn backup_is_refused_to_a_client_below_feature_level_3() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
-        for (feature_level, expected_status) in [(2, 409), (3, 409), (4, 200)] {
+        for (feature_level, expected_status) in [(2, 409), (3, 200), (4, 200)] {
             let mut request = build_request("operator", "GET /v1/backup", ().into());
             request.headers_mut().insert(FEATURE_LEVEL_HEADER, feature_level.into());
             assert_eq!(cluster.get_node(0).send_request(request).await.status(), expected_status);

@@ -8,7 +8,9 @@ use moefed_platform::OsFileSystem;
 use serde_json::json;
 
 use super::{get_previous_binary, start_previous_cluster};
+use crate::deployment::start_three_nodes;
 use crate::restore::replace_disks;
+use crate::support::Moefed;
 
 /// Signals the start of a download, and blocks it until the receiver is dropped.
 struct DownloadBarrier(SyncSender<()>);
@@ -65,4 +67,21 @@ fn backup_of_a_next_study_by_release_0_2_is_restored() {
     cluster.client_binaries.remove("admin");
     replace_disks(&cluster, "next-study");
     assert_eq!(cluster.run_admin_command(&format!("backup restore {backup}"))["weights_version"], study["version"]);
+}
+
+#[test]
+fn backup_by_release_0_3_at_feature_level_4_is_restored_with_its_privacy_records() {
+    let (mut cluster, _) = start_three_nodes("");
+    cluster.submit_accepted("north", &[(1, 1)]);
+    cluster.close_round();
+    let (status, backup) = (cluster.run_admin_command("status"), cluster.get_path("backup").display().to_string());
+    assert_eq!(status["feature_level"], 4);
+    assert_eq!(status["site_privacy"]["north"]["mode"], "consortium");
+    cluster.client_binaries.insert("admin", get_previous_binary("0.3.0"));
+    cluster.run_admin_command(&format!("backup create {backup}"));
+    cluster.client_binaries.remove("admin");
+    Moefed::new(&format!("backup verify {backup}")).expect_json(0);
+    replace_disks(&cluster, "restored");
+    assert_eq!(cluster.run_admin_command(&format!("backup restore {backup}"))["weights_version"], 1);
+    assert_eq!(cluster.run_admin_command("status")["site_privacy"], status["site_privacy"]);
 }
