@@ -7,5 +7,5 @@
 - **Cause:** `save_versions` in crates/client/src/admin/backup/creation.rs omits an old version only for `released`. A lost stripe gives
   `unavailable`. The same happens with a best version, which only `--best-metric off` releases.
 - **Fix:** The status has `lost_versions`. If the download of an old version fails and the status lists it, the backup omits it, and
-  `create` and `verify` name it. That costs each such backup one timeout. A version that the previous backup has is still copied.
+  `create`, `verify` and `restore` name it. That costs each such backup one timeout. A version that the previous backup has is still copied.
 - **Test:** tests/known_bugs/operations/lost_pinned_version_prevents_backups.py.

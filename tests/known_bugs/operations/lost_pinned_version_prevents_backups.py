@@ -30,7 +30,10 @@ print(wait_until(lambda: [problem for problem in cluster.get_status()["problems"
 cluster.export_model(latest_version)
 result = cluster.print_command("backup", "create", "backup", "--timeout", "15s")
 verification = cluster.print_command("backup", "verify", "backup")
-report_result(
-    verification.returncode,
-    f"`backup create` exits with {result.returncode}, and `backup verify` with {verification.returncode}",
-)
+if verification.returncode:
+    report_result(
+        True, f"`backup create` exits with {result.returncode}, and `backup verify` with {verification.returncode}"
+    )
+cluster.wipe_nodes()
+lost_versions = cluster.request_json("backup", "restore", "backup").get("lost_versions")
+report_result(lost_versions != ([] if IS_CONTROL else [0]), f"the restore's lost_versions is {lost_versions}")

@@ -51,6 +51,8 @@ struct RestoreReport {
     /// The records that the cluster had lost when the backup was taken.
     lost_records: Vec<String>,
     damaged_versions: BTreeSet<Version>,
+    /// The versions that were damaged on every replica when the backup was taken.
+    lost_versions: BTreeSet<Version>,
     repeated_actions: Vec<String>,
     failed_actions: Vec<String>,
     /// Sent after the backup without a response. Those that invalidate a token are among `repeated_actions` too.
@@ -112,6 +114,7 @@ impl RestoreCommand {
             damaged_records: damage.record_keys,
             lost_records: backup.list_lost_records().into_iter().map(String::from).collect(),
             damaged_versions: damage.versions,
+            lost_versions: backup.get_lost_versions().clone(),
             repeated_actions: describe_actions(true),
             failed_actions: describe_actions(false),
             unconfirmed_actions: unconfirmed_actions.iter().map(|record| describe_action(&record.action)).collect(),
@@ -226,6 +229,10 @@ fn describe_report(report: &RestoreReport) -> String {
     if !report.lost_records.is_empty() {
         let (count, keys) = (report.lost_records.len(), format_list(report.lost_records.iter().take(8)));
         lines.push(format!("The backup lacks {count} records that the cluster had lost, among them {keys}."));
+    }
+    if !report.lost_versions.is_empty() {
+        let versions = format_list(&report.lost_versions);
+        lines.push(format!("The backup lacks pinned or best versions that the cluster had lost: {versions}."));
     }
     lines.extend(report.repeated_actions.iter().map(|action| format!("Repeated: {action}.")));
     lines.extend(report.failed_actions.iter().map(|action| format!("Could not repeat: {action}.")));
