@@ -22,3 +22,6 @@ returns. A shallow copy or a pickle includes them, and their `StateRecord` reads
 in python/tests/test_outside_passes.py, and case SC2.
 
 **Limit.** Code that copies `__dict__` itself, such as a class's own `__copy__`, still gets the wrappers. Observed calls remain slower.
+
+A `torch.fx.GraphModule` pickles its own `__dict__`, and raised `RecursionError`. It is now observed only once a callback has used it
+(`test_unrelated_graph_module_can_be_pickled`).

@@ -12,4 +12,6 @@ early in a round. That round then waits the whole `max_close_delay` for an absen
 
 **Script.** tests/known_bugs/recovery/own_api_address_delays_healthy_close.py
 
-Open: not yet attempted.
+**Fix.** Only the node of a one-node cluster probes its own address.
+
+**Test.** Case SF4 of tests/known_bugs.

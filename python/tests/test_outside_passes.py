@@ -206,6 +206,12 @@ def test_copies_and_pickles_of_an_external_module_have_no_wrappers(model, is_use
     assert vars(module).keys() == names
 
 
+def test_unrelated_graph_module_can_be_pickled(model):
+    baseline = torch.fx.symbolic_trace(torch.nn.Sequential(torch.nn.BatchNorm1d(WIDTH)).eval())
+    with closing(OutsidePasses(model)):
+        assert torch.equal(pickle.loads(pickle.dumps(baseline))(RECORDS), baseline(RECORDS))
+
+
 def test_validation_of_a_copy_of_an_external_module_is_hidden(model):
     template = Scaler()
     with closing(OutsidePasses(model)) as outside_passes:

@@ -40,14 +40,14 @@ impl Controller {
         }
     }
 
-    /// Returns whether any address answers. A request to this node's own passes no network, so it is the last resort.
+    /// Returns whether any address answers. A request to this node's own passes no network, so only a sole node sends it.
     async fn probe_api_addresses(&self) -> bool {
         let (own_id, view, mut nodes) =
             (self.context.config.node_id, self.context.view.get_current(), self.context.list_nodes());
-        nodes.retain(|node| !view.down_nodes.contains(&node.id) && !node.api_address.is_empty());
         if nodes.len() > 1 {
             nodes.retain(|node| node.id != own_id);
         }
+        nodes.retain(|node| !view.down_nodes.contains(&node.id) && !node.api_address.is_empty());
         let mut probes = FuturesUnordered::from_iter(nodes.iter().enumerate().map(|(index, node)| async move {
             sleep(if index == 0 { Duration::ZERO } else { FALLBACK_DELAY }).await;
             let Ok(request) = http::Request::get(format!("https://{}/healthz", node.api_address)).body(Bytes::new())

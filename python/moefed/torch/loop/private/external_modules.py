@@ -5,6 +5,7 @@ from collections.abc import Container
 from itertools import chain, compress, tee
 from typing import Any
 
+from torch.fx import GraphModule
 from torch.nn import Module, Parameter
 
 from moefed.torch.loop.private.model_state import ModelGraph, traverse_objects
@@ -31,6 +32,9 @@ def _list_registered(module: Module, registry_name: str) -> list[Any]:
 def _is_auxiliary(graph: ModelGraph, modules: list[Module], model_class: type) -> bool:
     # Another observer has wrapped a module that has its own `_call_impl`.
     if any(type(it) is model_class or "_call_impl" in vars(it) for it in modules):
+        return False
+    # A `GraphModule` pickles its `__dict__` itself, which would include the wrappers.
+    if any(isinstance(it, GraphModule) for it in modules):
         return False
     parameters = [it for module in modules for it in _list_registered(module, "_parameters")]
     if (
