@@ -12,6 +12,6 @@ a swap of two rows changes up to two partners.
 
 **Script.** tests/known_bugs/training/numpy_mixup_in_small_batches_passes_floors.py
 
-**Fix.** Below seven rows, any change of the earlier rows passes the decision to `contradicts_row_order`.
+**Fix.** Below seven rows, a change of most earlier rows passes the decision to `contradicts_row_order`.
 
 **Test.** `test_rows_that_numpy_mixes_in_a_small_batch_are_refused` in python/tests/test_replays.py.

@@ -12,4 +12,4 @@ down until `rejected-incarnations` is deleted. The status names that file. Relea
 
 **Script.** tests/known_bugs/operations/node_rejects_cluster_after_undone_restore.py
 
-Open: not yet attempted.
+Open: there was no time to try a fix.

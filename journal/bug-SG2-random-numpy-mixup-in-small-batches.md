@@ -12,4 +12,7 @@ that was conclusive before. By reading, its last test takes tokens that another 
 
 **Script.** tests/known_bugs/training/random_numpy_mixup_in_small_batches_passes_floors.py
 
-Open: not yet attempted.
+**Fix.** A few changed rows are conclusive again, in any batch. Only more of them leave the decision to `contradicts_row_order`, which
+can still miss a random mixup in a batch of under seven rows.
+
+**Test.** Case SG2 of tests/known_bugs.

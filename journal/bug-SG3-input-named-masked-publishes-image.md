@@ -12,4 +12,6 @@ withheld with "1 of 64 records", and its second is published. A plain inversion 
 
 **Script.** tests/known_bugs/training/input_named_masked_publishes_image.py
 
-Open: not yet attempted.
+**Fix.** A mask must also have only the values 0 and 1.
+
+**Test.** Case SG3 of tests/known_bugs.

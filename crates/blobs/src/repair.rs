@@ -255,7 +255,13 @@ impl Repairer {
         let mut repaired_bytes = 0;
         while let Some((missing, result)) = results.next().await {
             match result {
-                Ok(()) => repaired_bytes += missing.length,
+                Ok(()) => {
+                    repaired_bytes += missing.length;
+                    // The reported free space is current, so until the next scan the blob would count twice.
+                    let mut report = self.disk_report.lock();
+                    report.missing_bytes =
+                        report.missing_bytes.saturating_sub(count_record_bytes([missing.length].into_iter()));
+                }
                 Err(CopyError::Store(error)) => {
                     tracing::debug!(%error, "cannot store a repaired blob yet");
                     self.failure_counts.lock().remove(&missing.blob);

@@ -21,7 +21,7 @@ from moefed.torch.observe.description import (
 from moefed.torch.observe.layouts import ROUTED_ROLES, Assignment, Claim, Origin
 from moefed.torch.observe.replay import ProbedModules, Replay, replay_batch
 from moefed.torch.observe.row_moves import Move
-from moefed.torch.observe.row_swaps import MIN_CONCLUSIVE_ROW_COUNT, contradicts_row_order, has_partner_rows
+from moefed.torch.observe.row_swaps import contradicts_row_order, has_partner_rows
 from moefed.torch.observe.shadow import SavedCall
 
 
@@ -108,11 +108,8 @@ class Examiner:
             return values.reshape(row_count, -1) if order == "batch_first" else values.reshape(-1, row_count).T
 
         assert batch.saved_call is not None
-        if findings.is_partly_traced:
-            has_partners = has_partner_rows(batch.saved_call, row_axis, batch.has_row_list, measure_rows)
-            if not has_partners or row_count >= MIN_CONCLUSIVE_ROW_COUNT:
-                return has_partners
-        return contradicts_row_order(batch.saved_call, row_axis, batch.has_row_list, measure_rows, self._random)
+        detect_moved_rows = has_partner_rows if findings.is_partly_traced else contradicts_row_order
+        return detect_moved_rows(batch.saved_call, row_axis, batch.has_row_list, measure_rows, self._random)
 
     def _find_module_fault(self, replay: Replay) -> str | None:
         if (module := replay.find_bypassed_module(self.claims)) is not None:

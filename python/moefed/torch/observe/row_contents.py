@@ -107,7 +107,8 @@ class PlaceholderFilter:
             return
         if len(inputs) == len(batch.record_keys) and (rows := inputs.flatten(1)).shape[1] >= MIN_PLACEHOLDER_LENGTH:
             # Most rows of a mask are equal, whatever the data that accompanies it.
-            flags[path] = ~rows.any(1) if "mask" in name else _find_placeholders(rows), (rows == rows[:1]).all()
+            is_mask = ((rows == 0) | (rows == 1)).all() & ("mask" in name)
+            flags[path] = torch.where(is_mask, ~rows.any(1), _find_placeholders(rows)), (rows == rows[:1]).all()
 
     @property
     def has_only_placeholders(self) -> bool:

@@ -24,7 +24,7 @@ REPETITION_COUNT = 8
 MIN_ROW_COUNT = 3
 MAX_PARTNER_COUNT = 4
 MIN_CONCLUSIVE_ROW_COUNT = 7
-"""In a smaller batch, the partners of two rows can be most of the others, so `contradicts_row_order` must decide."""
+"""In a smaller batch, the partners of two rows can be most of the others."""
 MAX_DELAY = 8
 """The number of later passes in which the rows of an argument are searched for."""
 MAX_OUTSIDE_SHARE = 1 / 20
@@ -65,7 +65,9 @@ class _RowPermuter(ValueCopier):
         return super()._create_copy(value, depth)
 
 
-def has_partner_rows(saved_call: SavedCall, row_axis: int, has_row_list: bool, measure_rows: RowMeter) -> bool:
+def has_partner_rows(
+    saved_call: SavedCall, row_axis: int, has_row_list: bool, measure_rows: RowMeter, random: np.random.Generator
+) -> bool:
     """Return whether a swap of the last two rows changes a few others. It tests an order that autograd has confirmed.
 
     Random values that are drawn row by row stay the same for the earlier rows. A shifted random stream, or an argument
@@ -90,13 +92,14 @@ def has_partner_rows(saved_call: SavedCall, row_axis: int, has_row_list: bool, m
     swapped_call = permuter.copy_call(saved_call)
     if not permuter.has_rows or permuter.has_unknown_rows:
         return False
-    max_count = MAX_PARTNER_COUNT
-    if len(baseline) >= MIN_CONCLUSIVE_ROW_COUNT:
-        max_count = min(max_count, (len(baseline) - 3) // 2)
-    if not 0 < count_changed_rows(swapped_call) <= max_count:
+    changed_count = count_changed_rows(swapped_call)
+    is_conclusive = changed_count <= min(MAX_PARTNER_COUNT, (len(baseline) - 3) // 2)
+    if changed_count == 0 or not (is_conclusive or len(baseline) < MIN_CONCLUSIVE_ROW_COUNT):
         return False
     # A generator outside of the model does not repeat its values.
-    return not any(count_changed_rows(saved_call) for _ in range(REPETITION_COUNT))
+    if any(count_changed_rows(saved_call) for _ in range(REPETITION_COUNT)):
+        return False
+    return is_conclusive or contradicts_row_order(saved_call, row_axis, has_row_list, measure_rows, random)
 
 
 def contradicts_row_order(
