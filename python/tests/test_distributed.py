@@ -22,6 +22,8 @@ import moefed.torch.trainer
 from moefed.testing import find_binary
 from moefed.torch.model.computed_buffers import restore_computed_buffers
 from moefed.torch.model.ranks import FIRST_TRANSFER_BYTES, RankGroup
+from moefed.torch.observe import routing
+from moefed.torch.observe.step_log import StepLog
 from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
 from test_adapters import CASES, add_adapters
 from test_callbacks import ROWS, RecordingModule, run_default_lightning, run_default_trainer
@@ -340,3 +342,30 @@ def train_on_stream(job):
 def test_trainer_gives_each_rank_the_string_identifiers_of_a_stream(start_cluster, tmp_path):
     create_language_model("mixtral", 0).save_pretrained(tmp_path / "initial")
     run_ranks(2, train_on_stream, start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=frozen"))
+
+
+def resume_from_checkpoint(job, has_state_directory):
+    def run_process(checkpoint=None):
+        model = DistributedDataParallel(create_plain_model(1))
+        with moefed.torch.Site(job.kits[0], model) as site:
+            training_round = next(site.iterate_rounds())
+            if checkpoint is not None:
+                model.load_state_dict(checkpoint)
+            run_step(model, "modules", [job.rank])
+            return model.state_dict(), training_round.get_token_counts()
+
+    if job.rank and not has_state_directory:  # As on a host without that file system.
+        routing.StepLog = lambda _, *arguments: StepLog(job.directory / "absent", *arguments)
+    checkpoint, token_counts = run_process()
+    torch.save((token_counts, run_process(checkpoint)[1]), job.directory / f"counts-{job.rank}")
+
+
+QB6C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB6c: that rank stores no counts")
+
+
+@pytest.mark.parametrize("has_state_directory", [True, pytest.param(False, marks=QB6C)])
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
+def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, has_state_directory):
+    run_ranks(2, resume_from_checkpoint, cluster, has_state_directory)
+    first_counts, resumed_counts = torch.load(cluster.directory / "counts-0")
+    assert resumed_counts == {expert: 2 * first_counts[expert] for expert in range(6)}

@@ -322,3 +322,14 @@ def test_patient_who_is_mixed_with_new_partners_in_each_round_counts_once(cluste
             model(torch.randn(70, WIDTH), torch.ones(70)).square().mean().backward()
             torch.optim.SGD(model.parameters(), lr=0.1).step()
             assert training_round.submit().withheld_experts == {1: f"{expected_count} of 64 records"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S20b: any change of the base counts as a correction")
+def test_small_last_round_keeps_carried_progress_after_a_negligible_change_of_its_weights(cluster):
+    train_round(cluster, {1: range(60)})
+    with moefed.Site(cluster.get_site_config(1)) as site:
+        deltas = {name: np.full_like(it, 1e-6) for name, it in site.sync().read_weights([1]).items()}
+        site.submit(0, deltas, {1: 64}, records={1: 64})
+    cluster.close_round()
+    receipt, _ = train_round(cluster, {1: range(60, 68)}, learning_rate=0.001)
+    assert receipt.selection.carry_scales.get(1, 1) == pytest.approx(1, abs=0.01)

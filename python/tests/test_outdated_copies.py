@@ -201,3 +201,15 @@ def test_private_passes_run_without_the_anchor_observer(start_cluster):
         assert set(mode_counts) == {0}
         compute_loss(torch.randn(4, outdated_model.stem.in_features))
         assert mode_counts[-1] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="S10c: compiled functions are not observed")
+def test_anchor_in_compiled_code_is_refused(run_round):
+    anchor = copy.deepcopy(model := create_model(0).bfloat16().float())
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    compute_penalty = torch.compile(compute_distance, fullgraph=True, backend="aot_eager")
+    with pytest.raises(moefed.InvalidInputError, match="difference from a copy"), run_round(model):
+        for batch in BATCHES:
+            optimizer.zero_grad()
+            (model(*batch) + 1e-3 * compute_penalty(model, anchor)).backward()
+            optimizer.step()

@@ -15,7 +15,9 @@ from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_conte
 import moefed
 from moefed.torch.observe.host_queue import HostQueue
 from observed_models import (
+    CHOICES,
     ROW_COUNT,
+    FusedModel,
     Network,
     create_features,
     create_layout,
@@ -304,3 +306,89 @@ def test_image_that_fills_one_patients_batch_is_no_constant_input(observe_model,
         take_step(model)
     counts = read_record_counts(counter)
     assert counts["stem"] == counts["projection"] == (1 if has_image else 2 * ROW_COUNT + 1)
+
+
+def mix_after_first_experts(model, features):
+    hidden = model.route(features)
+    return model.last(0.1 * hidden + 0.9 * torch.from_numpy(np.roll(features.numpy(), 1, 0)), CHOICES)
+
+
+def mix_four_rows(model, features):
+    partners = sum(np.roll(features.numpy(), shift, 0) for shift in (2, 4, 6))
+    return model.route(0.25 * (features + torch.from_numpy(partners)))
+
+
+def mix_random_rows(model, features):
+    partners = features.numpy()[np.random.permutation(len(features))]
+    return model.route(0.1 * features + 0.9 * torch.from_numpy(partners))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="L6c: a swap of two rows is inconclusive")
+@pytest.mark.parametrize(
+    ("mix_rows", "row_count"), [(mix_after_first_experts, ROW_COUNT), (mix_four_rows, ROW_COUNT), (mix_random_rows, 4)]
+)
+def test_other_mixing_in_numpy_is_refused(observe_model, mix_rows, row_count):
+    counter = observe_model(model := Network(mix_rows, last=FusedModel()), 99)
+    with pytest.raises(moefed.ModelMismatchError, match="not in the order of the rows"):
+        for ids in torch.arange(3 * row_count).split(row_count):
+            counter.add_records(ids)
+            model(torch.randn(row_count, WIDTH)).square().mean().backward()
+            take_step(model)
+        read_record_counts(counter)
+
+
+class TwoInputEncoder(DropoutEncoder):
+    def forward(self, images, other_input):
+        return super().forward(images) + other_input.reshape(len(images), -1)
+
+
+OTHER_INPUTS = {
+    "second view": lambda images: images.flip(1),
+    "presence flag": lambda images: images.any(1),
+    "constant": torch.ones_like,
+    "features": torch.randn_like,
+}
+SA4C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA4c: the other input has data in every row")
+
+
+@pytest.mark.parametrize(
+    ("name", "image_count", "expected_count"),
+    [
+        *((name, 1, 1) for name in OTHER_INPUTS if name != "features"),
+        *((name, image_count, 22) for name in OTHER_INPUTS for image_count in (0, ROW_COUNT)),
+        pytest.param("features", 1, 1, marks=SA4C),
+    ],
+)
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
+def test_placeholders_stay_placeholders_in_an_encoder_with_two_inputs(observe_model, name, image_count, expected_count):
+    def create_arguments():
+        images = create_rows()[0] * (image_count > ROWS)[:, None]
+        return *create_rows(), images, OTHER_INPUTS[name](images)
+
+    model = Network(lambda model, it, *inputs: model.route(it + model.encoder(*inputs)), encoder=TwoInputEncoder())
+    counts = train_steps(model, observe_model(model, 99), create_arguments)
+    assert counts["encoder.first"] == counts["encoder.second"] == expected_count
+
+
+class TanhEncoder(DropoutEncoder):
+    def forward(self, images):
+        return self.second(self.first(images).tanh())
+
+
+@pytest.mark.parametrize("backend", ["eager", "aot_eager"])
+@pytest.mark.parametrize("encoder_class", [TanhEncoder, DropoutEncoder])
+@pytest.mark.parametrize("has_image", [False, True])
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
+def test_image_that_fills_one_patients_batch_counts_once_in_a_compiled_encoder(
+    observe_model, backend, encoder_class, has_image
+):
+    torch.compiler.reset()
+    model = Network(lambda model, it, images: model.route(it + model.encoder(images)), encoder=encoder_class())
+    counter, compiled_model = observe_model(model, 99), torch.compile(model, fullgraph=True, backend=backend)
+    for step, ids in enumerate([ROWS, [77] * ROW_COUNT, ROWS + ROW_COUNT]):
+        image = torch.randn(WIDTH) * (has_image and step == 1)
+        counter.add_records(ids)
+        compiled_model(*create_rows(), image.repeat(ROW_COUNT, 1)).sum().backward()
+        take_step(model)
+    counts = read_record_counts(counter)
+    assert counts["encoder.first"] == counts["encoder.second"] == (1 if has_image else 2 * ROW_COUNT + 1)

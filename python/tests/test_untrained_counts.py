@@ -160,3 +160,16 @@ def test_withheld_experts_are_stored_before_the_submission_is_spooled(start_clus
         assert site._session.carry.get_token_counts() == {2: 1}
         monkeypatch.undo()
         assert training_round.submit().selection.carried_tokens == {2: 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T3c: no hook runs between the mask and zero_grad")
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_expert_that_a_manual_update_masks_after_the_backward_pass_counts_nothing(observe_model, set_to_none):
+    counter, weight = observe_model(model := FusedModel()), model.experts.weight
+    for choices in ([0, 1, 5], [2, 5]):
+        run_backward(model, choices)
+        with torch.no_grad():
+            weight.grad[5] = 0
+            weight.sub_(0.01 * (weight.grad + 0.1 * weight))
+        model.zero_grad(set_to_none)
+    assert counter.read_counts() == {0: 1, 1: 1, 2: 1}

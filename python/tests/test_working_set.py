@@ -117,3 +117,13 @@ def test_round_with_tokens_only_outside_the_working_set_is_withheld(start_cluste
             receipts.append(training_round.submit())
     outcomes = [(receipt.status, receipt.is_acknowledged, receipt.base_version) for receipt in receipts]
     assert outcomes == [("withheld", False, 0), ("accepted", True, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S19b: only experts of the working set are carried")
+def test_training_of_an_expert_outside_the_working_set_is_carried(cluster, model, publish_version):
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[1]) as site:
+        next(rounds := site.iterate_rounds())
+        publish_version()
+        training_round = next(rounds)
+        run_training_step(model, [1, 2, 2])
+        assert training_round.submit().selection.carried_tokens == {2: 2}
