@@ -2,9 +2,10 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial, wraps
+from operator import attrgetter
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -357,3 +358,24 @@ def intercept_collectives(raise_error: Callable[[str], NoReturn]) -> Iterator[No
             for name in (it for it in torch._C._dispatch_get_all_op_names() if it.startswith("c10d::")):
                 library.impl(name, lambda *_, name=name, **__: raise_error(name), "BackendSelect")
         yield
+
+
+def register_kernel_pre_hooks(hooks: Mapping[str, Callable[..., None]], is_enabled: Callable[[str], bool]) -> object:
+    """Call each hook with its ATen operator's positional arguments, for as long as the result is referenced.
+
+    `is_enabled` receives the name of the backend, such as "CUDA". Modes, subclasses and transforms have already run.
+    """
+    library: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
+    key = torch._C.DispatchKey.BackendSelect
+
+    def call_kernel(operator: Any, hook: Callable[..., None], keys: Any, *arguments: Any, **keywords: Any) -> Any:
+        keys &= torch._C._dispatch_keyset_full_after(key)
+        with disable_function_modes():
+            if is_enabled(keys.highestPriorityTypeId().name):
+                hook(*arguments)
+            return operator.redispatch(keys, *arguments, **keywords)
+
+    for name, hook in hooks.items():
+        operator = attrgetter(name)(torch.ops.aten)
+        library.impl(operator, partial(call_kernel, operator, hook), key.name, with_keyset=True)
+    return library

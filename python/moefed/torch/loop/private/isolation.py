@@ -15,6 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from moefed.errors import ModelMismatchError
 from moefed.torch import _compat
+from moefed.torch.loop.private.bounds_checks import enable_bounds_checks
 from moefed.torch.loop.private.model_state import ModelState
 from moefed.torch.model.adapters import Adapter
 from moefed.torch.model.tensors import ModelTensors
@@ -52,6 +53,8 @@ def isolate_patients(model: Module, callback: object) -> Iterator[Isolation]:
             if isinstance(module, DistributedDataParallel):
                 stack.enter_context(_compat.disable_synchronization(module))
         stack.enter_context(_compat.intercept_collectives(_refuse_collective))
+        if devices:
+            stack.enter_context(enable_bounds_checks("CUDA"))
         stack.callback(state.restore_model)
         yield Isolation(begin_patient, state.detect_untracked_writes)
 
