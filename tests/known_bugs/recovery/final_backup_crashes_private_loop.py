@@ -1,0 +1,30 @@
+"""`study finish` and `backup create` between `train_patients` and `submit` end the README's loop with an exception.
+
+The submission gets no verdict, and every restart of the loop raises again. The control omits the backup.
+"""
+
+from harness import IS_CONTROL, Cluster, enter_namespaces, exit_with_result
+
+cluster = Cluster(enter_namespaces(), site_count=2, expert_count=2, expert_bytes=1024, round_duration="8s")
+import torch  # noqa: E402
+from torch_model import Model  # noqa: E402
+
+import moefed.torch  # noqa: E402
+
+kit, model = cluster.get_kit("s1"), Model()
+kit.write_text(kit.read_text().replace('"public"', '"differential"'))
+patients = {index: torch.randn(2, 16) for index in range(100)}
+errors = []
+for is_restart in (False, True):
+    try:
+        with moefed.torch.Site(kit, model, timeout_seconds=20) as site:
+            for training_round in site.iterate_rounds():
+                assert not is_restart
+                training_round.train_patients(patients, lambda records: (model(records) - 1).square().mean())
+                cluster.require_command("study", "finish")
+                if not IS_CONTROL:
+                    cluster.require_command("backup", "create", "backups/final")
+                assert training_round.submit().reason == "study_finished" or not IS_CONTROL
+    except moefed.VersionReleasedError as error:
+        errors.append(error)
+exit_with_result(bool(errors), f"the errors of the loop and of its restart are {errors}")
