@@ -1,0 +1,13 @@
+# UA6: A configured rise of the learning rate refuses punctual sites beside deferred ones
+
+**Found by.** A model, as tester.
+
+**Promise.** docs/merge.md, outlier rule 7: no site loses a round to a configured rise (CORE-28, CORE-29).
+
+**Symptom.** Two of five sites are on time and three are deferred. After a rise of 100 times, the two pass in the first round and are
+refused as `outlier` in the second. After the first, the status also names both as merged outliers, and advises a revert.
+
+**Cause.** `find_previous_rate` in `crates/ledger/src/outliers.rs` counts the site's own submission and uses another rank than
+`Peers::find_reference`, so the exemption ends before the reference has risen. `review_round_sizes` does not apply rule 7 at all.
+
+**Script.** `tests/known_bugs/recovery/configured_rate_refuses_punctual_site.py`.
