@@ -364,7 +364,6 @@ QB6C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB6c: that 
 
 
 @pytest.mark.parametrize("has_state_directory", [True, pytest.param(False, marks=QB6C)])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, has_state_directory):
     run_ranks(2, resume_from_checkpoint, cluster, has_state_directory)
     first_counts, resumed_counts = torch.load(cluster.directory / "counts-0")

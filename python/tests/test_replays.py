@@ -359,7 +359,6 @@ SA4C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA4c: the o
         pytest.param("features", 1, 1, marks=SA4C),
     ],
 )
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_placeholders_stay_placeholders_in_an_encoder_with_two_inputs(observe_model, name, image_count, expected_count):
     def create_arguments():
         images = create_rows()[0] * (image_count > ROWS)[:, None]
@@ -378,7 +377,6 @@ class TanhEncoder(DropoutEncoder):
 @pytest.mark.parametrize("backend", ["eager", "aot_eager"])
 @pytest.mark.parametrize("encoder_class", [TanhEncoder, DropoutEncoder])
 @pytest.mark.parametrize("has_image", [False, True])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_image_that_fills_one_patients_batch_counts_once_in_a_compiled_encoder(
     observe_model, backend, encoder_class, has_image
 ):
@@ -392,3 +390,49 @@ def test_image_that_fills_one_patients_batch_counts_once_in_a_compiled_encoder(
         take_step(model)
     counts = read_record_counts(counter)
     assert counts["encoder.first"] == counts["encoder.second"] == (1 if has_image else 2 * ROW_COUNT + 1)
+
+
+class QueryEncoder(DropoutEncoder):
+    def forward(self, images):
+        return self.first(images)[:, :WIDTH] + self.second(self.first.bias.tanh().expand(len(images), -1))
+
+
+def test_learned_query_of_a_compiled_encoder_keeps_its_records_after_a_batch_of_one_row(observe_model):
+    torch.compiler.reset()
+    model = Network(lambda model, it: model.route(model.encoder(it)), encoder=QueryEncoder())
+    counter, compiled_model = observe_model(model, 99), torch.compile(model, fullgraph=True, backend="eager")
+    for ids in (ROWS, [77], ROWS + ROW_COUNT):
+        counter.add_records(ids)
+        compiled_model(torch.randn(len(ids), WIDTH)).sum().backward()
+        take_step(model)
+    assert read_record_counts(counter)["encoder.second"] == 2 * ROW_COUNT + 1
+
+
+class NoteEncoder(DropoutEncoder):
+    def forward(self, images, image_mask, notes):
+        features = torch.tensor([float(note) for note in notes])[:, None].expand(-1, WIDTH)
+        return super().forward(features) + images * image_mask
+
+
+def test_missing_images_are_no_placeholders_of_an_encoder_that_also_receives_strings(observe_model):
+    def create_arguments():
+        images = create_rows()[0] * (ROWS == 0)[:, None]
+        return *create_rows(), images, images != 0, list(map(str, torch.rand(ROW_COUNT).tolist()))
+
+    model = Network(lambda model, it, *inputs: model.route(it + model.encoder(*inputs)), encoder=NoteEncoder())
+    assert train_steps(model, observe_model(model, 99), create_arguments)["encoder.second"] == 22
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W9e: neither a graph nor an encoder shows the source")
+def test_image_that_fills_one_patients_batch_counts_once_in_compiled_layers_of_the_root(observe_model):
+    torch.compiler.reset()
+    model = Network(
+        lambda model, it, images: model.route(it + model.second(model.first(images).tanh())),
+        **dict(TanhEncoder().named_children()),
+    )
+    counter, compiled_model = observe_model(model, 99), torch.compile(model, fullgraph=True, backend="eager")
+    for ids, image in ((ROWS, torch.zeros(WIDTH)), ([77] * ROW_COUNT, torch.randn(WIDTH))):
+        counter.add_records(ids)
+        compiled_model(*create_rows(), image.repeat(ROW_COUNT, 1)).sum().backward()
+        take_step(model)
+    assert read_record_counts(counter)["second"] == 1

@@ -13,7 +13,6 @@ from test_tensor_floors import ROWS, Classifier, run_round, train_rows
 __all__ = ["run_round"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_adapter_that_alone_returns_to_an_earlier_step_has_that_steps_words(run_round):
     def train(training_round):
         peft.inject_adapter_in_model(peft.LoraConfig(r=2, target_modules=["stem"]), model)
@@ -31,7 +30,6 @@ def test_adapter_that_alone_returns_to_an_earlier_step_has_that_steps_words(run_
     assert run_round(model, train)[1]["stem.weight"].any(0)[:2].tolist() == [True, False]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_output_layer_that_trains_again_from_the_base_has_only_its_later_words(run_round):
     def train(training_round):
         state = copy.deepcopy(model.head.state_dict())
@@ -47,7 +45,6 @@ def test_output_layer_that_trains_again_from_the_base_has_only_its_later_words(r
 
 
 @pytest.mark.parametrize("path", ["", "stem"])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a remainder of W9c, SA4, QB1b, SA5 or QB6")
 def test_return_to_the_base_discards_the_words_of_the_first_batch(run_round, path):
     def train(training_round):
         state = copy.deepcopy(model.get_submodule(path).state_dict())
@@ -58,3 +55,17 @@ def test_return_to_the_base_discards_the_words_of_the_first_batch(run_round, pat
     words = (ROWS < 64).long()
     model = Classifier(lambda model, it: model.stem(it) + torch.randn(len(it), WIDTH), stem=nn.Embedding(2, WIDTH))
     assert run_round(model, train)[1]["stem.weight"].any(1).tolist() == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA5c: a router and its experts share their word counts")
+def test_router_that_trains_again_from_the_base_has_only_its_later_words(run_round):
+    def train(training_round):
+        state = copy.deepcopy(model.gate.state_dict())
+        train_rows(training_round, model, ROWS, word_counts)
+        model.gate.load_state_dict(state)
+        train_rows(training_round, model, ROWS[:184], word_counts)
+
+    word_counts, model = nn.functional.one_hot((ROWS >= 180).long() + (ROWS >= 244), WIDTH).float(), Classifier()
+    word_counts *= 1 + torch.rand(len(ROWS), 1)
+    word_counts[:, 3:] = torch.randn(len(ROWS), WIDTH - 3)
+    assert run_round(model, train)[1]["gate.weight"].any(0)[:2].tolist() == [True, False]

@@ -4,6 +4,7 @@ import hashlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import Any, Generic, SupportsFloat, TypeVar
@@ -42,7 +43,7 @@ class DistributedCounter:
 
     def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
         self.add_records, self.hold_records = counter.add_records, counter.hold_records
-        self.select_step_log = counter.select_step_log  # Only the first rank has the state directory.
+        self.select_step_log = ranks.register_operation(partial(counter.select_step_log, rank_index=ranks.index))
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)
         self._read_usages = self._register_reader(ranks, counter, counter.read_usage)

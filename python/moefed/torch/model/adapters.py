@@ -110,13 +110,12 @@ class AdapterSet:
 
     def record_start(self) -> None:
         """Call it before an optimizer's first step of a round. It does not synchronize with the device."""
-        for path, layer in _list_peft_modules(self._model, "peft.tuners.lora.layer", "LoraLayer"):
-            for adapter in _list_plain_adapters(path, layer):
-                self._used_adapters.update([adapter] if adapter.is_applied else [])
-                if adapter not in self._start_flags:
-                    self._start_flags[adapter] = get_local_shard(adapter.get_b_matrix()).any()
-                    if adapter not in self._known_adapters:
-                        self._initial_a_matrices[adapter] = get_local_shard(adapter.list_factors()[0].weight).clone()
+        for adapter in list_adapters(self._model):
+            self._used_adapters.update([adapter] if adapter.is_applied else [])
+            if adapter not in self._start_flags:
+                self._start_flags[adapter] = get_local_shard(adapter.get_b_matrix()).any()
+                if adapter not in self._known_adapters:
+                    self._initial_a_matrices[adapter] = get_local_shard(adapter.list_factors()[0].weight).clone()
 
     def restore_new_adapters(self) -> None:
         """Undo the training of the A matrices that did not exist at the last load."""
@@ -147,6 +146,11 @@ class AdapterSet:
         configs = (getattr(module, "peft_config", {}).get(adapter.name) for module in self._model.modules())
         config = next(filter(None, configs), None)
         return config is not None and str(config.init_lora_weights).lower().startswith(NEUTRAL_INITIALIZATIONS)
+
+
+def list_adapters(model: Module) -> list[Adapter]:
+    layers = _list_peft_modules(model, "peft.tuners.lora.layer", "LoraLayer")
+    return [adapter for path, layer in layers for adapter in _list_plain_adapters(path, layer)]
 
 
 def list_saved_modules(model: Module) -> list[tuple[str, Any]]:

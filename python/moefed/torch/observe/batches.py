@@ -72,6 +72,8 @@ class Batch:
     """Whether torch.compile made a graph for this pass, as it does for a new path through `forward`."""
     shapes: dict[str, torch.Size] = field(default_factory=dict)
     """The shape of the main input of each enclosing module, by path."""
+    opaque_input_paths: set[str] = field(default_factory=set)
+    """The enclosing modules that may have received data outside of tensors."""
     masks: dict[str, Tensor | None] = field(default_factory=dict)
     """The mask of each module that takes one with `input_ids`, on the host."""
     row_hashes: dict[tuple[str, str], list[Any]] = field(default_factory=dict)
@@ -293,6 +295,8 @@ class BatchTracker:
         if mask_input and ({"input_ids", mask_input} <= set(names) or "decoder_input_ids" in names):
             mask = tensors.get(mask_input)
             batch.masks[path] = copy_to_host(mask != 0) if mask is not None and mask.ndim == 2 else None
+        if call.has_opaque_input():
+            batch.opaque_input_paths.add(path)
         for observe in self._input_observers.get(path, ()):
             observe(tensors)
 

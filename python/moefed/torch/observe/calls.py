@@ -34,6 +34,17 @@ class Call:
         values |= {name: self.keywords[name] for name in self.names if name in self.keywords} | self.keywords
         return {name: tensor for key, value in values.items() for name, tensor in _iterate_tensors(key, value, 0)}
 
+    def has_opaque_input(self) -> bool:
+        """Return whether an argument may have rows outside of a tensor, as a list of strings or an array does."""
+        values = (*self.arguments, *self.keywords.values())
+        return not all(isinstance(it, int | float | str | None) or _has_only_tensors(it) for it in values)
+
+
+def _has_only_tensors(value: Any) -> bool:
+    if isinstance(value, tuple | list | Mapping):
+        return all(map(_has_only_tensors, value.values() if isinstance(value, Mapping) else value))
+    return isinstance(value, Tensor) and not value.is_nested
+
 
 def _iterate_tensors(name: str, value: Any, depth: int) -> Iterator[tuple[str, Tensor]]:
     if isinstance(value, Tensor):

@@ -9,6 +9,7 @@ The steps that a rollback undoes are a trial. Their counts return if the weights
 
 import hashlib
 import weakref
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -20,6 +21,7 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
 
+from moefed.torch.model.adapters import list_adapters
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
@@ -114,10 +116,18 @@ class RollbackDetector:
         return sampler
 
     def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:
+        layout, factors = self._binding.layout, defaultdict[int, list[Tensor]](list)
+        vector_names = {it.name for group in (layout.gate, *layout.experts) for it in group.parts if len(it.shape) == 1}
+        for adapter in list_adapters(self._model):
+            factors[id(adapter.get_weight())] += (factor.weight for factor in adapter.list_factors())
         for index, (subject, meter) in enumerate(self._meters):
             if isinstance(subject, Vocabulary) and subject.kind != "parameter":
-                tensors = ((self._binding.locations[name].get_tensor(), axis) for name, axis in subject.axes)
-                if tables := [(it, axis) for it, axis in tensors if it.requires_grad and it.ndim > 1]:
+                tables = []
+                for name, axis in subject.axes:
+                    tensors = [table := self._binding.locations[name].get_tensor(), *factors[id(table)]]
+                    if any(it.requires_grad for it in tensors) and (table.ndim > 1 or name in vector_names):
+                        tables.append((tensors, axis))
+                if tables:
                     yield index, TableHistory(tables, meter)
 
     def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]]) -> None:
@@ -148,6 +158,8 @@ class RollbackDetector:
             self._synchronize_step_log(sample_hash)
             if self._step_count >= SNAPSHOT_STEP_RATIO * self._snapshot_step:
                 self._snapshot, self._snapshot_step = self._copy_usages(), self._step_count
+            for index in () if self._last_hash else self._tables:
+                self._snapshot[index].clear_records()  # Words count in their pass, before the first step applies it.
             self._step_count += 1
             self._counts_by_hash[sample_hash] = self._snapshot, self._read_token_counts()
         self._last_hash, self._last_sample = sample_hash, sample

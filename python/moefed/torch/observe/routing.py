@@ -44,7 +44,17 @@ from moefed.torch.observe.tensor_records import TensorRecords
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.torch.observe.verification import Verifier
 from moefed.torch.observe.words import LabelObserver, MatrixObserver, WordObserver
-from moefed.usage import EXTRA_INDEX_COUNTS, ExpertGroup, FrozenExperts, Indexes, RoundUsage, Subject, Usage, hash_rows
+from moefed.usage import (
+    EXTRA_INDEX_COUNTS,
+    ExpertGroup,
+    FrozenExperts,
+    Indexes,
+    RoundUsage,
+    Subject,
+    Usage,
+    Vocabulary,
+    hash_rows,
+)
 
 
 class TokenCounter:
@@ -135,10 +145,12 @@ class TokenCounter:
             else:
                 meter.reset_usage()
 
-    def select_step_log(self, state_directory: Path, base_version: int | None) -> None:
+    def select_step_log(self, state_directory: Path, base_version: int | None, rank_index: int = 0) -> None:
         """`base_version` is None outside a round of the site's own loop, where no step is stored."""
         length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))
-        self._rollbacks.step_log = None if base_version is None else StepLog(state_directory, base_version, length)
+        self._rollbacks.step_log = (
+            None if base_version is None else StepLog(state_directory, base_version, length, rank_index)
+        )
 
     def get_description(self) -> ModelDescription:
         """Return the description, with what the passes so far have shown."""
@@ -315,14 +327,23 @@ class TokenCounter:
                 self._probed.position_tables.add(module)
         matrices = MatrixObserver(observed)
         for vocabulary, size in find_vocabularies(self._binding, self._description):
-            meter = self._add_meter(vocabulary, size + EXTRA_INDEX_COUNTS.get(vocabulary.kind, 0))
+            index_count = size + EXTRA_INDEX_COUNTS.get(vocabulary.kind, 0)
+            meters = [self._add_meter(it, index_count) for it in self._split_vocabulary(vocabulary)]
             if vocabulary.kind == "parameter":
                 parameter = self._model.get_parameter(vocabulary.path)
-                self._parameter_handles.append(matrices.observe_matrix(parameter, meter))
+                self._parameter_handles.append(matrices.observe_matrix(parameter, meters[0]))
             elif vocabulary.kind in ("output", "possible output"):
-                self._observers.append(LabelObserver(observed, vocabulary.path, meter))
+                self._observers.append(LabelObserver(observed, vocabulary.path, meters))
             else:
-                self._observers.append(WordObserver(observed, vocabulary.path, meter, vocabulary.kind == "linear"))
+                self._observers.append(WordObserver(observed, vocabulary.path, meters, vocabulary.kind == "linear"))
+
+    def _split_vocabulary(self, vocabulary: Vocabulary) -> list[Vocabulary]:
+        """Each tensor may be restored alone. A router's words are not split, since every expert would count them."""
+        axes_by_tensor: dict[int, list[tuple[str, int]]] = defaultdict(list)
+        for name, axis in vocabulary.axes:
+            key = 0 if vocabulary.kind == "linear" else id(self._binding.locations[name].get_tensor())
+            axes_by_tensor[key].append((name, axis))
+        return [replace(vocabulary, axes=tuple(axes)) for axes in axes_by_tensor.values()]
 
     def _add_expert_meter(self, experts: Sequence[int]) -> UsageMeter:
         meter = self._add_meter(ExpertGroup(tuple(experts)), len(experts))

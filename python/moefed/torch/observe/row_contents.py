@@ -6,7 +6,7 @@ placeholder, such as the zeros that stand for a missing image.
 
 from collections.abc import Mapping
 from functools import partial
-from typing import cast
+from typing import NamedTuple, cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -78,6 +78,13 @@ class RowOwners:
             batch.record_keys = np.column_stack([batch.record_keys, owner_keys])
 
 
+class _EnclosingInputs(NamedTuple):
+    is_placeholder: Tensor
+    is_uniform: Tensor
+    first_row: Tensor | None
+    """A host copy, if the module has one input and the branch has received no distinct rows."""
+
+
 class PlaceholderFilter:
     """Credits a branch with no row whose input is zero, or equals that of most rows of its call.
 
@@ -89,26 +96,36 @@ class PlaceholderFilter:
     def __init__(self, updates: UpdateTracker, meter: UsageMeter) -> None:
         self._updates, self._meter = updates, meter
         self._has_placeholder = self._has_data = self._has_several_rows = False
+        self._ignores_enclosing_input = False
+        """Whether the branch has received equal rows while its encoder received distinct ones."""
         self._shared_hashes: set[int] = set()
         self._sole_owners: dict[int, int] = {}
         """The record of each value that has filled a call and that no other record has had, by the value's hash."""
-        self._enclosing_flags: WeakKeyDictionary[Batch, dict[str, tuple[Tensor, Tensor]]] = WeakKeyDictionary()
-        """By the path of an enclosing module, the placeholders of its only input, and whether that is uniform."""
+        self._enclosing_inputs: WeakKeyDictionary[Batch, dict[str, _EnclosingInputs]] = WeakKeyDictionary()
+        """By the path of an enclosing module."""
 
     def observe_enclosing_call(self, batch: Batch, path: str, tensors: Mapping[str, Tensor]) -> None:
-        """A placeholder in an encoder's only input is one for all of its layers, even if dropout makes rows differ."""
-        (flags := self._enclosing_flags.setdefault(batch, {})).pop(path, None)
-        if len(tensors) != 1 or batch.row_axes != (0,):
+        """A placeholder in all inputs of an encoder is one for all of its layers, even if dropout makes rows differ."""
+        (inputs_by_path := self._enclosing_inputs.setdefault(batch, {})).pop(path, None)
+        row_count, input_rows, data_flags = len(batch.record_keys), [], []
+        if batch.row_axes != (0,) or (len(tensors) > 1 and path in batch.opaque_input_paths):
             return
-        [(name, inputs)] = tensors.items()
-        if _is_plain(inputs) and inputs.dtype in PIXEL_DTYPES:
-            inputs = inputs.float()
-        if not _has_rows(inputs) or inputs.requires_grad:
-            return
-        if len(inputs) == len(batch.record_keys) and (rows := inputs.flatten(1)).shape[1] >= MIN_PLACEHOLDER_LENGTH:
-            # Most rows of a mask are equal, whatever the data that accompanies it.
-            is_mask = ((rows == 0) | (rows == 1)).all() & ("mask" in name)
-            flags[path] = torch.where(is_mask, ~rows.any(1), _find_placeholders(rows)), (rows == rows[:1]).all()
+        for name, inputs in tensors.items():
+            if not (_is_plain(inputs) and inputs.numel() and inputs.shape[:1] == (row_count,)):
+                return
+            inputs = inputs.float() if inputs.dtype in PIXEL_DTYPES else inputs
+            if inputs.requires_grad:
+                return
+            input_rows.append(rows := inputs.reshape(row_count, -1))
+            if rows.is_floating_point() and rows.shape[1] >= MIN_PLACEHOLDER_LENGTH:
+                # Most rows of a mask are equal, whatever the data that accompanies it.
+                is_mask = ((rows == 0) | (rows == 1)).all() & ("mask" in name)
+                data_flags.append(~(is_mask & rows.any(1)).to(input_rows[0].device))
+        if data_flags:
+            flags = [torch.stack(data_flags).any(0), *map(_find_placeholders, input_rows)]
+            is_uniform = _intersect_flags([(rows == rows[:1]).all() for rows in input_rows])
+            first_row = None if self._has_data or len(tensors) > 1 else copy_to_host(input_rows[0][0].float())
+            inputs_by_path[path] = _EnclosingInputs(_intersect_flags(flags), is_uniform, first_row)
 
     @property
     def has_only_placeholders(self) -> bool:
@@ -125,13 +142,17 @@ class PlaceholderFilter:
             return locate_tokens
         if (rows := inputs.detach().movedim(axis, 0).flatten(1)).shape[1] < MIN_PLACEHOLDER_LENGTH:
             return locate_tokens
-        inherited = [it for it in self._enclosing_flags.get(batch, {}).values() if len(it[0]) == len(rows)]
+        inherited = [it for it in self._enclosing_inputs.get(batch, {}).values() if len(it.is_placeholder) == len(rows)]
         own_flags = _find_placeholders(rows) | self._is_parameter(inputs, rows)
-        is_placeholder = _unite_flags(own_flags, *(it[0] for it in inherited))
+        is_placeholder = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
-            is_uniform = _unite_flags((rows == rows[:1]).all(), *(it[1] for it in inherited))
+            is_uniform = _unite_flags((rows == rows[:1]).all(), *(it.is_uniform for it in inherited))
             observe_value = partial(self._observe_value, batch, is_uniform, source_rows, is_new_value)
+            self._updates.queue.add_task(observe_value, inputs.device)
+        elif inputs.is_leaf and inherited and (first_row := inherited[-1].first_row) is not None:
+            uniform_flags = map(copy_to_host, ((rows == rows[:1]).all(), inherited[-1].is_uniform))
+            observe_value = partial(self._observe_enclosing_value, batch, first_row, is_new_value, *uniform_flags)
             self._updates.queue.add_task(observe_value, inputs.device)
         has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
         self._updates.queue.add_task(partial(self._observe_rows, is_placeholder, has_distinct_rows), inputs.device)
@@ -153,6 +174,16 @@ class PlaceholderFilter:
         parameters = (it for it in self._updates.list_parameters() if it.numel() == rows.numel() and not is_sharded(it))
         matches = [(parameter.detach().flatten().to(rows) == rows).all() for parameter in parameters]
         return torch.stack(matches).any() if matches else False
+
+    def _observe_enclosing_value(
+        self, batch: Batch, first_row: Tensor, is_new_value: Tensor, is_uniform: Tensor, is_enclosing_uniform: Tensor
+    ) -> None:
+        """A compiled pass hides the graph, so the value is that of the encoder's input, unless it has no effect."""
+        if is_uniform and not is_enclosing_uniform and not self._ignores_enclosing_input:
+            self._ignores_enclosing_input = True
+            self._sole_owners.clear()
+        if not self._ignores_enclosing_input:
+            self._observe_value(batch, is_enclosing_uniform, [first_row], is_new_value)
 
     def _observe_value(self, batch: Batch, is_uniform: Tensor, source_rows: list[Tensor], is_new_value: Tensor) -> None:
         row = torch.cat(source_rows)
@@ -202,6 +233,10 @@ def _find_placeholders(rows: Tensor) -> Tensor:
 
 def _unite_flags(*flags: Tensor) -> Tensor:
     return copy_to_host(torch.stack([it.to(flags[0].device) for it in flags]).any(0))
+
+
+def _intersect_flags(flags: list[Tensor]) -> Tensor:
+    return torch.stack([it.to(flags[0].device) for it in flags]).all(0)
 
 
 def _has_rows(tensor: Tensor) -> bool:

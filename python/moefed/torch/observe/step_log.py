@@ -1,7 +1,7 @@
 """Stores the token counts after each step of a round, so that a restarted process finds those of its checkpoint.
 
-The file has a header with the base version and the number of counts. Each entry is the hash of a sample of the weights,
-followed by the counts.
+Each rank's file has a header with the base version and the number of counts. Each entry is the hash of a sample of the
+weights, followed by the counts.
 """
 
 import os
@@ -15,15 +15,16 @@ import numpy as np
 from moefed._state_files import LOGGER
 from moefed.usage import Indexes
 
-FILE_NAME = "step-tokens-1.bin"
+FILE_STEM = "step-tokens-1"
 """The name includes the version of the file format."""
 HASH_SIZE = 32
 COUNT_DTYPE = np.dtype("<i8")
 
 
 class StepLog:
-    def __init__(self, state_directory: Path, base_version: int, count_length: int) -> None:
-        self._path, self._header = state_directory / FILE_NAME, struct.pack("<QQ", base_version, count_length)
+    def __init__(self, state_directory: Path, base_version: int, count_length: int, rank_index: int) -> None:
+        self._path = state_directory / (f"{FILE_STEM}.rank-{rank_index}.bin" if rank_index else f"{FILE_STEM}.bin")
+        self._header = struct.pack("<QQ", base_version, count_length)
         self._entry_size = HASH_SIZE + count_length * COUNT_DTYPE.itemsize
         self._end_offset = 0
         """The end of the last complete entry, or 0 if the file is of another version."""

@@ -7,6 +7,7 @@ remain can be enough for the tensor and too few for a word.
 import hashlib
 from collections.abc import Sequence
 
+import torch
 from torch import Tensor
 
 from moefed.torch.model.sharding import get_local_shard
@@ -18,9 +19,9 @@ MIN_SAMPLE_LENGTH = 4096
 
 
 class TableHistory:
-    """`tables` pairs each matrix with its axis of words, and `meter` counts those words."""
+    """`tables` pairs each tensor and its adapters' factors with its axis of words, and `meter` counts those words."""
 
-    def __init__(self, tables: Sequence[tuple[Tensor, int]], meter: UsageMeter) -> None:
+    def __init__(self, tables: Sequence[tuple[Sequence[Tensor], int]], meter: UsageMeter) -> None:
         self._tables, self._meter = tables, meter
         self._usages_by_hash: dict[tuple[int, bytes], Usage] = {}
         """By the index of a table and the hash of its sample."""
@@ -29,8 +30,8 @@ class TableHistory:
 
     def read_samples(self) -> list[Tensor]:
         """Start to copy at least one element of each word to the host."""
-        matrices = (get_local_shard(table).movedim(axis, 0) for table, axis in self._tables)
-        return [copy_to_host(it[:, : MIN_SAMPLE_LENGTH // max(1, len(it)) + 1].float()) for it in matrices]
+        groups = ([_sample_words(it, axis) for it in tensors] for tensors, axis in self._tables)
+        return [copy_to_host(torch.cat([it.to(group[0].device) for it in group])) for group in groups]
 
     def restore_counts(self, samples: Sequence[Tensor], may_restore: bool) -> Usage | None:
         """Return the restored counts if `may_restore` is set and one of `samples` has changed to an earlier one."""
@@ -50,3 +51,8 @@ class TableHistory:
         """`usage` has at most the counts of the last samples."""
         for key in self._last_hashes:
             self._usages_by_hash.setdefault(key, usage)
+
+
+def _sample_words(tensor: Tensor, axis: int) -> Tensor:
+    rows = get_local_shard(tensor).movedim(axis, 0)[..., None]
+    return rows[:, : MIN_SAMPLE_LENGTH // max(1, len(rows)) + 1].flatten().float()

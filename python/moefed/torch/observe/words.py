@@ -28,11 +28,27 @@ MIN_LABEL_GRADIENT_SHARE = 1 / 4
 SOFTMAX_SUM_TOLERANCE = 0.02
 
 
-class WordObserver(ModuleObserver):
+class _TableObserver(ModuleObserver):
+    """Counts the same words in each of `meters`, whose counts differ after a rollback of one table."""
+
+    def __init__(self, observed: ObservedModel, path: str, meters: Sequence[UsageMeter]) -> None:
+        super().__init__(observed, path, meters[0])
+        self._meters = meters
+
+    def needs_records(self) -> bool:
+        is_incomplete = any(meter.needs_records(self._has_positions) for meter in self._meters[1:])
+        return super().needs_records() or (self._observed.tracks_records and is_incomplete)
+
+    def _add_pass(self, forward_pass: ForwardPass, device: torch.device) -> None:
+        for meter in self._meters:
+            meter.add_pass(forward_pass, device)
+
+
+class WordObserver(_TableObserver):
     """An embedding, or a linear layer that reads data, such as word counts. Words of unknown records count as rare."""
 
-    def __init__(self, observed: ObservedModel, path: str, meter: UsageMeter, is_linear: bool) -> None:
-        super().__init__(observed, path, meter)
+    def __init__(self, observed: ObservedModel, path: str, meters: Sequence[UsageMeter], is_linear: bool) -> None:
+        super().__init__(observed, path, meters)
         self._module, self._has_words = observed.model.get_submodule(path), not is_linear
         self._first_records: dict[int, int] = {}
         """A hash of the records that first had a tensor of indexes, by the hash of that tensor."""
@@ -93,7 +109,7 @@ class WordObserver(ModuleObserver):
 
         forward_pass = ForwardPass(len(selection), host_selection, None, locate_words)
         if self._prepare_pass(layout, forward_pass):
-            self._meter.add_pass(forward_pass, selection.device)
+            self._add_pass(forward_pass, selection.device)
 
     def _serves_all_rows(self, layout: TokenLayout, selection: Tensor) -> bool:
         """Return whether the embeddings reach every row, and their indexes are a range or recur for other records."""
@@ -109,14 +125,14 @@ class WordObserver(ModuleObserver):
         return is_range or self._first_records.setdefault(hash(indexes.tobytes()), records_hash) != records_hash
 
 
-class LabelObserver(ModuleObserver):
+class LabelObserver(_TableObserver):
     """A layer that may have an output for each word. A token's labels are its outputs with the lowest gradients.
 
     The last two indexes count the tokens with few negative gradients, as under a cross-entropy, and the other tokens.
     """
 
-    def __init__(self, observed: ObservedModel, path: str, meter: UsageMeter) -> None:
-        super().__init__(observed, path, meter)
+    def __init__(self, observed: ObservedModel, path: str, meters: Sequence[UsageMeter]) -> None:
+        super().__init__(observed, path, meters)
         module = observed.model.get_submodule(path)
         self._word_axis = -2 if isinstance(module, torch.nn.Conv1d) else -1
         observed.hooks.observe_output(module, _select_output, self._observe_output)
@@ -139,7 +155,7 @@ class LabelObserver(ModuleObserver):
             negative_counts, positive_counts = (rows < 0).sum(1), (rows > 0).sum(1)
             kinds = shape[-1] + (2 * negative_counts > positive_counts).long()
             selection = torch.column_stack([_find_labels(rows), kinds]).where(negative_counts[:, None] > 0, -1)
-            self._meter.add_pass(ForwardPass(token_count, copy_to_host(selection), None, locate_tokens), rows.device)
+            self._add_pass(ForwardPass(token_count, copy_to_host(selection), None, locate_tokens), rows.device)
 
         return count_labels if self._prepare_pass(layout, ForwardPass(token_count, None, None, locate_tokens)) else None
 
