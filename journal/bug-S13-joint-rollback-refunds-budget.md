@@ -14,4 +14,4 @@ cluster's witness and before any result is sent.
 **Cost.** One more small synced file write for each witnessed charge.
 
 **Limit.** If the key's directory is rolled back too, as with a whole machine, the site's state equals that of a site that was idle since
-the backup, so no rule can refuse only the former. The same holds if that directory is read-only.
+the backup, so no rule can refuse only the former (S13b). The same holds if that directory is read-only.
