@@ -20,6 +20,7 @@ cluster = harness.Cluster(
 for _ in range(4):
     cluster.publish_round(EXPERTS)
 exit_status, _ = cluster.run_command("cluster", "drain-node", "n0", timeout=30)
+harness.wait_until(lambda: cluster.get_status()["nodes"][0]["stripe_count"] == 0, 15)
 harness.wait_until(lambda: not cluster.get_status()["problems"], 10)
 problems = cluster.get_status()["problems"]
 for node in cluster.nodes[2:4]:
