@@ -436,3 +436,21 @@ def test_image_that_fills_one_patients_batch_counts_once_in_compiled_layers_of_t
         compiled_model(*create_rows(), image.repeat(ROW_COUNT, 1)).sum().backward()
         take_step(model)
     assert read_record_counts(counter)["second"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=moefed.ModelMismatchError, reason="UG2: a shifted random stream resembles a move"
+)
+def test_rows_that_shift_the_random_stream_of_a_small_batch_count(observe_model):
+    def route_augmented_rows(model, features):
+        noise = [torch.rand(1 + int(100 * abs(row[0])), WIDTH)[0] for row in features.tolist()]
+        torch.rand(int((torch.randn(features.shape) < features).sum()))
+        return model.route(features + torch.stack(noise) + 0.3 * torch.randn(features.shape))
+
+    for seed in range(10):
+        torch.manual_seed(seed)
+        counter = observe_model(model := Network(route_augmented_rows), 99)
+        counter.add_records(range(4))
+        model(torch.randn(4, WIDTH)).sum().backward()
+        take_step(model)
+        assert read_record_counts(counter) == {0: 3, 1: 1}

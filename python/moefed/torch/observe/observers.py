@@ -20,6 +20,7 @@ from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch._compat import Convolution
 from moefed.torch.model.binding import Location
 from moefed.torch.observe.batches import BatchTracker
+from moefed.torch.observe.branch_inputs import InputReader
 from moefed.torch.observe.calls import (
     Arguments,
     Call,
@@ -291,20 +292,37 @@ class BranchObserver(SubsetObserver):
     ) -> None:
         super().__init__(observed, path, meter, sources)
         self._library_parent, self._placeholders = library_parent, PlaceholderFilter(observed.updates, meter)
+        self._filters = self._placeholders, PlaceholderFilter(observed.updates, meter, is_second_input=True)
+        self._other_inputs: list[Any] = []
+        """Those of the call that is being observed."""
         for ancestor in (it for it in self._ancestors if not observed.batches.encloses_experts(it)):
-            observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor))
+            reader = InputReader(observed.model.get_submodule(ancestor), ancestor)
+            observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor, reader))
 
-    def _observe_enclosing_call(self, path: str, tensors: dict[str, Tensor]) -> None:
+    def _observe_enclosing_call(self, path: str, reader: InputReader, tensors: dict[str, Tensor]) -> None:
         if not self._observed.batches.is_replaying and self.needs_records():
+            if tensors and "mask" not in (name := next(iter(tensors))):
+                tensors = tensors | {name: reader.convert_words(tensors[name], list(tensors.values()))}
             self._placeholders.observe_enclosing_call(self._observed.batches.get_batch(), path, tensors)
 
     def needs_records(self) -> bool:
         if self._library_parent in self._observed.batches.called_paths:
             return False
-        return super().needs_records() or (self._observed.tracks_records and self._placeholders.has_only_placeholders)
+        has_constant_input = any(it.has_only_placeholders for it in self._filters)
+        return super().needs_records() or (self._observed.tracks_records and has_constant_input)
 
     def _add_hook(self, module: Module) -> None:
-        self._observed.hooks.observe_each_output(module, _select_first_input, self._observe_call)
+        self._reader = InputReader(module, self.path)
+        self._observed.hooks.observe_each_output(module, self._reader.select_inputs, self._observe_output)
+
+    def _observe_output(
+        self, tokens: Tensor | None, others: list[Any], index: int, output: Tensor | None
+    ) -> GradientReceiver | None:
+        self._other_inputs = others
+        try:
+            return self._observe_call(tokens, index, output)
+        finally:
+            self._other_inputs = []
 
     def _observe_call(self, tokens: Tensor | None, index: int, output: Tensor | None) -> GradientReceiver | None:
         """The model may use a pooled output or a hidden state. The first output counts, and the first to be reached."""
@@ -351,7 +369,11 @@ class BranchObserver(SubsetObserver):
         is_called_alone = not (batch.is_replay or (batch.is_running(self.path) and len(batch.record_keys)))
         if inputs is None or batch.is_replay:
             return locate_tokens
-        return self._placeholders.wrap_locator(locate_tokens, inputs, output, count, batch)
+        branch_inputs = self._reader.list_inputs(inputs, self._other_inputs, index)
+        locator: TokenLocator = locate_tokens
+        for placeholders, branch_input in zip(self._filters, branch_inputs, strict=False):
+            locator = placeholders.wrap_locator(locator, branch_input, output, count, batch)
+        return locator
 
 
 class ManualObserver(ModuleObserver):
@@ -371,10 +393,6 @@ class ManualObserver(ModuleObserver):
 
 def _select_outputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor]:
     return list_tensors(output)
-
-
-def _select_first_input(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor | None]:
-    return [find_tensor([arguments, keywords])]
 
 
 def _select_input_and_output(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:

@@ -4,10 +4,11 @@ They do so if they recur under other identifiers, as when one input is shuffled 
 placeholder, such as the zeros that stand for a missing image.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple, cast
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import numpy as np
 import torch
@@ -16,6 +17,7 @@ from torch import Tensor
 from moefed.torch._compat import is_transformed
 from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch
+from moefed.torch.observe.branch_inputs import BranchInput
 from moefed.torch.observe.forward_pass import TokenLocator
 from moefed.torch.observe.graph_uses import is_repeated_parameter, list_node_metadata
 from moefed.torch.observe.hooks import copy_to_host
@@ -82,7 +84,7 @@ class _EnclosingInputs(NamedTuple):
     is_placeholder: Tensor
     is_uniform: Tensor
     first_row: Tensor | None
-    """A host copy, if the module has one input and the branch has received no distinct rows."""
+    """A host copy, if the module has one input, and the batch has one row or the branch has had no distinct ones."""
 
 
 class PlaceholderFilter:
@@ -93,8 +95,12 @@ class PlaceholderFilter:
     so its value is that of the branches' inputs from which it was computed.
     """
 
-    def __init__(self, updates: UpdateTracker, meter: UsageMeter) -> None:
-        self._updates, self._meter = updates, meter
+    def __init__(self, updates: UpdateTracker, meter: UsageMeter, is_second_input: bool = False) -> None:
+        self._updates, self._meter, self._is_second_input = updates, meter, is_second_input
+        self._single_row_counts: Counter[int] = Counter()
+        """By the hash of a value, while every batch has had one row."""
+        self._single_row_total = 0
+        self._counted_batches: WeakSet[Batch] = WeakSet()
         self._has_placeholder = self._has_data = self._has_several_rows = False
         self._ignores_enclosing_input = False
         """Whether the branch has received equal rows while its encoder received distinct ones."""
@@ -124,26 +130,32 @@ class PlaceholderFilter:
         if data_flags:
             flags = [torch.stack(data_flags).any(0), *map(_find_placeholders, input_rows)]
             is_uniform = _intersect_flags([(rows == rows[:1]).all() for rows in input_rows])
-            first_row = None if self._has_data or len(tensors) > 1 else copy_to_host(input_rows[0][0].float())
+            is_needed = (row_count == 1 or not self._has_data) and path not in batch.opaque_input_paths
+            first_row = copy_to_host(input_rows[0][0].float()) if is_needed and len(tensors) == 1 else None
             inputs_by_path[path] = _EnclosingInputs(_intersect_flags(flags), is_uniform, first_row)
 
     @property
     def has_only_placeholders(self) -> bool:
-        return self._has_placeholder and not (self._has_data or self._sole_owners)
+        has_one_value = not self._has_several_rows and len(self._single_row_counts) == 1 < self._single_row_total
+        return has_one_value or (self._has_placeholder and not (self._has_data or self._sole_owners))
 
     def wrap_locator(
-        self, locate_tokens: TokenLocator, inputs: Tensor, output: Tensor, token_count: int, batch: Batch
+        self, locate_tokens: TokenLocator, branch_input: BranchInput, output: Tensor, token_count: int, batch: Batch
     ) -> TokenLocator:
-        if not _has_rows(inputs):
+        if not _has_rows(inputs := branch_input.tensor):
             return locate_tokens
         axis = int(inputs.ndim == 3 and inputs.shape[1] == len(batch.record_keys) != len(inputs))
         grid = inputs.shape[: axis + 1]
-        if output.shape[: axis + 1] != grid or token_count % grid.numel():
+        if branch_input.row_axes is not None:
+            axis, output_axis = branch_input.row_axes
+            grid = torch.Size([*output.shape[:output_axis], inputs.shape[axis]])
+        if output.shape[: len(grid)] != grid or token_count % grid.numel():
             return locate_tokens
-        if (rows := inputs.detach().movedim(axis, 0).flatten(1)).shape[1] < MIN_PLACEHOLDER_LENGTH:
+        rows = inputs.detach().movedim(axis, 0).flatten(1)
+        if (is_short := rows.shape[1] < MIN_PLACEHOLDER_LENGTH) and not branch_input.has_declared_padding:
             return locate_tokens
         inherited = [it for it in self._enclosing_inputs.get(batch, {}).values() if len(it.is_placeholder) == len(rows)]
-        own_flags = _find_placeholders(rows) | self._is_parameter(inputs, rows)
+        own_flags = ~rows.any(1) if is_short else _find_placeholders(rows) | self._is_parameter(inputs, rows)
         is_placeholder = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
@@ -154,6 +166,12 @@ class PlaceholderFilter:
             uniform_flags = map(copy_to_host, ((rows == rows[:1]).all(), inherited[-1].is_uniform))
             observe_value = partial(self._observe_enclosing_value, batch, first_row, is_new_value, *uniform_flags)
             self._updates.queue.add_task(observe_value, inputs.device)
+        if len(rows) == len(batch.record_keys) == 1 and not (self._has_several_rows or is_short):
+            enclosing_row = inherited[-1].first_row if inherited else None
+            if (row := enclosing_row if inputs.requires_grad else copy_to_host(rows[0].float())) is not None:
+                self._updates.queue.add_task(
+                    partial(self._observe_single_row, batch, row, is_placeholder), inputs.device
+                )
         has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
         self._updates.queue.add_task(partial(self._observe_rows, is_placeholder, has_distinct_rows), inputs.device)
 
@@ -174,6 +192,20 @@ class PlaceholderFilter:
         parameters = (it for it in self._updates.list_parameters() if it.numel() == rows.numel() and not is_sharded(it))
         matches = [(parameter.detach().flatten().to(rows) == rows).all() for parameter in parameters]
         return torch.stack(matches).any() if matches else False
+
+    def _observe_single_row(self, batch: Batch, row: Tensor, is_placeholder: Tensor) -> None:
+        """In batches of one row, a placeholder is the value of most batches so far."""
+        counts, value_hash = self._single_row_counts, hash(row.numpy().tobytes())
+        if value_hash not in counts and self._single_row_total > 1 == len(counts):
+            self._meter.discard_records()
+        if batch not in self._counted_batches and (value_hash in counts or len(counts) < MAX_OWNER_COUNT):
+            self._counted_batches.add(batch)
+            counts[value_hash] += 1
+            self._single_row_total += 1
+        elif len(counts) == 1:
+            counts.setdefault(value_hash, 0)
+        if len(counts) > 1 and counts[value_hash] > max(1, self._single_row_total // 2):
+            is_placeholder.fill_(True)
 
     def _observe_enclosing_value(
         self, batch: Batch, first_row: Tensor, is_new_value: Tensor, is_uniform: Tensor, is_enclosing_uniform: Tensor
@@ -206,12 +238,13 @@ class PlaceholderFilter:
     def _observe_rows(self, is_placeholder: Tensor, has_distinct_rows: Tensor) -> None:
         flags = is_placeholder.numpy()
         if has_distinct_rows or (not flags.all() and (len(flags) > 1 or not self._has_several_rows)):
-            if self.has_only_placeholders:
+            if self.has_only_placeholders and not self._has_data:
                 self._meter.discard_records()
             self._has_data = True
         self._has_placeholder |= bool(flags.any())
         self._has_several_rows |= len(flags) > 1
-        self._meter.mark_placeholders(self.has_only_placeholders)
+        if self.has_only_placeholders or not self._is_second_input:
+            self._meter.mark_placeholders(self.has_only_placeholders)
 
 
 def _trace_source_rows(inputs: Tensor, first_row: Tensor, output: Tensor) -> list[Tensor]:

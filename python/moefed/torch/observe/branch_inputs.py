@@ -1,0 +1,67 @@
+"""Finds the inputs of a branch that may be placeholders, and the axes on which torch's own layers have their rows."""
+
+from typing import Any, NamedTuple
+
+from torch import Tensor, nn
+from torch.nn.utils.rnn import PackedSequence, pad_packed_sequence
+
+from moefed.torch.observe.calls import Arguments, Keywords, find_tensor, list_tensors
+from moefed.torch.observe.inference import POSITION_TABLE_PATH
+
+EMBEDDINGS = (nn.Embedding, nn.EmbeddingBag)
+
+
+class BranchInput(NamedTuple):
+    tensor: Tensor
+    row_axes: tuple[int, int] | None = None
+    """The row axis of `tensor` and that of the output, if the module's class defines them."""
+    has_declared_padding: bool = False
+    """Whether a row of zeros is a placeholder at any length."""
+
+
+class InputReader:
+    def __init__(self, module: nn.Module, path: str) -> None:
+        self._is_recurrent = isinstance(module, nn.RNNBase)
+        self._memory_argument: tuple[int, str] | None = None
+        if type(module).forward is nn.MultiheadAttention.forward:
+            self._memory_argument = 2, "value"
+        elif type(module).forward in (nn.TransformerDecoderLayer.forward, nn.TransformerDecoder.forward):
+            self._memory_argument = 1, "memory"
+        layers = (it for it in module.modules() if isinstance(it, nn.RNNBase | nn.MultiheadAttention))
+        self._row_axis = next((int(not it.batch_first) for it in layers), 0)
+        children = (it for name, it in module.named_modules(prefix=path) if not POSITION_TABLE_PATH.search(name))
+        self._padding_indexes = [it.padding_idx for it in children if isinstance(it, EMBEDDINGS) and it is not module]
+
+    def select_inputs(self, arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
+        """Return the first tensor, and a list of the other values that `list_inputs` needs."""
+        others: list[Any] = []
+        if self._memory_argument is not None:
+            index, name = self._memory_argument
+            others = [arguments[index] if index < len(arguments) else keywords.get(name)]
+        elif self._is_recurrent:
+            others = [arguments[0] if arguments else keywords.get("input")]
+        elif self._padding_indexes:
+            others = list_tensors([arguments, keywords])[1:]
+        return [find_tensor([arguments, keywords]), others]
+
+    def convert_words(self, words: Tensor, others: list[Tensor]) -> Tensor:
+        """Return word indexes as floats with zero for padding, unless one of `others` cannot be their mask."""
+        is_index = not words.is_floating_point() and words.itemsize >= 4
+        if not (self._padding_indexes and is_index) or any(it.is_nested for it in (words, *others)):
+            return words
+        if any(it.shape != words.shape for it in others):
+            return words
+        return (words - (self._padding_indexes[0] or 0)).float()
+
+    def list_inputs(self, first: Tensor, others: list[Any], output_index: int) -> list[BranchInput]:
+        """Return the first input, and then any memory of a cross-attention."""
+        if self._is_recurrent and output_index:
+            if isinstance(others[0], PackedSequence):
+                return [BranchInput(pad_packed_sequence(others[0], batch_first=True)[0], (0, 1))]
+            return [BranchInput(first, (self._row_axis, 1) if first.ndim == 3 else None)]
+        if self._memory_argument is not None:
+            memories = (it for it in list_tensors(others) if it is not first and it.ndim == 3)
+            row_axes = self._row_axis, 0 if output_index else self._row_axis
+            return [BranchInput(first), *(BranchInput(it, row_axes) for it in memories)]
+        words = self.convert_words(first, others)
+        return [BranchInput(words, None, words is not first and self._padding_indexes[0] is not None)]

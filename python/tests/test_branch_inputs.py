@@ -1,0 +1,74 @@
+"""Placeholders in the inputs of recurrent layers, cross-attention and text encoders, and in batches of one row."""
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.utils.rnn import pack_padded_sequence
+
+from observed_models import ROW_COUNT, Network, read_record_counts, take_step, train_steps
+from plain_model import WIDTH
+from test_replays import ROWS, TanhEncoder, create_rows
+
+each_data_count = pytest.mark.parametrize(("data_count", "expected_count"), [(0, 22), (1, 1), (ROW_COUNT, 22)])
+
+
+def count_branch_records(
+    observe_model, encode, stem, data_count, create_input=lambda: torch.randn(ROW_COUNT, 3, WIDTH)
+):
+    def create_arguments():
+        return *create_rows(), create_input().index_fill(0, ROWS[data_count:], 0)
+
+    torch.manual_seed(0)
+    model = Network(lambda model, it, inputs: model.route(it + encode(model.stem, it, inputs)), stem=stem)
+    return train_steps(model, observe_model(model, 99), create_arguments)
+
+
+@each_data_count
+@pytest.mark.parametrize("layout", ["batch_first", "sequence_first", "packed"])
+def test_final_state_counts_no_placeholder(observe_model, layout, data_count, expected_count):
+    def encode(stem, features, series):
+        if layout == "packed":
+            return stem(pack_padded_sequence(series, 1 + ROWS % 3, True, enforce_sorted=False))[1][0][-1]
+        return stem(series if stem.batch_first else series.transpose(0, 1))[1][0][-1]
+
+    stem = nn.LSTM(WIDTH, WIDTH, 2, batch_first=layout == "batch_first")
+    assert count_branch_records(observe_model, encode, stem, data_count)["stem"] == expected_count
+
+
+@each_data_count
+@pytest.mark.parametrize("is_decoder", [False, True])
+def test_cross_attention_counts_no_placeholder_of_its_memory(observe_model, is_decoder, data_count, expected_count):
+    def encode(stem, features, memory):
+        if is_decoder:
+            return stem(features[None], memory=memory.transpose(0, 1))[0]
+        return stem(features[:, None], memory, memory)[0][:, 0]
+
+    stem = nn.TransformerDecoderLayer(WIDTH, 2, 16) if is_decoder else nn.MultiheadAttention(WIDTH, 2, batch_first=True)
+    assert count_branch_records(observe_model, encode, stem, data_count)["stem"] == expected_count
+
+
+class TextEncoder(nn.Sequential):
+    def forward(self, words):
+        return self[1](nn.functional.dropout(self[0](words) + 1))
+
+
+@each_data_count
+@pytest.mark.parametrize(("encoder_class", "path"), [(nn.Sequential, "stem"), (TextEncoder, "stem.1")])
+def test_text_encoder_counts_no_row_of_padding(observe_model, encoder_class, path, data_count, expected_count):
+    stem = encoder_class(nn.EmbeddingBag(60, WIDTH), nn.Linear(WIDTH, WIDTH))
+    counts = count_branch_records(
+        observe_model, lambda stem, _, words: stem(words), stem, data_count, lambda: torch.randint(60, (ROW_COUNT, 12))
+    )
+    assert counts[path] == expected_count
+
+
+@pytest.mark.parametrize(("image_steps", "expected_count"), [([], 12), ([9], 1), ([0], 2), (range(12), 12)])
+def test_value_of_most_single_row_batches_is_a_placeholder(observe_model, image_steps, expected_count):
+    model = Network(lambda model, it, images: model.route(it + model.encoder(images)), encoder=TanhEncoder())
+    counter = observe_model(model, 99)
+    for step in range(12):
+        counter.add_records([step])
+        model(torch.randn(1, WIDTH), torch.randn(1, WIDTH) * (step in image_steps) - 2).sum().backward()
+        take_step(model)
+    counts = read_record_counts(counter)
+    assert counts["encoder.first"] == counts["encoder.second"] == expected_count
