@@ -14,3 +14,10 @@ leading axes of the output differ from those of the input. `h_n` has the shape [
 was not examined.
 
 **Script.** tests/known_bugs/training/recurrent_final_state_publishes_series.py; `--control` omits the trigger.
+
+**Fix.** `branch_inputs.py` takes the row axes of a recurrent layer's input and final state from its class, and pads a packed
+input.
+
+**Cost.** One padded copy of a packed input for each state, until the layer meets the floors.
+
+**Test.** `test_final_state_counts_no_placeholder`.

@@ -14,3 +14,10 @@ also `PIXEL_DTYPES`), so int64 token indexes have no placeholders. An `nn.Sequen
 layers.
 
 **Script.** tests/known_bugs/training/padded_notes_publish_only_note.py; `--control` omits the trigger.
+
+**Fix.** If a module contains an embedding, its first input of indexes is searched for placeholders, with the `padding_idx` as
+zero. A module that also receives a tensor of another shape, as a decoder does, is excluded.
+
+**Cost.** Notes that equal most others of their batch no longer count.
+
+**Test.** `test_text_encoder_counts_no_row_of_padding`.

@@ -13,3 +13,6 @@ image features that are concatenated with an activation, and for codes that an `
 columns activations. `find_vocabularies` in inference.py has no vocabulary for recurrent and convolutional layers.
 
 **Script.** tests/known_bugs/training/concatenated_codes_publish_rare_columns.py; `--control` omits the trigger.
+
+**Open.** Treating every input of a linear layer as data was tried and undone. It passes this case, but discards all 64 columns of
+a layer after a sparse ReLU. An exact fix must follow each column through the graph.

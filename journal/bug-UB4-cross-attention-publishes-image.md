@@ -12,3 +12,11 @@ Nothing is withheld, and that patient's features span the delta of the value pro
 searched for placeholders.
 
 **Script.** tests/known_bugs/training/cross_attention_publishes_image.py; `--control` omits the trigger.
+
+**Fix.** The `value` of `nn.MultiheadAttention`, and the `memory` of torch's transformer decoders, have their own placeholder
+filter.
+
+**Costs and limits.** One more comparison in each call, until the module meets the floors. Other libraries' attention modules are
+still judged by their first input.
+
+**Test.** `test_cross_attention_counts_no_placeholder_of_its_memory`.

@@ -12,3 +12,11 @@ the one real image of 256 patients is recovered with cosine 1.000. With `batch_s
 sets `_has_data` at the first single non-zero row, after which `_shared_hashes` is no longer used.
 
 **Script.** tests/known_bugs/training/single_row_batches_publish_image.py; `--control` omits the trigger.
+
+**Fix.** While every batch has had one row, the value of most batches so far is a placeholder. A constant's records are discarded
+at the first other value.
+
+**Costs and limits.** One hash of the row for each branch that needs records. A blank image still counts while it is not the
+majority, as it does within a batch.
+
+**Test.** `test_value_of_most_single_row_batches_is_a_placeholder`.

@@ -13,3 +13,6 @@ embedding.weight` is discarded likewise, with its common words.
 `_find_uncountable_tensors` in loop/withholding.py reports only bare tables.
 
 **Script.** tests/known_bugs/training/learned_queries_are_never_sent.py; `--control` omits the trigger.
+
+**Open.** No fix was built. Sending an uncalled table if every row has a gradient would publish rare words under a weight penalty
+or a tied output layer, and an error would stop sites that train today.

@@ -13,3 +13,5 @@ of positions named `pe` behind a padding mask, and `codes @ table`, are discarde
 and `find_rare_words` in python/moefed/usage.py then marks every row as rare. Only a use of the kind `lookup` raises an error.
 
 **Script.** tests/known_bugs/training/feature_tokenizer_is_never_sent.py; `--control` omits the trigger.
+
+**Open.** No fix was built. A row's gradient is a sum over the batch, so it does not show that row's records.

@@ -13,3 +13,10 @@ python/moefed/torch/observe/observers.py credits all rows. `Withholding` in loop
 alone, although only three rows of the enclosing head's output have a gradient.
 
 **Script.** tests/known_bugs/training/batch_norm_in_head_publishes_labelled_patients.py; `--control` omits the trigger.
+
+**Fix.** If a branch's output gradient is the very tensor that a BatchNorm's backward pass returned, the rows are read from the
+gradient of that BatchNorm's output.
+
+**Costs and limits.** Two gradients of one BatchNorm stay referenced. UB9b remains.
+
+**Test.** `test_layer_before_a_batch_norm_counts_only_labelled_rows`.

@@ -72,3 +72,22 @@ def test_value_of_most_single_row_batches_is_a_placeholder(observe_model, image_
         take_step(model)
     counts = read_record_counts(counter)
     assert counts["encoder.first"] == counts["encoder.second"] == expected_count
+
+
+class NormalizedHead(nn.Sequential):
+    def forward(self, hidden):
+        return super().forward(hidden)
+
+
+UB9B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="UB9b: the BatchNorm does not follow directly")
+
+
+@pytest.mark.parametrize(
+    ("activation", "label_count", "expected_count"),
+    [(nn.Identity, 1, 1), (nn.Identity, ROW_COUNT, 22), pytest.param(nn.Tanh, 1, 1, marks=UB9B)],
+)
+def test_layer_before_a_batch_norm_counts_only_labelled_rows(observe_model, activation, label_count, expected_count):
+    head = NormalizedHead(nn.Linear(WIDTH, WIDTH), activation(), nn.BatchNorm1d(WIDTH))
+    model = Network(lambda model, it: model.head(model.route(it)), head=head)
+    counts = train_steps(model, observe_model(model, 99), create_rows, run_model=lambda it: model(it)[:label_count])
+    assert counts["head.0"] == expected_count

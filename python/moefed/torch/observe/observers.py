@@ -338,12 +338,14 @@ class BranchObserver(SubsetObserver):
         (layout, forward_pass), call_index = self._describe_call(tokens, index, output), batch.call_counts[self.path]
         if (receiver := self._watch_pass(layout, forward_pass)) is None:
             return None
+        if output.grad_fn is not None and "BatchNorm" in output.grad_fn.name():
+            output.grad_fn.register_hook(batch.record_normalized_gradients)
 
         def receive_gradient(gradient: Tensor) -> None:
             indexes = batch.reached_outputs.setdefault(self.path, {index})
             if index == 0 or index in indexes:
                 indexes.add(index)
-                receiver(gradient)
+                receiver(batch.exclude_batch_statistics(gradient))
                 batch.gradient_flags[self.path, call_index] = forward_pass.gradient_flags
 
         return receive_gradient
