@@ -1,0 +1,9 @@
+# UC10: provisioning ignores a new `public_ca` for an unchanged public address
+
+- **Found by:** A model, as tester.
+- **Promise:** docs/configuration.md: the PEM file of `public_ca` replaces `sites/ca.pem`.
+- **Symptom:** The operator replaces a TCP load balancer with a TLS proxy, sets `public_ca` and provisions again. The command succeeds, but
+  `sites/ca.pem` still has the cluster's authority. It changes without a message when a site is next added.
+- **Cause:** Only `prepare_connection` in crates/provision/src/credentials.rs writes that file, and `replace_retired_addresses` calls it
+  only for a kit whose addresses change.
+- **Script:** tests/known_bugs/operations/provisioning_ignores_new_public_ca.py.

@@ -1,0 +1,8 @@
+# UC9: a rotation resets a kit's edited `state_directory`
+
+- **Found by:** A model, as tester.
+- **Promise:** SEC-06; docs/configuration.md: a kit may be edited. `rotate-token` replaces the token.
+- **Symptom:** The kit names a state directory on another disk. After `rotate-token` it names `s0.state` again, without a message, and the
+  site continues without its receipts and the rest of its state.
+- **Cause:** `write_token` in crates/provision/src/credentials.rs rebuilds the kit from the description, and keeps only `[privacy]`.
+- **Script:** tests/known_bugs/operations/rotation_resets_state_directory.py.
