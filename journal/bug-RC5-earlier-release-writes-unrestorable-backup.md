@@ -11,7 +11,7 @@
   suffices: 0.3.0 drops only the other searches' best versions, the searches' first versions and the known nodes, which it never saved, and
   a refusal would stop its scheduled backups. A caller without the level's header is served if
   the settings have a field that 0.1.0 rejects. An existing backup by 0.2.0 gets its `first_version` from its keys, and is restored; the
-  privacy records and the study's end that it dropped cannot be recovered.
+  privacy records that it dropped cannot be recovered (RC5b). UD3 recovers the study's end.
 - **Test:** tests/known_bugs/operations/earlier_release_writes_unrestorable_backup.py, with 0.2.0.
   Also `backup_is_refused_to_a_client_below_feature_level_3`,
   `backup_by_release_0_3_at_feature_level_4_is_restored_with_its_privacy_records` and `backup_of_a_next_study_by_release_0_2_is_restored`.

@@ -10,6 +10,11 @@ down until `rejected-incarnations` is deleted. The status names that file. Relea
 
 **Cause.** Nothing removes an id from the file of `record_rejected_incarnation` in `fencing.rs`, not even a start with a ledger of that id.
 
-**Script.** tests/known_bugs/operations/node_rejects_cluster_after_undone_restore.py
+**Fix.** At its start, before it receives notices, a node removes its ledger's own incarnation from the file, unless it has the marker
+`ledger/replaced`. The file only ever bound a node without a ledger, so no node serves that did not before (N1). If the restored cluster
+still runs, its next notice records the id again, even before the node has applied its log (SE1).
 
-Open: there was no time to try a fix.
+**Test.** Case SG1. `member_whose_old_ledger_was_moved_back_rejects_the_former_majority_after_the_next_notice` checks that SE1 stays fixed.
+
+**Cost and limits.** One write at that start. A member that is emptied instead of receiving its old ledger, and keeps the file, cannot
+distinguish the undone restore from SE1. It stays down, and the status names the file.

@@ -27,6 +27,7 @@ use crate::authority::{Authority, Listener};
 use crate::description::NodeDescription;
 use crate::files::{create_private_directory, write_private_file};
 use crate::inventory::{Inventory, get_inventory_path};
+use crate::node_files::check_new_node_certificates;
 use crate::{Description, ensure_input};
 
 pub const DEFAULT_VALID_DAYS: u16 = 397;
@@ -157,6 +158,7 @@ impl LockedDeployment {
         site_names: &[String],
     ) -> Result<(Self, ProvisionReport)> {
         description.validate()?;
+        check_new_node_certificates(directory, &description)?;
         let mut locked = if Deployment::is_provisioned(directory) {
             Deployment::open(directory)?.lock()?
         } else {

@@ -11,7 +11,7 @@ use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE};
 
 use crate::authority::Listener;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
-use crate::description::{ExternalCertificate, NodeDescription};
+use crate::description::{Description, ExternalCertificate, NodeDescription};
 use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
 use crate::{Deployment, LockedDeployment, ensure_input};
 
@@ -27,6 +27,17 @@ fn check_external_certificate(external: &ExternalCertificate) -> Result<()> {
         "[api_certificate] is invalid: expected a PEM certificate in {certificate_file:?} and its private key in {key_file:?}"
     );
     Ok(())
+}
+
+/// Checks `[api_certificate]` if a node in `directory` would receive it. A later provisioning does not replace it.
+pub(crate) fn check_new_node_certificates(directory: &Path, description: &Description) -> Result<()> {
+    let has_certificate = |node: &NodeDescription| {
+        Listener::Api.get_certificate_files(&get_node_directory(directory, &node.name)).certificate_file.exists()
+    };
+    match &description.api_certificate {
+        Some(external) if !description.nodes.iter().all(has_certificate) => check_external_certificate(external),
+        _ => Ok(()),
+    }
 }
 
 impl Deployment {

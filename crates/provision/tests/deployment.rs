@@ -148,18 +148,29 @@ fn interrupted_rotation_keeps_the_old_kit_and_resumes_with_the_same_token() {
 #[test]
 fn public_address_and_external_certificate_reach_the_kits_and_nodes() {
     let directory = tempfile::tempdir().unwrap();
-    for name in ["certificate.pem", "key.pem", "proxy-ca.pem"] {
-        fs::write(directory.path().join(name), name).unwrap();
+    let identity = rcgen::generate_simple_self_signed(["a.test".to_owned()]).unwrap();
+    let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
+    for (name, content) in [("certificate.pem", &*certificate), ("key.pem", &key), ("proxy-ca.pem", "proxy-ca.pem")] {
+        fs::write(directory.path().join(name), content).unwrap();
     }
     let header = "public_address = '[::1]:443'\npublic_ca = 'proxy-ca.pem'\n\
                   [api_certificate]\ncertificate_file = 'certificate.pem'\nkey_file = 'key.pem'\nca = 'system'\n";
-    provision(directory.path(), &(header.to_owned() + &describe_nodes(&["a", "b", "c"])), &["north"]).unwrap();
+    let provision_nodes = |names: &[&str]| {
+        provision(directory.path(), &(header.to_owned() + &describe_nodes(names)), &["north"]).map(drop)
+    };
+    provision_nodes(&["a", "b", "c"]).unwrap();
     let output = directory.path().join("output");
+    // Only a new node needs the files of `[api_certificate]`.
+    fs::write(directory.path().join("key.pem"), "").unwrap();
+    provision_nodes(&["a", "b", "c"]).unwrap();
+    let files = read_private_files(&output);
+    assert!(provision_nodes(&["a", "b", "c", "d"]).unwrap_err().contains("[api_certificate] is invalid"));
+    assert_eq!(read_private_files(&output), files);
     let connection = load_config::<SiteConfig>(output.join("sites/north.toml")).unwrap().connection;
     assert_eq!((connection.addresses, connection.connect_to_nodes), (vec!["[::1]:443".to_owned()], false));
     assert_eq!(fs::read(output.join("sites").join(connection.ca_file.unwrap())).unwrap(), b"proxy-ca.pem");
-    assert_eq!(fs::read(output.join("nodes/a/api.pem")).unwrap(), b"certificate.pem");
-    assert_eq!(fs::read(output.join("nodes/a/api.key")).unwrap(), b"key.pem");
+    assert_eq!(fs::read(output.join("nodes/a/api.pem")).unwrap(), certificate.as_bytes());
+    assert_eq!(fs::read(output.join("nodes/a/api.key")).unwrap(), key.as_bytes());
     assert!(fs::read(output.join("nodes/a/peer.pem")).unwrap().starts_with(b"-----BEGIN CERTIFICATE"));
 }
 

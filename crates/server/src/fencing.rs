@@ -25,6 +25,7 @@ use crate::peer_filter::{REJECTED_INCARNATIONS_PATH, create_superseded_error, pa
 
 pub(crate) const NOTICE_PATH: &str = "/peer/restore-notice";
 const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
+const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node without a ledger cannot compare versions, so it obeys only notices that persist for this long.
 const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
@@ -162,18 +163,14 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     if context.peer_filter.superseding_version.set(version).is_ok() {
         tracing::error!(%version, "this node's disk is from before a restore, so it no longer serves from it");
         if member != Some(context.config.node_id) && !has_no_ledger {
-            let (disk, path) =
-                (context.file_system.clone(), context.config.data_directory.join(FORMER_NODE_MARKER_PATH));
-            let written = run_blocking(move || disk.write_file_atomically(&path, &encode_message(&version))).await;
-            written
-                .map_err(|error| ApiError::unavailable(format!("cannot write {FORMER_NODE_MARKER_PATH}: {error}")))?;
+            spawn(write_former_node_marker(context.clone(), version));
         }
     }
     if member != Some(context.config.node_id) {
         return Ok(());
     }
-    // A node without a ledger may be leaving the later incarnation.
-    if !has_no_ledger {
+    // A node without a ledger may be leaving the later incarnation, unless it has rejected its own before.
+    if !has_no_ledger || find_resumed_incarnation(&context).is_some() {
         record_rejected_incarnation(&context).await?;
     }
     let marker_path = context.config.data_directory.join(MARKER_PATH);
@@ -182,9 +179,44 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     restart_process().await
 }
 
+/// Retries until the write succeeds, because a former node without the marker serves again after a restart.
+async fn write_former_node_marker(context: NodeContext, version: Version) {
+    for attempt_count in 1u64.. {
+        let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(FORMER_NODE_MARKER_PATH));
+        let written = run_blocking(move || disk.write_file_atomically(&path, &encode_message(&version))).await;
+        let Err(error) = written else { return };
+        if attempt_count.is_power_of_two() {
+            tracing::error!(%error, attempt_count, "cannot write {FORMER_NODE_MARKER_PATH}; retrying");
+        }
+        sleep(MARKER_RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns this node's incarnation if it was a rejected one at the start: an operator has then moved its ledger back.
+fn find_resumed_incarnation(context: &NodeContext) -> Option<u64> {
+    context.peer_filter.get_incarnation().filter(|id| context.peer_filter.rejected_incarnations.contains(id))
+}
+
+/// Lets a node rejoin the incarnation that it has resumed, if it later loses its ledger. The call must return before
+/// the node receives notices, which reject that incarnation again.
+pub(crate) async fn accept_resumed_incarnation(context: &NodeContext) {
+    let Some(resumed_id) = find_resumed_incarnation(context) else { return };
+    let mut incarnations = context.peer_filter.rejected_incarnations.clone();
+    incarnations.remove(&resumed_id);
+    if context.peer_filter.check_not_superseded().is_ok()
+        && let Err(error) = write_rejected_incarnations(context, incarnations).await
+    {
+        tracing::warn!(%error, "this node cannot rejoin its cluster if it loses its ledger before its next start");
+    }
+}
+
 async fn record_rejected_incarnation(context: &NodeContext) -> Result<(), ApiError> {
     let mut incarnations = context.peer_filter.rejected_incarnations.clone();
     incarnations.extend(context.peer_filter.get_incarnation());
+    write_rejected_incarnations(context, incarnations).await
+}
+
+async fn write_rejected_incarnations(context: &NodeContext, incarnations: BTreeSet<u64>) -> Result<(), ApiError> {
     let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(REJECTED_INCARNATIONS_PATH));
     let written = run_blocking(move || disk.write_file_atomically(&path, &encode_message(&incarnations))).await;
     written.map_err(|error| ApiError::unavailable(format!("cannot write {REJECTED_INCARNATIONS_PATH}: {error}")))

@@ -13,7 +13,10 @@ use crate::admission::{Admission, validate_budgets};
 use crate::api::bootstrap_token::BootstrapTokens;
 use crate::cluster_view::ViewTracker;
 use crate::error::NodeError;
-use crate::fencing::{move_superseded_data, read_rejected_incarnations, read_superseding_version, send_notices};
+use crate::fencing::{
+    accept_resumed_incarnation, move_superseded_data, read_rejected_incarnations, read_superseding_version,
+    send_notices,
+};
 use crate::node::{Components, NodeContext};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
@@ -104,6 +107,7 @@ impl Node {
             peer_filter,
             ledger,
         });
+        accept_resumed_incarnation(&context).await;
         peer::register_handlers(&context);
         controller::spawn_tasks(&context);
         spawn_essential(divergence::monitor_digests(context.clone()));

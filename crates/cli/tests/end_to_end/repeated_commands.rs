@@ -14,6 +14,13 @@ use crate::support::{EXPERT_COUNT, Moefed, TestCluster, wait_until};
 const EXTERNAL_CERTIFICATE: &str =
     "[api_certificate]\ncertificate_file = 'own.pem'\nkey_file = 'own.pem'\nca = 'system'";
 
+/// Returns a new certificate and its private key, as PEM.
+fn generate_identity() -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    provision_nodes(directory.path(), "", 0, &reserve_ports(3).1);
+    ["api.pem", "api.key"].map(|name| fs::read(directory.path().join("nodes/node-0").join(name)).unwrap()).concat()
+}
+
 fn load_kit(directory: &Path) -> SiteConfig {
     load_config(directory.join("sites/north.toml")).unwrap()
 }
@@ -136,7 +143,7 @@ fn renewal_without_a_recorded_description_path_ignores_an_unrelated_description(
 fn provisioning_applies_the_privacy_mode_after_a_failed_attempt() {
     let (source, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let certificate_path = source.path().join("own.pem");
-    fs::write(&certificate_path, "certificate").unwrap();
+    fs::write(&certificate_path, generate_identity()).unwrap();
     provision_nodes(source.path(), EXTERNAL_CERTIFICATE, 0, &reserve_ports(3).1);
     let build_command = || {
         Moefed::new("cluster provision --privacy consortium")
@@ -145,7 +152,7 @@ fn provisioning_applies_the_privacy_mode_after_a_failed_attempt() {
     };
     fs::remove_file(&certificate_path).unwrap();
     build_command().expect_error(2, "own.pem");
-    fs::write(&certificate_path, "certificate").unwrap();
+    fs::write(&certificate_path, generate_identity()).unwrap();
     assert_eq!(build_command().expect_json(0)["new_sites"], serde_json::json!(["north", "south"]));
     assert_eq!(load_kit(directory.path()).privacy.get_mode(), PrivacyMode::Consortium);
 }
@@ -182,7 +189,7 @@ fn renewal_requires_provisioning_after_a_change_of_the_public_address() {
 fn renewal_in_a_copy_does_not_install_the_certificate_of_the_original_directory() {
     let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (_ports, addresses) = reserve_ports(3);
-    fs::write(original.path().join("own.pem"), "old certificate").unwrap();
+    fs::write(original.path().join("own.pem"), generate_identity()).unwrap();
     provision_nodes(original.path(), EXTERNAL_CERTIFICATE, 0, &addresses);
     assert!(Command::new("cp").arg("-a").arg(original.path().join(".")).arg(copy.path()).status().unwrap().success());
     let read_node_file = |name: &str| fs::read(copy.path().join("nodes").join(name)).unwrap();

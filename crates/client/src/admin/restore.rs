@@ -73,6 +73,14 @@ fn has_unpublished_final_version(saved_actions: &[ActionRecord], backup_version:
     false
 }
 
+/// Returns whether `saved_actions` finished the study at `backup_version`. Release 0.2.0 omits `is_finished` from its
+/// backup of a later release's cluster.
+fn is_finished_at(saved_actions: &[ActionRecord], backup_version: Version) -> bool {
+    let mut records =
+        saved_actions.iter().rev().take_while(|record| !matches!(record.action, AdminAction::ResumeRounds));
+    records.any(|record| matches!(record.action, AdminAction::FinishStudy) && record.version == Some(backup_version))
+}
+
 /// Returns the version before `backup_version` that the reverts published after it lead back to, if there is one.
 fn find_revert_target(actions: &[&ActionRecord], backup_version: Version) -> Option<Version> {
     let mut ancestor = Version(u64::MAX);
@@ -111,7 +119,9 @@ impl Admin {
             if has_all_actions { later_actions.clone() } else { history.list_actions(Some(ledger)) };
         study_actions.retain(|action| action.first_version == ledger.first_version);
         let actions: Vec<_> = saved_actions.iter().chain(study_actions.iter().map(|action| action.record)).collect();
-        let is_finished = ledger.is_finished || has_unpublished_final_version(&saved_actions, ledger.version);
+        let is_finished = ledger.is_finished
+            || has_unpublished_final_version(&saved_actions, ledger.version)
+            || (has_all_actions && is_finished_at(&saved_actions, ledger.version));
         let ledger = &Backup { is_finished, ..ledger.clone() };
         let mut restore = Restore {
             backup: ledger.clone(),

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use moefed_client::{Admin, ClientOptions, OperatorHistory};
+use moefed_platform::FileSystem;
+use moefed_protocol::NodeId;
 use moefed_protocol::api::RoundInfo;
 use moefed_protocol::config::ConnectionConfig;
 use moefed_test_cluster::{
-    ClusterOptions, OPERATOR, build_admin_config, build_connection_config, format_host, run_with_cluster,
-    wait_until_ready,
+    ClusterOptions, OPERATOR, build_admin_config, build_connection_config, build_node_config, format_host,
+    run_with_cluster, wait_until_ready,
 };
 use tokio::time::sleep;
 
@@ -15,6 +17,15 @@ use crate::backup::create_backup;
 
 #[test]
 fn member_that_moved_its_data_aside_does_not_rejoin_the_former_majority() {
+    assert_member_rejects_former_majority(false);
+}
+
+#[test]
+fn member_whose_old_ledger_was_moved_back_rejects_the_former_majority_after_the_next_notice() {
+    assert_member_rejects_former_majority(true);
+}
+
+fn assert_member_rejects_former_majority(is_old_ledger_moved_back: bool) {
     run_with_cluster(ClusterOptions { node_count: 6, ..Default::default() }, async |cluster| {
         let partition_nodes = |first_indexes: &[u32], second_indexes: &[u32]| {
             cluster.network.heal_partitions();
@@ -51,6 +62,14 @@ fn member_that_moved_its_data_aside_does_not_rejoin_the_former_majority() {
         cluster.disks[3].restore_snapshot(&old_disk);
         start_member(3).await;
         cluster.get_node(3).process.wait_for_exit().await;
+        if is_old_ledger_moved_back {
+            let path = build_node_config(NodeId(3), members.clone()).data_directory.join("rejected-incarnations");
+            let rejected_incarnations = cluster.disks[3].read_file(&path).unwrap();
+            cluster.disks[3].restore_snapshot(&old_disk);
+            cluster.disks[3].write_file_atomically(&path, &rejected_incarnations).unwrap();
+            start_member(3).await;
+            cluster.get_node(3).process.wait_for_exit().await;
+        }
         // Messages in transit would otherwise arrive when the partition changes.
         sleep(Duration::from_secs(10)).await;
         partition_nodes(&[0, 1, 2, 3], &[4, 5]);
