@@ -11,3 +11,8 @@
   the archive's `released` error. `resume_submissions` in crates/client/src/site/repetition.rs and `_resume_reports` in
   python/moefed/torch/loop/session.py propagate it and keep the spool or the report.
 - **Script:** tests/known_bugs/recovery/lost_record_blocks_site_loop.py.
+- **Fix:** A submission whose base is the restored backup's version cannot count in any round, so the node refuses it as `stale_base`
+  without the record. A report for a version whose record is lost is refused. For an older base, `resume_submissions` warns and continues.
+- **Test:** Case UC2, which now has one site for each kind of record.
+- **Cost and limits:** A submission of an older base may have been merged, so it has no verdict until `backup repair`, and a direct `submit`
+  of it still fails with `released`.

@@ -1,6 +1,7 @@
 """`study finish` and `backup create` between `train_patients` and `submit` end the README's loop with an exception.
 
-The submission gets no verdict, and every restart of the loop raises again. The control omits the backup.
+The submission gets no verdict, and every restart of the loop raises again. Site s0 has stopped before its
+upload, and restarts after the backup. The control omits the backup.
 """
 
 from harness import IS_CONTROL, Cluster, enter_namespaces, exit_with_result
@@ -11,20 +12,34 @@ from torch_model import Model  # noqa: E402
 
 import moefed.torch  # noqa: E402
 
-kit, model = cluster.get_kit("s1"), Model()
-kit.write_text(kit.read_text().replace('"public"', '"differential"'))
+kits, model = [cluster.get_kit(name) for name in ("s0", "s1")], Model()
+for kit in kits:
+    kit.write_text(kit.read_text().replace('"public"', '"differential"'))
 patients = {index: torch.randn(2, 16) for index in range(100)}
+
+
+def compute_loss(records):
+    return (model(records) - 1).square().mean()
+
+
+with moefed.torch.Site(kits[0], model, timeout_seconds=20) as site:
+    for training_round in site.iterate_rounds():
+        training_round.train_patients(patients, compute_loss)
+        break
 errors = []
-for is_restart in (False, True):
+for kit, is_restart in [(kits[1], False), (kits[1], True), (kits[0], True)]:
+    model = Model()
     try:
         with moefed.torch.Site(kit, model, timeout_seconds=20) as site:
             for training_round in site.iterate_rounds():
                 assert not is_restart
-                training_round.train_patients(patients, lambda records: (model(records) - 1).square().mean())
+                training_round.train_patients(patients, compute_loss)
                 cluster.require_command("study", "finish")
                 if not IS_CONTROL:
                     cluster.require_command("backup", "create", "backups/final")
-                assert training_round.submit().reason == "study_finished" or not IS_CONTROL
+                assert training_round.submit().reason == "study_finished"
+            report = site.evaluate_patients(patients, lambda records: {"loss": compute_loss(records)}, {"loss": (0, 5)})
+            assert IS_CONTROL or report is None
     except moefed.VersionReleasedError as error:
         errors.append(error)
-exit_with_result(bool(errors), f"the errors of the loop and of its restart are {errors}")
+exit_with_result(bool(errors), f"the errors of the loop and of two restarts are {errors}")

@@ -1,10 +1,8 @@
 """After a restore that skipped a damaged record of receipts, a site with a submission for that base cannot train again.
 
-Its spooled submission gets no verdict, and every start of the loop raises. With --metrics the site has only evaluated
+Its spooled submission gets no verdict, and every start of the loop raises. A second site has only evaluated
 that version, whose record of metrics is damaged. The control restores an intact backup.
 """
-
-import sys
 
 from harness import IS_CONTROL, Cluster, enter_namespaces, exit_with_result
 
@@ -14,8 +12,9 @@ from torch_model import Model  # noqa: E402
 
 import moefed.torch  # noqa: E402
 
-kit, model = cluster.get_kit("s1"), Model()
-kit.write_text(kit.read_text().replace('"public"', '"differential"'))
+kits, model = [cluster.get_kit(name) for name in ("s0", "s1")], Model()
+for kit in kits:
+    kit.write_text(kit.read_text().replace('"public"', '"differential"'))
 patients = {index: torch.randn(2, 16) for index in range(100)}
 
 
@@ -23,14 +22,14 @@ def compute_loss(records):
     return (model(records) - 1).square().mean()
 
 
-with moefed.torch.Site(kit, model, timeout_seconds=20) as site:
-    if "--metrics" in sys.argv:
-        site.load_latest()
-        assert site.evaluate_patients(patients, lambda records: {"loss": compute_loss(records)}, {"loss": (0, 5)})
-    else:
-        for training_round in site.iterate_rounds():
-            training_round.train_patients(patients, compute_loss)
-            break
+with moefed.torch.Site(kits[0], model, timeout_seconds=20) as site:
+    site.load_latest()
+    assert site.evaluate_patients(patients, lambda records: {"loss": compute_loss(records)}, {"loss": (0, 5)})
+model = Model()
+with moefed.torch.Site(kits[1], model, timeout_seconds=20) as site:
+    for training_round in site.iterate_rounds():
+        training_round.train_patients(patients, compute_loss)
+        break
 backup_directory = cluster.directory / "backup"
 cluster.require_command("backup", "create", str(backup_directory))
 if not IS_CONTROL:
@@ -38,10 +37,11 @@ if not IS_CONTROL:
 cluster.wipe_nodes()
 cluster.require_command("backup", "restore", str(backup_directory))
 errors = []
-for _ in range(2):
+for kit in 2 * kits:
+    model = Model()
     try:
         with moefed.torch.Site(kit, model, timeout_seconds=20) as site:
             assert next(iter(site.iterate_rounds())).base_version > 0
     except moefed.VersionReleasedError as error:
         errors.append(error)
-exit_with_result(bool(errors), f"the errors of two starts of the loop are {errors}")
+exit_with_result(bool(errors), f"the errors of two starts of each site's loop are {errors}")

@@ -38,7 +38,7 @@ pub struct AuditCommand {
 
 impl AuditCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let client = self.admin.connect(context)?;
+        let client = self.admin.connect(context)?.create_auditor_client()?;
         let version = self.version.resolve_version(&client).await?;
         let layout = client.get_layout().await?;
         let result = self.experts.iter().try_for_each(|expert| layout.check_expert(*expert));

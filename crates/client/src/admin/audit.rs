@@ -67,18 +67,24 @@ pub(super) struct RoundReader {
 }
 
 impl Admin {
+    /// Returns a client that reads with the `auditor_token`, so that it does not depend on the operator's account.
+    pub fn create_auditor_client(&self) -> Result<Self> {
+        Ok(Self { reader: require_token(self.auditor.as_ref(), "auditor_token")?.clone(), ..self.clone() })
+    }
+
     pub(super) async fn open_round_reader(&self, version: Version) -> Result<RoundReader> {
-        let connection = require_token(self.auditor.as_ref(), "auditor_token")?.clone();
+        let auditor = self.create_auditor_client()?;
+        let connection = auditor.reader.clone();
         let create_import_error =
             || ClientError::InvalidInput(format!("version {version} is the imported model, which no round produced"));
         let previous = version.get_previous().ok_or_else(create_import_error)?;
         let (published_hashes, record, _) = tokio::try_join!(
             biased;
-            self.get_stripe_hashes(version),
-            self.get_round_record(version),
+            auditor.get_stripe_hashes(version),
+            auditor.get_round_record(version),
             connection.fetch_cluster_info()
         )?;
-        if record.contributions.is_empty() && self.get_round().await?.first_version == version {
+        if record.contributions.is_empty() && auditor.get_round().await?.first_version == version {
             return Err(create_import_error());
         }
         let mut hashes = BTreeMap::from([(version, published_hashes)]);
@@ -90,14 +96,21 @@ impl Admin {
             let base_versions: Vec<_> = manifests.iter().map(|manifest: &Manifest| manifest.base_version).collect();
             for base_version in [vec![previous], base_versions].concat() {
                 if let std::collections::btree_map::Entry::Vacant(entry) = hashes.entry(base_version) {
-                    entry.insert(self.get_stripe_hashes(base_version).await?);
+                    entry.insert(auditor.get_stripe_hashes(base_version).await?);
                 }
             }
         }
         let submission_weights = (list_capped_tokens(&record).into_iter().zip(&manifests))
             .map(|(tokens, manifest)| SubmissionWeights::new(tokens, manifest.unused_tensors.clone()))
             .collect();
-        Ok(RoundReader { connection, layout: self.get_layout().await?, record, manifests, submission_weights, hashes })
+        Ok(RoundReader {
+            connection,
+            layout: auditor.get_layout().await?,
+            record,
+            manifests,
+            submission_weights,
+            hashes,
+        })
     }
 
     /// Recomputes `version`, whose chunks must still be retained, and compares it with what was published.
@@ -106,7 +119,7 @@ impl Admin {
         let RoundReader { layout, record, .. } = &reader;
         let mut mismatches = reader.check_record();
         if let Some(reverted_to) = record.reverted_to {
-            if record.version_hash != self.get_round_record(reverted_to).await?.version_hash {
+            if record.version_hash != self.create_auditor_client()?.get_round_record(reverted_to).await?.version_hash {
                 mismatches.push(format!("the weights differ from those of version {reverted_to}"));
             }
         } else {

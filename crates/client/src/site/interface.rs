@@ -7,7 +7,7 @@ use std::sync::Arc;
 use moefed_platform::process::run_blocking;
 use moefed_protocol::api::{RoundInfo, Roundings, WeightsFormat};
 use moefed_protocol::privacy::MergedNoise;
-use moefed_protocol::{ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
+use moefed_protocol::{ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
 use tokio::time::Instant;
 
 use super::{PreparedSubmission, ScreenedInput, Site, SyncOutcome};
@@ -177,7 +177,11 @@ impl Site {
 
     /// Has the cluster witness the record of the patients' budgets. It must precede a round's first charge.
     pub async fn witness_charges(&self) -> Result<MergedNoise> {
-        self.submitter.witness_charges().await
+        match self.submitter.witness_charges().await {
+            // The study is read-only. No charge is planned, and none can be committed while the record is unwitnessed.
+            Err(error) if error.get_api_code() == Some(ErrorCode::Released) => Ok(MergedNoise::default()),
+            result => result,
+        }
     }
 
     /// Returns the receipts that this site has received for its recent bases, by base version.

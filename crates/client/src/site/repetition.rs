@@ -8,7 +8,7 @@ use std::sync::Arc;
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::{RoundInfo, SubmissionState};
 use moefed_protocol::magnitude::OutlierMeasure;
-use moefed_protocol::{Encoding, Receipt, RefusalReason, Version};
+use moefed_protocol::{Encoding, ErrorCode, Receipt, RefusalReason, Version};
 
 use super::SubmissionInput;
 use super::prepare::Prepared;
@@ -143,6 +143,10 @@ impl Submitter {
                 Err(error @ ClientError::SpoolDamaged(_)) => {
                     tracing::warn!(%error, base_version = %submission.entry.key.base_version, "cannot resume a submission");
                     self.remove_spooled(&submission).await;
+                }
+                // The study is read-only, or its receipts of this base are lost. The spool stays for a later verdict.
+                Err(error) if error.get_api_code() == Some(ErrorCode::Released) => {
+                    tracing::warn!(%error, submission_id = %submission.get_id(), "a spooled submission has no verdict");
                 }
                 result => receipts.extend(result?),
             }

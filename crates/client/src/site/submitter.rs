@@ -46,6 +46,10 @@ impl Submitter {
             Err(error) if error.get_api_code() == Some(ErrorCode::Conflict) => {
                 Err(self.budgets.lock().create_rollback_error(error))
             }
+            // `plan_charge` learns from the round that the study is read-only.
+            Err(error) if error.get_api_code() == Some(ErrorCode::Released) => {
+                self.rounds.refresh_round().await.and(Err(error))
+            }
             result => {
                 let (noise, budgets) = (result?, self.budgets.clone());
                 run_blocking(move || budgets.lock().finish_witness(privacy)).await.map(|()| noise)

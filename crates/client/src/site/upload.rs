@@ -70,19 +70,7 @@ impl Submitter {
         let is_undecided = submission.receipt.lock().is_none();
         match result {
             Err(ClientError::StudyReplaced(_)) if submission.is_uncommitted.load(Ordering::Relaxed) => {
-                let refusal = Receipt {
-                    status: Verdict::Refused,
-                    submission_id: submission.get_id(),
-                    site: self.config.site.clone(),
-                    base_version: submission.entry.key.base_version,
-                    round: None,
-                    reason: Some(RefusalReason::StudyFinished),
-                    original: None,
-                    outlier: None,
-                    encoding: None,
-                    max_epsilon: None,
-                };
-                return Ok(self.record_receipt(&submission, refusal).await);
+                return Ok(self.record_finished_study_refusal(&submission).await);
             }
             // An invalid submission can never be committed, so it must not be resumed.
             Err(ClientError::InvalidInput(_) | ClientError::Api(ApiError { code: ErrorCode::InvalidInput, .. }))
@@ -95,12 +83,37 @@ impl Submitter {
         result
     }
 
+    /// For an uncommitted `submission` on which the cluster can no longer give a verdict.
+    async fn record_finished_study_refusal(&self, submission: &Arc<SpooledSubmission>) -> Receipt {
+        let refusal = Receipt {
+            status: Verdict::Refused,
+            submission_id: submission.get_id(),
+            site: self.config.site.clone(),
+            base_version: submission.entry.key.base_version,
+            round: None,
+            reason: Some(RefusalReason::StudyFinished),
+            original: None,
+            outlier: None,
+            encoding: None,
+            max_epsilon: None,
+        };
+        self.record_receipt(submission, refusal).await
+    }
+
     async fn decide_submission(
         &self,
         submission: &Arc<SpooledSubmission>,
         early_upload: Option<EarlyUpload>,
     ) -> Result<Receipt> {
-        self.check_charge(submission).await?;
+        match self.check_charge(submission).await {
+            // A finished study witnesses no charge after its backup, so not even the submission's id may be sent.
+            Err(ClientError::Api(ApiError { code: ErrorCode::Released, .. }))
+                if submission.is_uncommitted.load(Ordering::Relaxed) =>
+            {
+                return Ok(self.record_finished_study_refusal(submission).await);
+            }
+            result => result?,
+        }
         let persist = async {
             submission.wait_until_complete().await;
             let (spool, submission) = (self.spool.clone(), submission.clone());

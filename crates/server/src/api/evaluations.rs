@@ -65,7 +65,11 @@ pub(super) async fn report_metrics(
         // This may be a retry of a report that is recorded.
         Err(ApiError { code: code @ (ErrorCode::Released | ErrorCode::Conflict), .. }) => {
             context.ledger.wait_for_barrier().await?;
-            let recorded = load_metrics(&context, report.version).await?.remove(&*caller.name).unwrap_or_default();
+            let recorded = match load_metrics(&context, report.version).await {
+                // The version's record is lost, so the cluster does not have this report.
+                Err(ApiError { code: ErrorCode::Released, .. }) => Default::default(),
+                result => result?.remove(&*caller.name).unwrap_or_default(),
+            };
             let MetricReport { record_count, metrics, .. } = report;
             if metrics
                 .into_iter()

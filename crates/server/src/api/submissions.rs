@@ -12,7 +12,7 @@ use axum::extract::{Request, State};
 use futures::future::try_join_all;
 use http::StatusCode;
 use http::request::Parts;
-use moefed_ledger::{Ledger, Operation, Outcome, SubmissionLookup};
+use moefed_ledger::{BaseHistory, Ledger, Operation, Outcome, SubmissionLookup};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::limits::{MAX_BATCHED_CHUNK_BYTES, MAX_BATCHED_CHUNK_COUNT};
 use moefed_protocol::schedule::LATENESS_HEADER;
@@ -115,6 +115,18 @@ impl<'a> Submission<'a> {
         self.context.ledger.read(|ledger| ledger.look_up_submission(self.site, self.id, self.base_version))
     }
 
+    /// Fails with `released` if the base's record is lost, unless the base is the version of a restored backup. The
+    /// restore has discarded every round that could count a submission of that base.
+    async fn read_archived_history(&self) -> Result<BaseHistory, ApiError> {
+        let is_backup_version = |ledger: &Ledger| ledger.get_restores().values().any(|it| *it == self.base_version);
+        match self.context.ledger.read_histories(self.base_version).await {
+            Err(ApiError { code: ErrorCode::Released, .. }) if self.context.ledger.read(is_backup_version) => {
+                Ok(BaseHistory::default())
+            }
+            result => Ok(result?.get(self.site).cloned().unwrap_or_default()),
+        }
+    }
+
     /// Turns a lookup into a receipt or, for a pending submission, the replicas' account of its chunks.
     async fn resolve_lookup(&self, lookup: SubmissionLookup) -> Result<Progress, ApiError> {
         self.resolve_lookup_until(lookup, None).await
@@ -138,10 +150,7 @@ impl<'a> Submission<'a> {
         }
         let receipt = match lookup {
             SubmissionLookup::Decided(receipt) => Some(receipt),
-            SubmissionLookup::Archived => {
-                let histories = self.context.ledger.read_histories(self.base_version).await?;
-                histories.get(self.site).and_then(|history| history.find_receipt(self.id)).cloned()
-            }
+            SubmissionLookup::Archived => self.read_archived_history().await?.find_receipt(self.id).cloned(),
             SubmissionLookup::Pending | SubmissionLookup::Unknown => None,
         };
         receipt.map(Progress::Decided).ok_or_else(|| create_unknown_error(self.site, self.id))
@@ -231,8 +240,7 @@ impl<'a> Submission<'a> {
     }
 
     async fn decide_stale_base(&self) -> Result<Receipt, ApiError> {
-        let histories = self.context.ledger.read_histories(self.base_version).await?;
-        let history = histories.get(self.site).cloned().unwrap_or_default();
+        let history = self.read_archived_history().await?;
         let receipt = history.decide_archived(self.site, self.id, self.base_version);
         let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
         let operation = match receipt.original.clone() {
