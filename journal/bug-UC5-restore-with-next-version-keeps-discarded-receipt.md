@@ -9,3 +9,7 @@
   rounds reach the highest version plus 2 (one closing, one open), so they can be at or above `version`. The receipt's `base_version <
   version` would identify them. Sites of 0.2.0 and 0.3.0 need the node's check in crates/server/src/api/restore.rs to leave a margin.
 - **Script:** tests/known_bugs/operations/restore_with_next_version_keeps_discarded_receipt.py.
+- **Fix:** A receipt counts as discarded if its base precedes the restored version and its round follows the backup's version.
+- **Test:** Case UC5.
+- **Cost and limits:** Sites of 0.2.0 and 0.3.0 keep the earlier rule, so with them `--version` must be at least 3 above the last published
+  version. The node does not know that version, and enforces no margin.

@@ -8,3 +8,5 @@
 - **Cause:** `record_and_send_action` in crates/client/src/admin/recording.rs needs `GET /v1/round` for the entry's incarnation before it
   writes the entry. The documented row therefore holds only if the cluster fails between two requests of one command.
 - **Script:** tests/known_bugs/operations/restore_forgets_revocation_during_outage.py.
+- **Why it is open:** No fix was tried, for lack of time. The entry would need the history's last incarnation, which may be outdated, and no
+  log copy would then resolve it. An entry for an action that was never sent would also make `study start` refuse the final backup.

@@ -54,7 +54,8 @@ impl StateDirectory {
     pub(super) fn apply_restores(&self, receipts: &mut [Receipt]) -> Result<()> {
         for (version, backup_version) in self.read_restores()? {
             for receipt in &mut *receipts {
-                if receipt.get_counted_round().is_some_and(|round| backup_version < round && round < version) {
+                // The number of a discarded round that was never published can reach or exceed `version`.
+                if receipt.base_version < version && receipt.get_counted_round() > Some(backup_version) {
                     receipt.refuse_as_discarded();
                 }
             }
