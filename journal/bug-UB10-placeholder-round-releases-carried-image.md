@@ -12,3 +12,11 @@ cosine 1.000. Without the restart, the encoder stays withheld.
 the placeholders, and `Withholding._count_records` in loop/withholding.py adds them to the carried record.
 
 **Script.** tests/known_bugs/training/placeholder_round_releases_carried_image.py; `--control` omits the trigger.
+
+**Fix.** A branch's carried progress has an empty record set `has_data` unless its input was constant. A round of only
+placeholders adds no record to such progress.
+
+**Costs and limits.** One more member in those carry files. Progress that an earlier release carried lacks it. By reading, carried
+placeholders still count when a later round has data.
+
+**Test.** Case UB10.

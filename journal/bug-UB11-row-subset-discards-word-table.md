@@ -13,3 +13,5 @@ embeddings of a `BertModel`, and for a loop that encodes one row at a time.
 of the whole batch. Only the role `branch` is traced, in `Verifier.resolve_claim`, and the table is not marked as uncountable.
 
 **Script.** tests/known_bugs/training/row_subset_discards_word_table.py; `--control` omits the trigger.
+
+**Open.** No fix was built. It needs a trace of the table's tokens, which only branches have.

@@ -14,3 +14,6 @@ python/moefed/torch/observe/row_matching.py compares their number, instead of th
 the batch.
 
 **Script.** tests/known_bugs/training/masked_loss_on_codes_counts_no_record.py; `--control` omits the trigger.
+
+**Open.** No fix was built. Equal rows do not show which of their records had the gradient, so counting all received rows could
+credit one labelled patient's tokens to many.

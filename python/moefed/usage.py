@@ -363,6 +363,9 @@ class RoundUsage:
     def has_gradient(self, branch: Branch) -> bool:
         return any(usage.has_gradient for subject, usage in self.usages if subject == branch)
 
+    def has_data(self, branch: Branch) -> bool:
+        return any(not usage.has_only_placeholders for usage, _ in self._indexes.get(branch, ()))
+
     def count_tokens(self, branch: Branch) -> int:
         return sum(int(usage.token_counts[index]) for usage, index in self._indexes.get(branch, ()))
 

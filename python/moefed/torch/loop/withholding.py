@@ -17,10 +17,12 @@ from moefed.site import Site
 from moefed.torch.loop.softmax_rows import center_common_rows, estimate_decay
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.description import format_remedy
-from moefed.usage import Branch, Flags, RecordSets, RoundUsage, Vocabulary, count_records
+from moefed.usage import NO_KEYS, Branch, Flags, RecordSets, RoundUsage, Vocabulary, count_records
 
 Arrays = dict[str, NDArray[np.float32]]
 
+DATA_MARKER = "has_data"
+"""The name of an empty record set, which marks the progress of a branch whose input was not constant."""
 SHARED_KEY = "shared tensors"
 """The shared tensors that are in no branch. Every record that reaches an expert counts for them."""
 MIN_NEW_KEY_SHARE = 1 / 16
@@ -49,7 +51,7 @@ class Withholding:
         branches = {subject for subject, _ in usage.usages if isinstance(subject, Branch)}
         # A tensor belongs to the innermost observable branch around it.
         for branch in sorted(branches, key=lambda branch: branch.path):
-            record_sets = usage.get_record_sets(branch)
+            record_sets = self._read_branch_records(usage, branch)
             if usage.has_gradient(branch):
                 trained_branches.add(branch.path)
             # Without a gradient, momentum still moves a branch that was trained earlier, and a pass without
@@ -79,6 +81,15 @@ class Withholding:
         if site._floors.min_records:
             self._examine_tensors(binding, usage)
             self._find_uncountable_tensors(usage)
+
+    def _read_branch_records(self, usage: RoundUsage, branch: Branch) -> RecordSets:
+        """Placeholders add no record to carried progress that has data, which may be an earlier process's."""
+        record_sets = usage.get_record_sets(branch)
+        if usage.has_data(branch):
+            return record_sets | {DATA_MARKER: NO_KEYS}
+        if DATA_MARKER in self._carry.read_progress(branch.path, includes_deltas=False).record_sets:
+            return usage.get_record_sets()
+        return record_sets
 
     def _find_rare_words(self, usage: RoundUsage, min_records: int) -> dict[str, dict[int, Flags]]:
         """Return flags by tensor name and axis. A word is not rare if it is common in any module of the tensor."""

@@ -80,21 +80,32 @@ def has_partner_rows(
         MAX_OUTSIDE_SHARE * np.abs(np.diff(baseline, axis=0)).mean(), ROUNDING_SHARE * np.abs(baseline).max()
     )
 
-    def count_changed_rows(call: SavedCall) -> int:
+    last_pair, max_count = len(baseline) - 2, min(MAX_PARTNER_COUNT, (len(baseline) - 3) // 2)
+
+    def count_changed_rows(call: SavedCall, pair_index: int = last_pair) -> int:
+        """Return how many rows other than `pair_index` and the next one change, or 0 if no earlier one does."""
         values = measure_rows(call)
         if values is None or values.shape != baseline.shape:
             return len(baseline)
-        return int(np.count_nonzero(np.abs(values - baseline)[:-2].mean(1) > min_change))
+        is_changed = np.delete(np.abs(values - baseline).mean(1) > min_change, [pair_index, pair_index + 1])
+        return int(is_changed.sum()) if is_changed[:pair_index].any() else 0
 
-    order = np.arange(len(baseline))
-    order[-2:] = order[-1], order[-2]
-    permuter = _RowPermuter(order, row_axis, has_row_list)
+    def create_permuter(pair_index: int) -> _RowPermuter:
+        order = np.arange(len(baseline))
+        order[pair_index : pair_index + 2] = pair_index + 1, pair_index
+        return _RowPermuter(order, row_axis, has_row_list)
+
+    permuter = create_permuter(last_pair)
     swapped_call = permuter.copy_call(saved_call)
     if not permuter.has_rows or permuter.has_unknown_rows:
         return False
     changed_count = count_changed_rows(swapped_call)
-    is_conclusive = changed_count <= min(MAX_PARTNER_COUNT, (len(baseline) - 3) // 2)
-    if changed_count == 0 or not (is_conclusive or len(baseline) < MIN_CONCLUSIVE_ROW_COUNT):
+    is_small = len(baseline) < MIN_CONCLUSIVE_ROW_COUNT
+    # In a small batch, the last two rows are often partners of no other row.
+    other_pairs = range(1, last_pair) if is_small and max_count and changed_count == 0 else ()
+    other_counts = (count_changed_rows(create_permuter(it).copy_call(saved_call), it) for it in other_pairs)
+    is_conclusive = any(0 < count <= max_count for count in (changed_count, *other_counts))
+    if not (is_conclusive or (is_small and changed_count)):
         return False
     # A generator outside of the model does not repeat its values.
     if any(count_changed_rows(saved_call) for _ in range(REPETITION_COUNT)):
