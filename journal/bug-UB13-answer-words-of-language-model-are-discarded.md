@@ -13,3 +13,5 @@ patients. Their rows of `lm_head` change by 1.28 at the site and by 0 in the pub
 `_is_called_by_transformers` holds, so only the inputs count.
 
 **Script.** tests/known_bugs/training/answer_words_of_language_model_are_discarded.py; `--control` omits the trigger.
+
+**Open.** No fix was built. The existing label observer would search the gradient of all logits in every step of a language model.
