@@ -12,4 +12,10 @@ that version is no candidate for `best_metric`. No warning is logged.
 python/moefed/torch/loop/site.py. A `break` skips both, and `Site.close` sends nothing. Only a later `iterate_rounds` would resume
 it, within four versions.
 
-**Script.** tests/known_bugs/privacy/early_stop_drops_charged_metrics.py; `--control` omits the trigger.
+**Fix.** `Site.close` sends the last round's charged report at its release time. During the handling of an exception it still returns at
+once, and the next `iterate_rounds` sends the report.
+
+**Cost.** Such a `close` waits for up to one round.
+
+**Test.** `test_close_sends_the_charged_report_at_its_release_time` in python/tests/test_private_release.py, and
+tests/known_bugs/privacy/early_stop_drops_charged_metrics.py; `--control` omits the trigger.

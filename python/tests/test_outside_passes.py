@@ -79,6 +79,12 @@ def cluster(start_cluster, model):
     return start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
 
 
+@pytest.fixture(autouse=True)
+def skip_release_delay(monkeypatch):
+    """Closing a `Site` after an evaluation would wait for most of a round."""
+    monkeypatch.setattr("moefed.torch.loop.private.round.PrivateRound._wait_for_release", lambda _: None)
+
+
 def read_private_state(training_round, read_state, name="metric"):
     states = []
     training_round.evaluate_patients({0: None}, lambda _: states.append(read_state()) or {name: 0}, {name: (0, 1)})

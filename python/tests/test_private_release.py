@@ -46,11 +46,20 @@ def wait_for_queries(site, monkeypatch):
     return queries.acquire(timeout=30) and queries.acquire(timeout=30)
 
 
-def test_restart_sends_the_report_that_was_charged(cluster, model):
+def test_close_sends_the_charged_report_at_its_release_time(cluster, model, clock):
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
-        assert not any(evaluation.values for evaluation in site.client.list_metrics())
+    assert 450 < clock.monotonic() < 900
+    with moefed.Site(cluster.get_site_config(0)) as client:
+        assert any(evaluation.values for evaluation in client.list_metrics())
+
+
+def test_restart_sends_the_report_that_was_charged(cluster, model):
+    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
+        raise KeyboardInterrupt
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert not any(evaluation.values for evaluation in site.client.list_metrics())
         next(site.iterate_rounds())
         assert any(evaluation.values for evaluation in site.client.list_metrics())
 

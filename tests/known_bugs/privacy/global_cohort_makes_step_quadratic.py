@@ -6,6 +6,7 @@
 import os
 import sys
 import time
+from contextlib import suppress
 
 import torch
 from harness import ClinicModel, create_patients, parse_control_flag, start_cluster
@@ -25,11 +26,14 @@ class LoaderModel(ClinicModel):
 def measure_cpu_seconds(model):
     with (
         start_cluster(model, "--backbone=shared", round_duration="10m") as cluster,
+        suppress(KeyboardInterrupt),
         moefed.torch.Site(cluster.get_site_config(0), model) as site,
     ):
         training_round, start = next(site.iterate_rounds()), time.thread_time()
         training_round.evaluate_patients(PATIENTS, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 5)})
-        return time.thread_time() - start
+        cpu_seconds = time.thread_time() - start
+        raise KeyboardInterrupt  # A normal exit would wait for the report's release time.
+    return cpu_seconds
 
 
 if parse_control_flag(__doc__):

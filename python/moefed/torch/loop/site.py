@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing
 from dataclasses import replace
@@ -112,6 +113,7 @@ class Site:
             self._session = ClusterSession(client, working_copy, planner, working_set, weights_format)
             cleanup.callback(self._session.detector.stop_observing)
 
+        self._last_private_round: PrivateRound | None = None
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
             check_same_kit(ranks, config_path)
@@ -137,8 +139,14 @@ class Site:
         self.close()
 
     def close(self) -> None:
-        """Remove the hooks and close the client. A running upload stops, and the next `iterate_rounds` resumes it."""
-        self._cleanup.close()
+        """Remove the hooks and close the client. A running upload stops, and the next `iterate_rounds` resumes it.
+
+        Unless an exception is being handled, it first sends charged metrics, which waits for their release time.
+        """
+        with self._cleanup:
+            private_round, self._last_private_round = self._last_private_round, None
+            if private_round is not None and private_round.has_report and sys.exc_info()[1] is None:
+                private_round.send_reports()
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[TrainingRound]:
         """Yield a round for each new version, `round_count` times or until the study ends.
@@ -164,15 +172,18 @@ class Site:
 
         def start_round() -> TrainingRound:
             assert self._session.snapshot is not None
-            return TrainingRound(
+            training_round = TrainingRound(
                 self._session, self._session.snapshot, self._reserved_routing, self._rank, self._patient_passes
             )
+            self._last_private_round = training_round._private
+            return training_round
 
         def finish_round(training_round: TrainingRound) -> None:
             """What is charged is sent, at its fixed time, even without a call of `submit`."""
             if training_round._private.selection is not None and training_round.upload is None:
                 training_round._private.start_upload()
             training_round._private.send_reports()
+            self._last_private_round = None
             if training_round.upload is None:
                 self._session.record_upload(None, training_round.base_version)
 

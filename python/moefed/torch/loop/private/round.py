@@ -61,7 +61,7 @@ class PrivateRound:
         self._overrun_tracker: OverrunTracker | None = None
         self._has_released = False
         self._submission: _native.Submission | None = None
-        self._has_report = False
+        self.has_report = False
         self.selection: Selection | None = None
         """Set by `take_step`."""
         self.explanation: str | None = None
@@ -352,7 +352,7 @@ class PrivateRound:
             else:
                 self._client.charge_absence(charge)
                 inputs.record_result(means)
-        self._has_report |= bool(means)
+        self.has_report |= bool(means)
         if self._session.client.privacy_mode != "differential":
             self.send_reports()
         # What is sent must not depend on a comparison of the patients, so only the result does.
@@ -387,10 +387,10 @@ class PrivateRound:
     def send_reports(self) -> None:
         """Wait for the release time of whatever the passes have computed, and send the metrics."""
         self._wait_for_release()
-        if self._has_report:
+        if self.has_report:
             if json.loads(self._client.send_charged_reports())["status"] != Status.ACCEPTED:
                 LOGGER.warning("the metrics of version %d are refused: it is too old", self._snapshot.version)
-            self._has_report = False
+            self.has_report = False
 
     def start_upload(self) -> Upload:
         session, version = self._session, self._snapshot.version
