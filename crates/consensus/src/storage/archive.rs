@@ -2,6 +2,7 @@
 //!
 //! The replicated state maps keys to hashes, so a lost or corrupt file is noticed and never reads as an absent key.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,6 +12,7 @@ use moefed_record::RecordError;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use super::archive_files::{RecordHash, is_archive_file, list_file_records, read_stored_value};
 use super::archive_inventory::{ArchiveInventory, Damage};
@@ -95,8 +97,10 @@ impl Archive {
             inventory.unchecked_count += u64::from(is_unchecked);
             match is_usable {
                 Ok(true) => inventory.set_location(hash, location),
-                Ok(false) => drop(inventory.files_with_garbage.insert(location.file_name)),
-                Err(error) => result = Err(self.directory.describe_io_error(name, error)),
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    result = Err(self.directory.describe_io_error(name, error))
+                }
+                _ => drop(inventory.files_with_garbage.insert(location.file_name)),
             }
         }
         result
@@ -162,6 +166,7 @@ impl Archive {
             let (value, damage) = match read_stored_value(&self.directory, hash, &location) {
                 Ok(None) => (None, Some(Damage::Corrupt)),
                 Ok(value) => (value, None),
+                Err(error) if error.kind() == ErrorKind::NotFound => (None, Some(Damage::NotFound(Instant::now()))),
                 Err(_) => (None, Some(Damage::Unreadable)),
             };
             if self.inventory.lock().record_read(hash, &location, damage) {

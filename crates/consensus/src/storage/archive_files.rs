@@ -126,19 +126,18 @@ fn filter_absent(result: io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-/// Returns `None` if the value at `location` is absent or does not have `hash`.
+/// Returns `None` if the value at `location` is truncated or does not have `hash`. An absent file is an error.
 pub(super) fn read_stored_value(
     directory: &Directory,
     hash: RecordHash,
     location: &RecordLocation,
 ) -> io::Result<Option<Bytes>> {
     let value: Option<Bytes> = match location.extent {
-        None => filter_absent(directory.read_file(&location.file_name))?
-            .and_then(|contents| decode_record(FILE_FORMAT, &contents).ok()),
+        None => decode_record(FILE_FORMAT, &directory.read_file(&location.file_name)?).ok(),
         Some((offset, length)) => {
             let mut value = vec![0; length as usize];
-            let file = directory.open_file(&location.file_name, OpenMode::ReadOnly);
-            let result = file.and_then(|file| file.read_exact_at(&mut value, offset));
+            let file = directory.open_file(&location.file_name, OpenMode::ReadOnly)?;
+            let result = file.read_exact_at(&mut value, offset);
             filter_absent(result.map(|()| value))?.map(Bytes::from)
         }
     };

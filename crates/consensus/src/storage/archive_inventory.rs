@@ -4,16 +4,24 @@
 //! another copy is durable, because the read error may be transient.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use super::archive_files::{RecordHash, RecordLocation, is_loose_file};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// A file that has been absent this long counts as deleted. A remount should end sooner.
+const DELETION_DELAY: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug)]
 pub(super) enum Damage {
-    /// The file is deleted or truncated, or the value has another hash.
+    /// The file is truncated, or the value has another hash.
     Corrupt,
+    /// No read has found the file since this time.
+    NotFound(Instant),
     /// The read failed with an I/O error, so the value may be intact.
     Unreadable,
 }
@@ -100,7 +108,7 @@ impl ArchiveInventory {
     /// Returns false, and records nothing, if the record has left `location` during the read.
     pub fn record_read(&mut self, hash: RecordHash, location: &RecordLocation, damage: Option<Damage>) -> bool {
         let is_current = self.get_location(hash) == Some(location);
-        if is_current && self.entries[&hash].damage != damage {
+        if is_current && self.entries[&hash].damage.as_ref().map(discriminant) != damage.as_ref().map(discriminant) {
             if let Some(damage) = damage {
                 let file = &*location.file_name;
                 tracing::warn!(file, ?damage, "an archive record is unreadable; asking the peers for it");
@@ -112,9 +120,14 @@ impl ArchiveInventory {
 
     /// Returns whether this node has no intact copy of the record, not even one that an I/O error hides.
     pub fn is_absent(&self, hash: RecordHash) -> bool {
+        let is_permanent = |damage| match damage {
+            Damage::Corrupt => true,
+            Damage::NotFound(time) => time.elapsed() >= DELETION_DELAY,
+            Damage::Unreadable => false,
+        };
         self.unindexed_files.is_empty()
             && !self.pending.contains_key(&hash)
-            && (self.get_location(hash).is_none() || self.entries[&hash].damage == Some(Damage::Corrupt))
+            && (self.get_location(hash).is_none() || self.entries[&hash].damage.is_some_and(is_permanent))
     }
 
     /// Returns whether `location` is where this node keeps a required record.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use moefed_consensus::ConsensusError;
 use moefed_platform::FileSystem;
+use moefed_platform::simulation::run_simulation;
 use tokio::time::sleep;
 
 use crate::archive::{assert_records, update_archive};
@@ -59,6 +60,54 @@ fn a_learner_fetches_the_readable_records_and_waits_for_an_unreadable_one() {
         wait_until("node 1 leads", || cluster.get_status(1).is_leader).await;
         cluster.crash_node(0);
         cluster.check_running_nodes().await;
+    });
+}
+
+/// Moves the archive files of node 0 to another directory while `action` runs.
+async fn move_archive_during(cluster: &Cluster, action: impl Future<Output = ()>) {
+    let paths = list_files(cluster, 0, "archive");
+    let get_moved_path = |path: &Path| Path::new(DIRECTORY).with_file_name(path.file_name().unwrap());
+    paths.iter().for_each(|path| cluster.disks[0].rename(path, &get_moved_path(path)).unwrap());
+    action.await;
+    paths.iter().for_each(|path| cluster.disks[0].rename(&get_moved_path(path), path).unwrap());
+}
+
+#[test]
+fn a_learner_waits_for_files_that_are_temporarily_absent() {
+    run_seeds(2, async |simulation| {
+        let cluster = Cluster::new(simulation, 2).create(1).await;
+        write_pack(&cluster).await;
+        cluster.crash_node(1);
+        cluster.disks[1].wipe();
+        move_archive_during(&cluster, async {
+            cluster.start_node(1).await;
+            cluster.set_members(&[1], &[1]).await;
+            sleep(Duration::from_secs(15)).await;
+            let status = cluster.get_status(1);
+            assert_eq!((status.archive.lost_count, status.voters), (0, vec![0]));
+            assert!(cluster.read_archive(0, 1000).await.unwrap_err().is_retryable());
+        })
+        .await;
+        wait_until("node 1 leads", || cluster.get_status(1).is_leader).await;
+        cluster.crash_node(0);
+        assert_records(&cluster, 1, 1000..1100).await;
+    });
+}
+
+/// Known issue QA4c. A process knows only the files that existed at its start, and those that it wrote.
+#[test]
+#[should_panic(expected = "RecordLost")]
+fn files_that_return_after_the_start_are_read() {
+    run_simulation(0, async |simulation| {
+        let cluster = Cluster::new(simulation, 1).create(1).await;
+        write_pack(&cluster).await;
+        move_archive_during(&cluster, async {
+            cluster.start_node(0).await;
+            sleep(Duration::from_secs(5)).await;
+        })
+        .await;
+        sleep(Duration::from_secs(5)).await;
+        assert_records(&cluster, 0, 1000..1100).await;
     });
 }
 
