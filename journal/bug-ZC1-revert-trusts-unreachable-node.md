@@ -6,7 +6,7 @@
 
 **Cause.** The check before a revert mapped every RPC error to "present".
 
-**Fix.** Some replica must confirm each stripe. Only `not_found`, with which earlier releases refuse the method, still counts as
-present, so the check is incomplete during an upgrade. If no replica of a stripe answers, the revert gets 503.
+**Fix.** Some replica must confirm each stripe. [ZC1b](bug-ZC1b-revert-trusts-previous-release.md) covers replicas of
+earlier releases. If no replica of a stripe answers, the revert gets 503.
 
 **Test.** `damaged_stores::revert_does_not_count_a_replica_that_has_not_answered`, and case ZC1.

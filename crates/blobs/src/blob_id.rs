@@ -26,7 +26,7 @@ impl BlobId {
         Self { stripe: chunk.stripe, hash: chunk.hash, submission: Some(submission) }
     }
 
-    pub(crate) fn build_payload(&self, body: Bytes) -> Payload {
+    pub fn build_payload(&self, body: Bytes) -> Payload {
         let submission = self.submission.map(|submission| format!("/{submission}")).unwrap_or_default();
         Payload { path_suffix: format!("{}/{}{submission}", self.stripe, self.hash), body }
     }

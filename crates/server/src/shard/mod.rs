@@ -150,7 +150,7 @@ impl Shard {
         rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
             replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
         });
-        rpc.register_handler(PROBE_BLOBS, replica, async |replica, blobs, _| Ok(probe_blobs(&replica, blobs).await));
+        rpc.register_handler(PROBE_BLOBS, rounds, async |rounds, blobs, _| Ok(probe_blobs(&rounds, blobs).await));
         rpc.register_handler(LIST_RELEASED_KEYS, &rounds.ledger, async |ledger, (node, keys), _| {
             list_released_keys(&ledger, node, keys).await
         });
