@@ -9,4 +9,5 @@ happened once, and in 3 twice. Meanwhile one zone had two replicas of those stri
 
 **Fix.** `repair_batch` subtracts each repaired blob from the reported missing bytes. No move was aborted in 24 further runs.
 
-**Test.** Case SH1 of tests/known_bugs.
+**Tests.** `repaired_blob_leaves_the_missing_bytes_before_the_next_scan` in crates/server/tests/replicas, which fails without the fix at any
+load, and case SH1. With the fix, cases SH1 and QA1 each passed 12 of 12 parallel runs.

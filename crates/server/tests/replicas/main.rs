@@ -194,6 +194,24 @@ async fn replica_that_missed_a_round_is_repaired() {
     assert_eq!(cluster.stores[2].list_keys(), cluster.stores[0].list_keys());
 }
 
+#[tokio::test]
+async fn repaired_blob_leaves_the_missing_bytes_before_the_next_scan() {
+    // At this rate a batch has one blob, and the next scan follows hours later.
+    let mut cluster = Cluster::start(NodeResources { repair_bytes_per_second: 1, ..Default::default() }).await;
+    cluster.isolate_nodes(&[3]);
+    cluster.add_spare_node().await;
+    for stripe in [GATE_STRIPE, EXPERT_STRIPE] {
+        cluster.begin_move(stripe, ReplicaMove { outgoing: NodeId(2), incoming: NodeId(3) });
+    }
+    let record_bytes = moefed_store::get_record_bytes(STRIPE_BYTES as usize) as u64;
+    let get_missing_bytes = || cluster.shards[3].get_disk_report().missing_bytes;
+    wait_until("node 3 reports two missing blobs", || get_missing_bytes() == 2 * record_bytes).await;
+    cluster.isolate_nodes(&[]);
+    wait_until("missing_bytes excludes the repaired blob", || get_missing_bytes() == record_bytes).await;
+    assert_eq!(cluster.stores[3].list_keys().len(), 1);
+    assert_eq!(cluster.shards[3].get_report().missing_blob_count, 2, "expected no scan after the repair");
+}
+
 async fn upload_to_all_replicas(cluster: &Cluster, site: &str, delta: f32) -> Submission {
     let submission = cluster.upload_submission(site, 1, delta).await;
     let keys = [GATE_STRIPE, EXPERT_STRIPE].map(|stripe| BlobKey::Chunk { submission: submission.id, stripe });

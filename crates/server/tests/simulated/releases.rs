@@ -54,6 +54,33 @@ fn diverged_node_stops_raises_the_alarm_and_starts_only_without_its_ledger() {
     });
 }
 
+/// Known issue N21. The nodes compare digests only after a close, a publication or an action.
+#[test]
+#[should_panic(expected = "the diverged node answered with retained_rounds 3")]
+fn diverged_node_does_not_answer_before_the_next_digest() {
+    let mut options = ClusterOptions { node_count: 3, ..ClusterOptions::default() };
+    options.tuning.consensus.snapshot_entry_count = 4;
+    run_with_cluster(options, async |cluster| {
+        cluster.run_round().await;
+        // After these entries, the log that follows the snapshot has no entry with a digest.
+        for site_index in 0..4 {
+            RawSubmission::new(&cluster, site_index, 1, &[0]).submit(&cluster.get_node(0)).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.crash_node(1);
+        alter_snapshot(&*cluster.disks[1], Path::new("/data/ledger/raft-0/snapshot"));
+        cluster.start_node(1).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let node = cluster.get_node(1);
+        if node.process.is_alive()
+            && let Ok(round) = node.call_json::<Value>("operator", "GET /v1/round", ()).await
+        {
+            let retained_rounds = &round["settings"]["retained_rounds"];
+            assert_eq!(retained_rounds, 2, "the diverged node answered with retained_rounds {retained_rounds}");
+        }
+    });
+}
+
 #[test]
 fn client_without_a_feature_level_gets_only_the_settings_of_level_1_and_cannot_reset_the_others() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
