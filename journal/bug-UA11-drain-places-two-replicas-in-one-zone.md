@@ -12,3 +12,8 @@ with 0, and the status has no problem, but many stripes now have two replicas in
 by zone conflicts, even if the outgoing node is healthy. `crates/server/src/problems.rs` reports no zone conflict.
 
 **Script.** `tests/known_bugs/nodes/drain_places_two_replicas_in_one_zone.py`.
+
+**Fix.** A replica that is up moves only to a node that adds no more zone conflicts than necessary. The status names the stuck drain.
+The replacement of a failed node can still add a conflict, which the status does not report.
+
+**Cost.** Such a drain waits until its zone has space.

@@ -14,3 +14,8 @@ stripes that a node already holds. A release also shrinks the incoming stripes. 
 stripes to a node that has no history to free, which prevents every release.
 
 **Script.** `tests/known_bugs/nodes/replacement_overestimates_required_space.py`.
+
+**Fix.** For each candidate release, the leader runs the planner on the resulting ledger and the predicted free space. It takes the first
+release that leaves no replacement blocked.
+
+**Cost.** One planner run for each candidate, every 3 s while a replacement is blocked.

@@ -11,3 +11,5 @@ free on each disk. With 0, 8, 9 and 10 retained, the same replacement releases n
 incoming stripes, which the same release deletes (`list_replacement_deficits` in `crates/ledger/src/planner/disk_space.rs`).
 
 **Script.** `tests/known_bugs/nodes/replacement_releases_too_much_history.py`.
+
+**Fix.** That of [UA3](bug-UA3-replacement-overestimates-required-space.md).

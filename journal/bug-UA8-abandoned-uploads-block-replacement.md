@@ -12,3 +12,7 @@ nodes report no disk space for them. Without the begins, the replacement takes s
 `is_repair_blocked`, so nothing is evicted.
 
 **Script.** `tests/known_bugs/nodes/abandoned_uploads_block_replacement.py`.
+
+**Fix.** The leader evicts stalled submissions while a node that has reserved space for pending ones cannot copy a failed node's stripe.
+
+**Cost.** Their sites begin again.

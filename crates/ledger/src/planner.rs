@@ -8,7 +8,7 @@
 mod disk_space;
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_protocol::limits::REPLICA_COUNT;
@@ -40,6 +40,7 @@ pub struct Planner {
     nodes: BTreeMap<NodeId, NodeRecord>,
     /// Of the nodes that are up.
     capacities: BTreeMap<NodeId, Capacity>,
+    replaceable_nodes: BTreeSet<NodeId>,
 }
 
 /// The number of stripes that each node holds among some stripes, once all their moves complete.
@@ -97,7 +98,13 @@ impl Planner {
     /// Returns `None` until the cluster is open. A node without an entry in `capacities` is down, and gets no stripe.
     pub fn new(ledger: &Ledger, capacities: BTreeMap<NodeId, Capacity>) -> Option<Self> {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
-        Some(Self { layout, placement: ledger.placement.clone(), nodes: ledger.nodes.clone(), capacities })
+        let (placement, nodes) = (ledger.placement.clone(), ledger.nodes.clone());
+        Some(Self { layout, placement, nodes, capacities, replaceable_nodes: BTreeSet::new() })
+    }
+
+    /// `replaceable_nodes` are down. A stripe that has no majority without them replaces one before it has failed.
+    pub fn set_replaceable_nodes(&mut self, replaceable_nodes: BTreeSet<NodeId>) {
+        self.replaceable_nodes = replaceable_nodes;
     }
 
     pub fn plan_moves(&self) -> MovePlan {
@@ -144,6 +151,13 @@ impl Planner {
             !self.nodes[&incoming].is_eligible()
                 || (!self.is_up(incoming) && !stripe.has_majority(|node| self.is_up(node)))
         })
+    }
+
+    /// Returns the replaceable replicas, if the stripe has no majority without them and a replica to copy from.
+    fn list_blocking_replicas(&self, stripe: &StripePlacement) -> Vec<NodeId> {
+        let is_blocked = !stripe.has_majority(|node| !self.replaceable_nodes.contains(&node))
+            && stripe.replicas.iter().any(|node| self.is_up(*node));
+        stripe.replicas.iter().copied().filter(|node| is_blocked && self.replaceable_nodes.contains(node)).collect()
     }
 
     /// Returns the change in the number of pairs of replicas that share a zone.
@@ -197,18 +211,26 @@ impl Planner {
         }
         let ineligible_replicas = stripe.replicas.iter().copied().filter(|node| !self.nodes[node].is_eligible());
         if let Some(outgoing) = ineligible_replicas.min_by_key(|node| self.is_up(*node)) {
-            let replica_move = create_moves(outgoing).filter(|it| has_space(it.incoming, false)).min_by_key(get_rank);
+            // A replica that is up waits for disk space in a suitable zone.
+            let count_conflicts = |replica_move| self.count_added_zone_conflicts(stripe, replica_move).max(0);
+            let max_conflicts = create_moves(outgoing).map(count_conflicts).min().filter(|_| self.is_up(outgoing));
+            let moves = create_moves(outgoing).filter(|it| max_conflicts.is_none_or(|max| count_conflicts(*it) <= max));
+            let replica_move = moves.filter(|it| has_space(it.incoming, false)).min_by_key(get_rank);
             if replica_move.is_none() && self.nodes[&outgoing].is_failed {
                 space.record_blocked_replacement(index, targets);
             }
             return replica_move;
         }
+        let mut choose_replacement = |outgoing_nodes: Vec<NodeId>| {
+            let moves = outgoing_nodes.into_iter().flat_map(create_moves);
+            let moves = moves.filter(|it| self.count_added_zone_conflicts(stripe, *it) <= 0);
+            moves.filter(|it| has_space(it.incoming, true)).min_by_key(get_rank)
+        };
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
-            return None;
+            return choose_replacement(self.list_blocking_replicas(stripe));
         }
         if let Some(outgoing) = full_replica {
-            let moves = create_moves(outgoing).filter(|it| self.count_added_zone_conflicts(stripe, *it) <= 0);
-            return moves.filter(|it| has_space(it.incoming, true)).min_by_key(get_rank);
+            return choose_replacement(vec![outgoing]);
         }
         // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
         // and evens every prefix of the groups, which spreads the moves over all experts.

@@ -37,7 +37,7 @@ pub(crate) struct ClusterView {
     /// The reserved space that a site without a pending submission may reserve again: other sites' surplus
     /// reservations, and as much as a release of history would free.
     pub overcommit_bytes: BTreeMap<NodeId, u64>,
-    /// Begins, uploads or a publication lack disk space.
+    /// Begins, uploads, repairs or a publication lack disk space.
     pub has_disk_shortage: bool,
     pub lost_chunks: BTreeSet<LostChunk>,
     pub digests: DigestComparison,

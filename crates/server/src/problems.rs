@@ -377,7 +377,7 @@ fn describe_placement(ledger: &Ledger, probes: &NodeProbes) -> Vec<String> {
         .map(|node| {
             format!(
                 "{} is out of service but still holds stripes: add a node if there is no spare, or if no other node \
-                 has disk space for them.",
+                 has disk space for them in a suitable zone.",
                 probes.get_name(node)
             )
         })

@@ -282,3 +282,27 @@ fn move_that_separates_zones_needs_no_headroom() {
     let planner = Planner::new(&harness.ledger, (0..4).map(|id| (NodeId(id), Default::default())).collect()).unwrap();
     assert_eq!(planner.plan_moves_within(&mut space).changes.len(), stripe_count);
 }
+
+#[test]
+fn replaceable_nodes_lose_only_the_stripes_with_one_live_replica_and_zones_stay_distinct() {
+    let harness = create_harness(6, 3);
+    for down_mask in 0..64 {
+        let (down_nodes, up_nodes): (BTreeSet<_>, _) =
+            (0..6).map(NodeId).partition(|node| down_mask >> node.0 & 1 == 1);
+        let capacities = up_nodes.iter().map(|node| (*node, Default::default())).collect();
+        let mut planner = Planner::new(&harness.ledger, capacities).unwrap();
+        planner.set_replaceable_nodes(down_nodes.clone());
+        let changes = BTreeMap::from_iter(planner.plan_moves().changes);
+        let get_zone = |node| &harness.ledger.get_node(node).unwrap().zone;
+        for (index, stripe) in harness.ledger.get_placement().iterate_stripes() {
+            let down_replicas = Vec::from_iter(stripe.iterate_holders().filter(|node| down_nodes.contains(node)));
+            let has_target = |node: &NodeId| up_nodes.iter().any(|other| get_zone(*other) == get_zone(*node));
+            let is_move_expected = down_replicas.len() == 2 && down_replicas.iter().any(has_target);
+            assert_eq!(changes.contains_key(&index), is_move_expected, "{stripe:?} without {down_nodes:?}");
+            if let Some(Some(replica_move)) = changes.get(&index) {
+                assert!(down_replicas.contains(&replica_move.outgoing) && up_nodes.contains(&replica_move.incoming));
+                assert_eq!(get_zone(replica_move.outgoing), get_zone(replica_move.incoming));
+            }
+        }
+    }
+}

@@ -172,6 +172,17 @@ impl DiskMonitor {
         is_blocked.then_some(Shortage { alternatives, upload_timeout, is_awaiting_eviction })
     }
 
+    /// Returns whether a node has reserved space for pending submissions, and lacks it for a failed node's stripe.
+    fn is_replacement_blocked(&self, ledger: &Ledger) -> bool {
+        let is_failed = |node| ledger.iterate_nodes().any(|record| record.spec.id == node && record.is_failed);
+        self.samples.iter().any(|(node, DiskSample { report, .. })| {
+            let mut moves = ledger.get_placement().stripes.iter().filter_map(|stripe| stripe.replica_move);
+            report.is_repair_blocked
+                && report.upload_bytes > 0
+                && moves.any(|it| it.incoming == *node && is_failed(it.outgoing))
+        })
+    }
+
     fn list_stalled_submissions(&self, ledger: &Ledger) -> Vec<SubmissionId> {
         let pending_ids = ledger.iterate_submissions().filter(|(_, record)| record.round.is_none()).map(|(id, _)| *id);
         let is_stalled = |id: &_| {
@@ -235,6 +246,7 @@ impl Controller {
             if !has_shortage {
                 (monitor.shortage_since, next_step_at) = (Instant::now(), Instant::now());
                 self.is_freeing_space.store(false, Ordering::Relaxed);
+                self.evict_for_replacement(&mut monitor).await;
                 continue;
             }
             // A site that was refused before a publication may have no further use for its submission.
@@ -256,6 +268,15 @@ impl Controller {
         }
     }
 
+    async fn evict_for_replacement(&self, monitor: &mut DiskMonitor) {
+        let list_ids =
+            |ledger: &Ledger| monitor.is_replacement_blocked(ledger).then(|| monitor.list_stalled_submissions(ledger));
+        if let Some(ids) = self.context.ledger.read(list_ids).filter(|ids| !ids.is_empty()) {
+            monitor.evicted_ids.extend(&ids);
+            self.free_space(vec![Operation::EvictSubmissions(ids)]).await;
+        }
+    }
+
     fn collect_disk_samples(&self) -> BTreeMap<NodeId, DiskSample> {
         let failed_nodes: BTreeSet<_> = (self.context.ledger)
             .read(|ledger| ledger.iterate_nodes().filter(|node| node.is_failed).map(|node| node.spec.id).collect());
@@ -273,7 +294,7 @@ impl Controller {
             let planner = self.create_release_planner();
             let plan = move || {
                 shortage.alternatives.iter().find_map(|deficits| {
-                    planner.plan_releases(|freed_bytes| deficits.is_covered_by(&planner.ledger, freed_bytes))
+                    planner.plan_releases(|_, freed_bytes| deficits.is_covered_by(&planner.ledger, freed_bytes))
                 })
             };
             let releases = run_compute(plan).await;

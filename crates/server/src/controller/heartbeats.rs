@@ -62,6 +62,7 @@ impl Controller {
                 view.has_disk_shortage |= report.space_refusal_age.is_some_and(|age| age < REFUSAL_LIFETIME);
                 view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
                 if let Some(disk) = &report.disk {
+                    view.has_disk_shortage |= disk.is_repair_blocked;
                     let releasable_bytes = self.releasable_bytes.lock().get(&node.id).copied().unwrap_or(0);
                     let overcommit_bytes = disk.upload_bytes.min(disk.surplus_upload_bytes + releasable_bytes);
                     view.overcommit_bytes.insert(node.id, overcommit_bytes);

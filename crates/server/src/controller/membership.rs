@@ -1,7 +1,7 @@
 //! Declares nodes failed or recovered, raises the feature level, begins the moves that the planner chooses, and
 //! completes finished ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use super::overload_filter::MAX_SILENCE;
-use crate::failure_detector::TICK_INTERVAL;
 use crate::links::PING_NODE;
 use crate::probes::PROBE_TIMEOUT;
 
@@ -23,6 +22,8 @@ use crate::probes::PROBE_TIMEOUT;
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A leader with broken links must transfer its leadership before it replaces the healthy nodes that it cannot reach.
 const MIN_REPLACEMENT_DELAY: Duration = MAX_SILENCE.saturating_add(Duration::from_secs(2));
+/// A stripe whose majority has been down this long blocks submissions, so it does not wait for `replace_node_after`.
+const MAJORITY_REPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 
 /// What a plan depends on, unless disk space limits it. Planning is skipped while it equals the input of the last
 /// empty plan.
@@ -31,6 +32,7 @@ struct PlanInput {
     placement_epoch: u64,
     nodes: Vec<NodeRecord>,
     capacities: BTreeMap<NodeId, Capacity>,
+    replaceable_nodes: BTreeSet<NodeId>,
 }
 
 impl Controller {
@@ -63,15 +65,24 @@ impl Controller {
             ledger.propose(operation).await?;
         }
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
-        let reports = self.collect_space_reports();
+        let (reports, replaceable_nodes) = (self.collect_space_reports(), self.list_replaceable_nodes());
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
-            let input = Some(PlanInput { placement_epoch, nodes, capacities: capacities.clone() });
-            let planner =
-                if input == *settled_input && !reports.has_deficit() { None } else { Planner::new(ledger, capacities) };
+            let input = Some(PlanInput {
+                placement_epoch,
+                nodes,
+                capacities: capacities.clone(),
+                replaceable_nodes: replaceable_nodes.clone(),
+            });
+            let planner = if input == *settled_input && !reports.has_deficit() {
+                None
+            } else {
+                Planner::new(ledger, capacities.clone())
+            };
             (input, planner)
         });
-        let Some(planner) = planner else { return Ok(()) };
+        let Some(mut planner) = planner else { return Ok(()) };
+        planner.set_replaceable_nodes(replaceable_nodes);
         let mut space = ledger.read(|ledger| reports.build_disk_space(ledger));
         let (plan, space) = run_compute(move || (planner.plan_moves_within(&mut space), space)).await;
         for &node in &space.overcommitted_nodes {
@@ -80,7 +91,7 @@ impl Controller {
         }
         if plan.changes.is_empty() {
             *settled_input = input.filter(|_| !space.has_limited_plan);
-            self.free_space_for_replacements(&space, blocked_since).await;
+            self.free_space_for_replacements(&space, reports, capacities, blocked_since).await;
             return Ok(());
         }
         *blocked_since = None;
@@ -96,10 +107,18 @@ impl Controller {
         for node in nodes {
             let health =
                 health_by_node.get(&node.id).filter(|health| health.detector.is_down() || health.report.is_some())?;
-            let report = health.get_current_report().filter(|report| report.can_write());
+            // A node that answers but never catches up, as without outbound links, can store nothing.
+            let is_available = health.get_unavailable_duration() < MIN_REPLACEMENT_DELAY;
+            let report = health.get_current_report().filter(|report| is_available && report.can_write());
             capacities.extend(report.map(|report| (node.id, report.capacity)));
         }
         Some(capacities)
+    }
+
+    fn list_replaceable_nodes(&self) -> BTreeSet<NodeId> {
+        let health_by_node = self.health.lock();
+        let entries = health_by_node.iter().filter(|(_, health)| health.has_been_down_for(MAJORITY_REPLACEMENT_DELAY));
+        entries.map(|(node, _)| *node).collect()
     }
 
     /// Returns the moves that their incoming nodes have reported as complete. A report can be older than a failure that
@@ -128,7 +147,7 @@ impl Controller {
                 health.get_current_report().is_none_or(|report| report.consensus.is_catching_up)
                     || health.write_blocked_since.is_some()
             } else {
-                (health.detector.is_down() && TICK_INTERVAL * health.unavailable_tick_count >= delay)
+                health.has_been_down_for(delay)
                     || health.write_blocked_since.is_some_and(|time| time.elapsed() >= delay)
             };
             if is_failed != node.is_failed {

@@ -1,8 +1,10 @@
 //! What the leader knows of one node.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
-use crate::failure_detector::FailureDetector;
+use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::NodeReport;
 
 #[derive(Default)]
@@ -26,6 +28,14 @@ impl NodeHealth {
         self.detector.record_tick();
         self.unavailable_tick_count =
             self.unavailable_tick_count.saturating_add(1).max(self.detector.silent_tick_count);
+    }
+
+    pub fn has_been_down_for(&self, duration: Duration) -> bool {
+        self.detector.is_down() && self.get_unavailable_duration() >= duration
+    }
+
+    pub fn get_unavailable_duration(&self) -> Duration {
+        TICK_INTERVAL * self.unavailable_tick_count
     }
 
     pub fn record_report(&mut self, report: NodeReport) {

@@ -4,17 +4,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use moefed_blobs::DiskReport;
 use moefed_ledger::Ledger;
-use moefed_ledger::planner::{DiskSpace, NodeSpace};
+use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_platform::process::run_compute;
-use moefed_protocol::NodeId;
+use moefed_protocol::{Capacity, NodeId};
 use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
 use super::Controller;
 use super::disk_space::MIN_VERSION_SHORTAGE_DURATION;
 use super::node_health::NodeHealth;
-use super::release_plan::count_stripe_weights_bytes;
+use super::release_plan::{count_chunk_bytes, count_missing_weights_bytes, count_stripe_weights_bytes};
 use crate::disk_admission::REFUSAL_LIFETIME;
 
 /// A node gives stripes away after it has lacked space for them this long, and gets none for as long after an abort.
@@ -54,6 +55,25 @@ impl SpaceReports {
         self.nodes.values().any(|space| space.spare_bytes < 0 || space.unmet_demand_bytes.is_some())
     }
 
+    /// Returns the reports that are expected once `ledger` is the result of a release that has freed `get_freed_bytes`.
+    fn predict_reports(
+        &self,
+        ledger: &Ledger,
+        disk_reports: &BTreeMap<NodeId, DiskReport>,
+        get_freed_bytes: &dyn Fn(NodeId) -> u64,
+    ) -> Self {
+        let (mut nodes, mut chunk_bytes) = (self.nodes.clone(), 0);
+        for (node, report) in disk_reports {
+            let missing_bytes: u64 = report.missing_weights_bytes.iter().map(|(_, bytes)| bytes).sum();
+            let gained_bytes = get_freed_bytes(*node) + missing_bytes - count_missing_weights_bytes(ledger, report);
+            nodes
+                .entry(*node)
+                .and_modify(|space| space.spare_bytes = space.spare_bytes.saturating_add_unsigned(gained_bytes));
+            chunk_bytes += count_chunk_bytes(ledger, report);
+        }
+        Self { nodes, chunk_bytes, round_bytes: self.round_bytes }
+    }
+
     /// The manifests of published rounds are archived, so each stripe is assumed to have the mean size of chunks.
     pub fn build_disk_space(&self, ledger: &Ledger) -> DiskSpace {
         let (Some(layout), placement) = (ledger.get_layout(), ledger.get_placement()) else {
@@ -72,14 +92,25 @@ impl SpaceReports {
 
 impl Controller {
     /// Releases history if that lets other nodes take all stripes of the failed ones, which `space` has long prevented.
-    pub(super) async fn free_space_for_replacements(&self, space: &DiskSpace, blocked_since: &mut Option<Instant>) {
-        let deficits = space.list_replacement_deficits();
-        if deficits.is_empty() {
+    pub(super) async fn free_space_for_replacements(
+        &self,
+        space: &DiskSpace,
+        reports: SpaceReports,
+        capacities: BTreeMap<NodeId, Capacity>,
+        blocked_since: &mut Option<Instant>,
+    ) {
+        if space.list_replacement_deficits().is_empty() {
             *blocked_since = None;
         } else if blocked_since.get_or_insert_with(Instant::now).elapsed() >= MIN_VERSION_SHORTAGE_DURATION {
             let planner = self.create_release_planner();
             let plan = move || {
-                planner.plan_releases(|freed_bytes| deficits.iter().all(|(node, bytes)| freed_bytes(*node) >= *bytes))
+                // A release also shrinks the incoming stripes, and may change their targets.
+                planner.plan_releases(|ledger, freed_bytes| {
+                    let mut space =
+                        reports.predict_reports(ledger, &planner.reports, freed_bytes).build_disk_space(ledger);
+                    let plan = Planner::new(ledger, capacities.clone()).map(|it| it.plan_moves_within(&mut space));
+                    plan.is_some() && space.list_replacement_deficits().is_empty()
+                })
             };
             self.free_space(run_compute(plan).await.unwrap_or_default()).await;
             *blocked_since = None;

@@ -34,6 +34,19 @@ pub(super) fn count_stripe_weights_bytes(ledger: &Ledger) -> Vec<u64> {
     layout.iterate_stripes().map(count_bytes).collect()
 }
 
+/// Returns the disk space of the node's chunks in the rounds that `ledger` retains.
+pub(super) fn count_chunk_bytes(ledger: &Ledger, report: &DiskReport) -> u64 {
+    report.round_bytes.iter().filter(|(round, _)| ledger.get_round(*round).is_some()).map(|(_, bytes)| bytes).sum()
+}
+
+/// Returns the disk space of the node's missing weights in the versions that `ledger` retains.
+pub(super) fn count_missing_weights_bytes(ledger: &Ledger, report: &DiskReport) -> u64 {
+    let is_retained = |(first, last): (Version, Version)| {
+        ledger.iterate_versions().any(|(version, _)| (first..=last).contains(&version))
+    };
+    report.missing_weights_bytes.iter().filter(|(range, _)| is_retained(*range)).map(|(_, bytes)| bytes).sum()
+}
+
 fn choose_next_release(ledger: &Ledger) -> Option<Operation> {
     let (round, versions) = (ledger.find_releasable_round(), ledger.list_releasable_versions());
     match round {
@@ -54,12 +67,14 @@ pub(super) struct ReleasePlanner {
 }
 
 impl ReleasePlanner {
-    /// Returns the releases whose freed bytes satisfy `is_enough`, or `None` if all of the history would not.
-    pub fn plan_releases(&self, is_enough: impl Fn(&dyn Fn(NodeId) -> u64) -> bool) -> Option<Vec<Operation>> {
+    /// Returns the releases whose resulting ledger and freed bytes satisfy `is_enough`, or `None` if all history would not.
+    pub fn plan_releases(&self, is_enough: impl Fn(&Ledger, &dyn Fn(NodeId) -> u64) -> bool) -> Option<Vec<Operation>> {
         let initial_bytes = self.count_retained_bytes(&self.ledger);
         let is_sufficient = |ledger: &Ledger| {
             let retained_bytes = self.count_retained_bytes(ledger);
-            is_enough(&|node| initial_bytes.get(&node).map_or(0, |bytes| bytes.saturating_sub(retained_bytes[&node])))
+            is_enough(ledger, &|node| {
+                initial_bytes.get(&node).map_or(0, |bytes| bytes.saturating_sub(retained_bytes[&node]))
+            })
         };
         let (mut ledger, mut operations) = (self.ledger.clone(), Vec::new());
         while !is_sufficient(&ledger) {
@@ -93,20 +108,14 @@ impl ReleasePlanner {
     }
 
     fn count_retained_bytes(&self, ledger: &Ledger) -> BytesByNode {
-        let count_chunk_bytes = |rounds: &[(Version, u64)]| {
-            rounds.iter().filter(|(round, _)| ledger.get_round(*round).is_some()).map(|(_, bytes)| bytes).sum()
-        };
         let mut retained_bytes: BytesByNode =
-            self.reports.iter().map(|(node, report)| (*node, count_chunk_bytes(&report.round_bytes))).collect();
+            self.reports.iter().map(|(node, report)| (*node, count_chunk_bytes(ledger, report))).collect();
         for (stripe, byte_count) in ledger.get_placement().stripes.iter().zip(count_stripe_weights_bytes(ledger)) {
             stripe.iterate_holders().for_each(|node| *retained_bytes.entry(node).or_default() += byte_count);
         }
         for (node, report) in &self.reports {
-            for ((first, last), byte_count) in &report.missing_weights_bytes {
-                if ledger.iterate_versions().any(|(version, _)| (*first..=*last).contains(&version)) {
-                    retained_bytes.entry(*node).and_modify(|bytes| *bytes = bytes.saturating_sub(*byte_count));
-                }
-            }
+            let missing_bytes = count_missing_weights_bytes(ledger, report);
+            retained_bytes.entry(*node).and_modify(|bytes| *bytes = bytes.saturating_sub(missing_bytes));
         }
         retained_bytes
     }
