@@ -7,6 +7,6 @@
   a quarter of a period at almost no throughput.
 - **Fix.** Time without a stored chunk counts as saturation only if requests still wait after the next chunks are stored. Otherwise it
   is an outage. The close waits for it as before.
-- **What remains.** A stall of one replica set, while others store chunks, still counts as saturation. The limit of large bursts is
+- **What remains.** A stall of one replica set is [N16b](bug-N16b-stall-of-one-replica-set.md), which is fixed. The limit of large bursts is
   the trade that load-plan.md measures; those experiments were not repeated.
 - **Tests.** Case N16, and `short_stalls_give_no_schedule` in crates/server/src/load/plan.rs.

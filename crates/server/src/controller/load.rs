@@ -34,6 +34,7 @@ impl Controller {
             has_down_node: view.down_nodes.iter().any(|node| self.may_receive_requests(*node)),
             is_overloaded: 2 * delays.values().filter(|has_delayed| **has_delayed).count() > delays.len(),
             stored_bytes: self.map_reports(|report| report.load.stored_bytes),
+            delayed_bytes: self.map_reports(|report| report.load.delayed_bytes.unwrap_or(report.load.stored_bytes)),
         };
         self.context.load.record_sample(sample)
     }

@@ -22,28 +22,43 @@ pub(super) struct RoundMeter {
     pub peak_bytes_per_second: f64,
     /// The time since the cluster was last saturated.
     pub unsaturated_seconds: f64,
-    /// The time for which requests have waited while no chunk was stored. It is an outage unless the queue outlasts it.
+    /// The time for which requests have waited and none of them was stored. It is an outage unless the queue outlasts it.
     stalled_seconds: f64,
+    /// The bytes that were stored without a wait in the first `MAX_STALLED_SECONDS` of that time. `other_bytes` has them.
+    bypassing_bytes: f64,
     /// The outages that the cluster has not yet made up for in healthy time.
     pub outage_seconds: f64,
 }
 
 impl RoundMeter {
-    pub fn record_interval(&mut self, elapsed: Duration, condition: Condition, byte_count: u64) {
+    /// `has_queue_advanced` means that a chunk was stored after a long wait. A stalled replica set stores none, even
+    /// while the others add to `byte_count`.
+    pub fn record_interval(
+        &mut self,
+        elapsed: Duration,
+        condition: Condition,
+        byte_count: u64,
+        has_queue_advanced: bool,
+    ) {
         let (seconds, bytes) = (elapsed.as_secs_f64(), byte_count as f64);
-        let is_stalled = byte_count == 0 && condition == Condition::Saturated;
+        let is_stalled = !has_queue_advanced && condition == Condition::Saturated;
         let stalled_seconds = std::mem::take(&mut self.stalled_seconds);
+        let bypassing_bytes = std::mem::take(&mut self.bypassing_bytes);
         if is_stalled {
-            self.stalled_seconds = stalled_seconds + seconds;
+            (self.stalled_seconds, self.bypassing_bytes) = (stalled_seconds + seconds, bypassing_bytes);
         } else if condition == Condition::Saturated {
             // Requests still wait although chunks were stored, so the preceding wait was for capacity too.
             let queued_seconds = stalled_seconds.min(MAX_STALLED_SECONDS);
             self.saturated_seconds += queued_seconds;
             self.outage_seconds -= queued_seconds;
+            self.saturated_bytes += bypassing_bytes;
+            self.other_bytes -= bypassing_bytes;
         }
         match condition {
             _ if self.stalled_seconds > MAX_STALLED_SECONDS => return self.outage_seconds += seconds,
             _ if is_stalled => {
+                self.bypassing_bytes += bytes;
+                self.other_bytes += bytes;
                 self.outage_seconds += seconds;
                 self.unsaturated_seconds = 0.0;
             }

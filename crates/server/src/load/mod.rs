@@ -45,6 +45,8 @@ pub(crate) struct LoadReport {
     pub condition: Condition,
     /// The chunk bytes that this node has taken from sites since it started.
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that waited long for its majority. It is `None` before release 0.3.1.
+    pub delayed_bytes: Option<u64>,
     /// A chunk has recently waited long for its majority.
     pub has_delayed_chunks: bool,
     /// Empty until the deadline is near.
@@ -94,6 +96,7 @@ pub(crate) struct LoadSample {
     pub has_down_node: bool,
     pub is_overloaded: bool,
     pub stored_bytes: BTreeMap<NodeId, u64>,
+    pub delayed_bytes: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Default)]
@@ -108,8 +111,17 @@ pub(crate) struct Load {
 struct TrackedState {
     state: LoadState,
     updated_at: Option<Instant>,
-    /// Each node's counter at the leader's previous tick.
+    /// Each node's counters at the leader's previous tick.
     stored_bytes: BTreeMap<NodeId, u64>,
+    delayed_bytes: BTreeMap<NodeId, u64>,
+}
+
+/// Copies `new_counters` into `counters`, and returns their total increase.
+fn update_counters(counters: &mut BTreeMap<NodeId, u64>, new_counters: BTreeMap<NodeId, u64>) -> u64 {
+    let update_counter = |(node, bytes): (NodeId, u64)| {
+        counters.insert(node, bytes).map_or(0, |previous_bytes| bytes.saturating_sub(previous_bytes))
+    };
+    new_counters.into_iter().map(update_counter).sum()
 }
 
 impl TrackedState {
@@ -158,6 +170,7 @@ impl Load {
         LoadReport {
             condition: self.queue.get_condition(),
             stored_bytes: self.queue.get_stored_bytes(),
+            delayed_bytes: Some(self.queue.get_delayed_bytes()),
             has_delayed_chunks: self.queue.has_delayed_chunks(),
             uploads: self.uploads.list_undecided(ledger),
         }
@@ -184,10 +197,8 @@ impl Load {
         let mut elapsed = tracked.updated_at.replace(Instant::now()).map_or(sample.period_age, |time| time.elapsed());
         // The requests that a late leader has not read yet are in no queue.
         let condition = if elapsed >= 2 * TICK_INTERVAL { condition.max(Condition::Delayed) } else { condition };
-        let count_new_bytes = |(node, bytes): (NodeId, u64)| {
-            tracked.stored_bytes.insert(node, bytes).map_or(0, |previous_bytes| bytes.saturating_sub(previous_bytes))
-        };
-        let byte_count = sample.stored_bytes.into_iter().map(count_new_bytes).sum();
+        let byte_count = update_counters(&mut tracked.stored_bytes, sample.stored_bytes);
+        let delayed_byte_count = update_counters(&mut tracked.delayed_bytes, sample.delayed_bytes);
         let state = &mut tracked.state;
         (state.term, state.is_overloaded) = (sample.term, sample.is_overloaded);
         state.sampled_duration += elapsed;
@@ -198,8 +209,8 @@ impl Load {
             state.meter = RoundMeter::default();
         }
         state.delay.record_interval(elapsed, condition, sample.has_down_node);
-        state.meter.record_interval(elapsed, condition, byte_count);
-        tracing::trace!(?elapsed, ?condition, byte_count, "load sampled");
+        state.meter.record_interval(elapsed, condition, byte_count, delayed_byte_count > 0);
+        tracing::trace!(?elapsed, ?condition, byte_count, delayed_byte_count, "load sampled");
         *state
     }
 
@@ -231,6 +242,7 @@ mod tests {
             has_down_node: false,
             is_overloaded: false,
             stored_bytes: BTreeMap::new(),
+            delayed_bytes: BTreeMap::new(),
         }
     }
 

@@ -201,10 +201,15 @@ mod tests {
         let mut meter = RoundMeter::default();
         // Nodes miss heartbeats during the sync.
         for condition in [Condition::Outage, Condition::Healthy] {
-            meter.record_interval(Duration::from_secs(20), condition, 0);
+            meter.record_interval(Duration::from_secs(20), condition, 0, false);
         }
         (0..100).for_each(|_| {
-            meter.record_interval(Duration::from_secs_f64(seconds / 100.0), condition, total_bytes / 100)
+            meter.record_interval(
+                Duration::from_secs_f64(seconds / 100.0),
+                condition,
+                total_bytes / 100,
+                seconds > arrival_seconds,
+            )
         });
         plan.compute_next(&RoundLoad {
             round: previous.round.get_next(),
@@ -247,8 +252,8 @@ mod tests {
     fn outage_or_stall_alone_gives_no_schedule() {
         for condition in [Condition::Outage, Condition::Saturated] {
             let mut meter = RoundMeter::default();
-            meter.record_interval(Duration::from_secs(40), condition, 0);
-            meter.record_interval(Duration::from_secs(2), Condition::Saturated, 1000);
+            meter.record_interval(Duration::from_secs(40), condition, 0, false);
+            meter.record_interval(Duration::from_secs(2), Condition::Saturated, 1000, true);
             let (round, period_seconds, site_bytes) = (Version(1), PERIOD_SECONDS, vec![1000]);
             let load = RoundLoad { round, period_seconds, close_delay_seconds: 35.0, site_bytes, node_count: 5, meter };
             assert_eq!(LoadPlan::default().compute_next(&load).get_schedule("north", Version(2)), None);
@@ -259,13 +264,27 @@ mod tests {
     fn short_stalls_give_no_schedule() {
         let (mut meter, tick) = (RoundMeter::default(), Duration::from_millis(150));
         for _ in 0..100 {
-            (0..3).for_each(|_| meter.record_interval(tick, Condition::Saturated, 0));
-            meter.record_interval(tick, Condition::Healthy, 1000);
-            meter.record_interval(tick, Condition::Healthy, 0);
+            (0..3).for_each(|_| meter.record_interval(tick, Condition::Saturated, 0, false));
+            meter.record_interval(tick, Condition::Healthy, 1000, true);
+            meter.record_interval(tick, Condition::Healthy, 0, false);
         }
         let (round, period_seconds, site_bytes) = (Version(1), 75.0, vec![1000; 100]);
         let load = RoundLoad { round, period_seconds, close_delay_seconds: 0.0, site_bytes, node_count: 5, meter };
         assert_eq!(LoadPlan::default().compute_next(&load).get_schedule("north", Version(2)), None);
+    }
+
+    #[test]
+    fn one_replica_set_causes_a_byte_limit_only_if_its_queue_advances() {
+        for is_advancing in [false, true] {
+            let (mut meter, tick) = (RoundMeter::default(), Duration::from_millis(150));
+            for tick_index in 0..600 {
+                meter.record_interval(tick, Condition::Saturated, 100, is_advancing && tick_index % 3 == 2);
+            }
+            let (round, period_seconds, site_bytes) = (Version(1), PERIOD_SECONDS, vec![1000; 60]);
+            let load = RoundLoad { round, period_seconds, close_delay_seconds: 0.0, site_bytes, node_count: 6, meter };
+            let limit = LoadPlan::default().compute_next(&load).0.unwrap().max_upload_bytes;
+            assert_eq!(limit.map(|bytes| bytes.abs_diff(500) < 5), is_advancing.then_some(true), "limit = {limit:?}");
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub(crate) struct ServiceQueue {
     arrival_times: Mutex<BTreeMap<u64, Instant>>,
     arrival_count: AtomicU64,
     stored_bytes: AtomicU64,
+    /// The part of `stored_bytes` that waited for more than `MAX_HEALTHY_AGE`.
+    delayed_bytes: AtomicU64,
     /// When a chunk was last stored after more than `MAX_HEALTHY_AGE`.
     delayed_at: Mutex<Option<Instant>>,
 }
@@ -36,6 +38,7 @@ impl QueueEntry<'_> {
         let Self(queue, index) = self;
         queue.stored_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         if queue.arrival_times.lock()[&index].elapsed() > MAX_HEALTHY_AGE {
+            queue.delayed_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             *queue.delayed_at.lock() = Some(Instant::now());
         }
     }
@@ -60,6 +63,10 @@ impl ServiceQueue {
 
     pub(super) fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn get_delayed_bytes(&self) -> u64 {
+        self.delayed_bytes.load(Ordering::Relaxed)
     }
 
     pub(super) fn get_condition(&self) -> Condition {
