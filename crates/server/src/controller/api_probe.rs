@@ -29,8 +29,8 @@ impl Controller {
             let (is_leader, stored_bytes) = (self.is_leader(), read_stored_bytes());
             let has_answer = is_leader && self.probe_api_addresses().await;
             let max_outage = self.context.ledger.read(|ledger| {
-                let settings = ledger.get_settings();
-                settings.round_duration.saturating_add(settings.get_max_close_delay(settings.round_duration))
+                let period = ledger.get_max_period();
+                period.saturating_add(ledger.get_settings().get_max_close_delay(period))
             });
             answered_at = has_answer.then(Instant::now).or(answered_at).filter(|time| time.elapsed() < max_outage);
             // A stored chunk shows that sites reach the API, even if an overload has delayed the probe.
