@@ -15,13 +15,29 @@ pub(crate) const GRANT_HOLD: Method<Hold, ()> = Method::new("node/grant-hold", L
 /// The time within which a heartbeat has usually brought a request to the leader's controller.
 const REPORT_DELAY: Duration = Duration::from_millis(500);
 const GRANT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ATTEMPT_COUNT: usize = 3;
 
-/// Returns once the leader has granted or renewed `hold`.
+/// Returns once the leader has granted or renewed `hold`. A request in flight is repeated if the leader changes.
 pub(crate) async fn request_hold(context: &NodeContext, hold: Hold) -> Result<(), ApiError> {
-    // This node's reports also carry the request to a new leader.
-    context.hold_requests.record_request(hold.clone());
-    let leader = context.ledger.consensus.get_status().leader.map(NodeId);
-    let leader = leader.ok_or_else(|| ApiError::unavailable("this node knows no leader"))?;
+    let mut leader_ids = context.ledger.consensus.subscribe_leader();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        // This node's reports also carry the request to a new leader.
+        context.hold_requests.record_request(hold.clone());
+        if leader_ids.borrow().is_none() {
+            // A barrier waits for an election, and fails if this node is cut off.
+            context.ledger.wait_for_barrier().await?;
+        }
+        let Some(leader_id) = *leader_ids.borrow() else { continue };
+        tokio::select! {
+            biased;
+            _ = leader_ids.wait_for(|id| *id != Some(leader_id)) => {}
+            result = request_hold_at(context, NodeId(leader_id), hold.clone()) => return result,
+        }
+    }
+    Err(ApiError::unavailable(format!("the leader changed {MAX_ATTEMPT_COUNT} times during the request")))
+}
+
+async fn request_hold_at(context: &NodeContext, leader: NodeId, hold: Hold) -> Result<(), ApiError> {
     match context.shard.replica.peers.call_node(leader, &GRANT_HOLD, &hold).await {
         // Releases before 0.3.1 lack the method.
         Err(error) if error.code == ErrorCode::NotFound => wait_for_hold(context, hold).await,

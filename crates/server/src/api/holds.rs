@@ -22,6 +22,10 @@ pub(super) async fn hold_version(
     Path(version): Path<Version>,
 ) -> HttpResult<StatusCode> {
     caller.check_rate(&context.admission.metadata_requests)?;
+    if context.ledger.read(|ledger| version >= ledger.get_latest_version()) {
+        // This node may have missed a publication.
+        context.ledger.wait_for_barrier().await?;
+    }
     let is_superseded = context.ledger.read(|ledger| {
         ledger.get_retained_version(version)?;
         Ok::<_, ApiError>(version < ledger.get_latest_version())

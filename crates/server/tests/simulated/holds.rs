@@ -125,3 +125,18 @@ fn node_without_heartbeats_confirms_only_a_hold_that_the_leader_has_renewed() {
         assert!(is_retained || result.is_err());
     });
 }
+
+#[test]
+fn hold_at_a_follower_is_granted_by_the_successor_of_a_paused_leader() {
+    // The request arrives before, during or after the election.
+    for request_delay_ms in (0..=1500).step_by(250) {
+        run_with_cluster(create_options(), async |cluster| {
+            cluster.execute_action(AdminAction::PinVersion { version: Version(0) }).await;
+            cluster.run_round().await;
+            let leader = cluster.find_leader().await;
+            cluster.get_node(leader).process.pause();
+            sleep(Duration::from_millis(request_delay_ms)).await;
+            cluster.get_node((leader + 1) % 3).call("site-0", "POST /v1/versions/0/hold", ()).await.unwrap();
+        });
+    }
+}
