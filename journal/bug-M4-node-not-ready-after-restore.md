@@ -1,6 +1,10 @@
-# M4: a node does not become ready
+# M4: random delays make the status name a healthy node as slow (open)
 
-- **Found by** the simulation's `--restores` mode, in 1 of 3,000 seeds at 5e415b3.
-- **Cause.** Not examined, for lack of time.
-- **Still open.** Seed 91001023 passes at f26a31d. Any change of the code changes what a seed does, so that does not show a fix.
-- **Test.** None, because no seed is known to fail at that commit.
+- **Found by** the simulation's `--restores` mode, in 1 of 3,000 seeds at 5e415b3: seed 91001023.
+- **Symptom.** The scenario waits 60 s for a status without problems, while all links lose and delay 1% of the messages. In the replay, one
+  node is named as slow for that whole time.
+- **Cause.** Two reports of late copies within a second suffice, and each tick with both extends the verdict by 6 s.
+- **Still open.** No change was tried. More samples would delay the detection of a real slow node. A wrong verdict makes sites avoid one
+  replica for up to two minutes, and affects no result.
+- **Test.** `status_names_no_node_if_all_links_lose_and_delay_messages_equally` in crates/server/tests/simulated/slow_links.rs is expected
+  to fail.

@@ -100,6 +100,21 @@ async fn stalled_bulk_connection_fails_with_the_control_connection() {
     echo_bulk_body(&client, 1).await;
 }
 
+/// Known issue W11b. The transport cannot distinguish this stall from a ping that waits in a buffer.
+#[tokio::test]
+#[should_panic(expected = "the request still waits on the stalled connection")]
+async fn stalled_bulk_connection_fails_without_a_timeout_of_another_connection() {
+    let authority = Authority::create();
+    let client = connect_through_relay(&authority, LinkShape { uplink_mbps: Some(1.0), ..LinkShape::default() }).await;
+    echo_bulk_body(&client, 1).await;
+    client.generation.fetch_add(1, Ordering::Relaxed);
+    let mut request = build_request(client.relay_address, "/echo", vec![0]);
+    request.extensions_mut().insert(Lane::Bulk);
+    tokio::time::pause();
+    let result = tokio::time::timeout(Duration::from_secs(80), client.transport.send(request)).await;
+    assert!(result.is_ok(), "the request still waits on the stalled connection after 80 s");
+}
+
 #[tokio::test]
 async fn stalled_bulk_connection_is_not_reused() {
     let authority = Authority::create();

@@ -149,3 +149,23 @@ fn close_waits_for_chunks_that_are_still_in_transit_after_a_congestion() {
         assert!(status == Verdict::Accepted, "P9: the status is {status:?}");
     });
 }
+
+/// Known issue L5b. The nodes still reach each other's API addresses, so they have no evidence of the outage.
+#[test]
+#[should_panic(expected = "P9: the status is Deferred")]
+fn close_waits_for_an_outage_of_a_firewall_that_only_sites_pass() {
+    run_with_cluster(create_options(3), async |cluster| {
+        cluster.submit_accepted(0).await;
+        let site = cluster.open_site(1).await;
+        site.sync(None).await.unwrap();
+        sleep_until_before_deadline(&cluster, 3000).await;
+        (0..3).for_each(|index| cluster.network.block_connections("site-1", &format_host(index)));
+        let end_outage = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.network.heal_partitions();
+        };
+        let (receipt, ()) = tokio::join!(biased; site.submit(create_input(Version(0), 1)), end_outage);
+        let status = receipt.unwrap().status;
+        assert!(status == Verdict::Accepted, "P9: the status is {status:?}");
+    });
+}

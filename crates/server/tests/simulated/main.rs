@@ -31,3 +31,4 @@ mod receipts;
 mod releases;
 mod requests;
 mod rounds;
+mod slow_links;
