@@ -12,4 +12,7 @@ API port has the same effect.
 commits, and `sample_load` in `crates/server/src/controller/load.rs` sets `has_down_node` only for silent nodes, not for
 `is_forwarding_stalled` or `is_catching_up`.
 
+**Still open.** No change was tried, for lack of time. `is_forwarding_stalled` cannot count as a down node as it is: a slow or cancelled
+request also sets it, until the next success, so a healthy close could wait 6 s.
+
 **Script.** `tests/known_bugs/recovery/one_way_partition_defers_punctual_sites.py`.

@@ -10,4 +10,6 @@ punctual site is deferred. Without the change it is accepted.
 **Cause.** `run_api_probes` in `crates/server/src/controller/api_probe.rs` computes `max_outage` from `settings.round_duration`, not from
 the period of the open round (`get_max_period`).
 
+**Fix.** It uses `get_max_period`, as the other timeouts of a round do. There is no cost.
+
 **Script.** `tests/known_bugs/recovery/shorter_duration_ignores_api_outage.py`.
