@@ -7,3 +7,7 @@
 - **Cause:** Only `prepare_connection` in crates/provision/src/credentials.rs writes that file, and `replace_retired_addresses` calls it
   only for a kit whose addresses change.
 - **Script:** tests/known_bugs/operations/provisioning_ignores_new_public_ca.py.
+- **Fix:** Each provisioning copies a PEM file of `public_ca` over the `ca.pem` of the kits and further accounts that use the public
+  address.
+- **Test:** Case UC10.
+- **Cost and limits:** By reading, existing kits are not updated if `public_ca` is removed or becomes `"system"`.

@@ -9,3 +9,5 @@
   in restore.rs passes only the actions after the backup to `select_effective_actions`, which therefore misses the confirmed action that
   supersedes the entry.
 - **Script:** tests/known_bugs/operations/restore_repeats_superseded_rotation.py.
+- **Fix:** The restore selects the effective actions from the whole history, and then keeps those that follow the backup.
+- **Test:** Case UC8.

@@ -6,3 +6,7 @@
   site continues without its receipts and the rest of its state.
 - **Cause:** `write_token` in crates/provision/src/credentials.rs rebuilds the kit from the description, and keeps only `[privacy]`.
 - **Script:** tests/known_bugs/operations/rotation_resets_state_directory.py.
+- **Fix:** A rotation keeps the kit's `state_directory`, unless that is the default `NAME.state`.
+- **Test:** Case UC9.
+- **Cost and limits:** A rotation no longer changes one `site_state_directory` for another. The edit of a deleted kit is lost, and
+  `[connection]` still follows the description.

@@ -185,6 +185,18 @@ impl LockedDeployment {
         Ok(updated_names)
     }
 
+    /// Copies a PEM file of `public_ca` over each `ca.pem` that is used for the public address.
+    pub(crate) fn update_public_authority(&self) -> Result<()> {
+        let Some(TrustAnchor::File(source_path)) = &self.inventory.description.public_ca else { return Ok(()) };
+        for role in [Role::Site, Role::Operator] {
+            let path = self.get_credentials_path("", role).with_file_name(CA_FILE);
+            if self.get_public_address(role).is_some() && path.exists() && source_path.exists() {
+                write_private_file(&path, read_input(source_path)?)?;
+            }
+        }
+        Ok(())
+    }
+
     fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
         let known_accounts = self.inventory.accounts.values().map(|account| (account.name.as_str(), account.role));
         let mut accounts: BTreeMap<_, _> = known_accounts.map(|account| (account.0.to_lowercase(), account)).collect();
@@ -278,7 +290,12 @@ impl LockedDeployment {
         let connection = self.prepare_connection(get_parent_directory(path), role)?;
         if role == Role::Site {
             let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
-            let state_directory = parent.join(format!("{name}.state"));
+            let default_directory = PathBuf::from(format!("{name}.state"));
+            // The site's receipts and budgets are in the directory that its kit names.
+            let state_directory = match load_config::<SiteConfig>(path) {
+                Ok(kit) if kit.state_directory != default_directory => kit.state_directory,
+                _ => parent.join(default_directory),
+            };
             let privacy = self.read_site_privacy(name)?;
             let config =
                 SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };

@@ -171,6 +171,7 @@ impl LockedDeployment {
         locked.write_admin_credentials()?;
         let new_sites = locked.create_accounts(site_names, Role::Site)?;
         let updated_accounts = locked.replace_retired_addresses(&retired_addresses)?;
+        locked.update_public_authority()?;
         locked.write_node_files()?;
         Ok((locked, ProvisionReport { new_nodes, new_sites, retired_addresses, updated_accounts }))
     }

@@ -45,9 +45,16 @@ impl BackupDirectory {
 }
 
 /// Returns those of `later_actions` that a restore of `backup` repeats. Only accounts are common to all studies.
-fn select_repeated_actions(later_actions: &[KnownAction], backup: &Backup) -> Vec<ActionRecord> {
+fn select_repeated_actions(
+    history: &OperatorHistory,
+    later_actions: &[KnownAction],
+    backup: &Backup,
+) -> Vec<ActionRecord> {
     let mut is_finished = backup.is_finished;
-    let mut actions = select_effective_actions(later_actions);
+    // An action in the backup can supersede one that got no response.
+    let mut actions = select_effective_actions(&history.list_actions(Some(backup)));
+    let later_ids: BTreeSet<_> = later_actions.iter().map(|action| get_action_id(action.record)).collect();
+    actions.retain(|action| later_ids.contains(&get_action_id(action.record)));
     actions.retain(|known| match &known.record.action {
         AdminAction::AddAccounts { .. } | AdminAction::SetAccountState { .. } | AdminAction::RotateToken { .. } => true,
         _ if known.first_version != backup.first_version => false,
@@ -129,7 +136,7 @@ impl Admin {
             operator_token_hash: connection.token_hash,
             known_version: history.get_known_version(),
             reverted_to: find_revert_target(&actions, ledger.version),
-            later_actions: select_repeated_actions(&later_actions, ledger),
+            later_actions: select_repeated_actions(history, &later_actions, ledger),
             former_nodes: history.list_former_nodes(&nodes, backup.list_nodes().await?),
             damaged_records: backup.collect_record_hashes(&damage.record_keys),
             nodes,
