@@ -5,7 +5,7 @@
 **Broken promise.** PRIV-15, and docs/floors.md: a row whose input to a branch equals that of most rows is a placeholder.
 
 **Symptom.** An LSTM reads packed series of four vital signs, and the model uses its unpacked output. All but one of 1,024 series
-are normalized zeros. Nothing is withheld. Without packing, or with 24 features, the encoder has 1 of 64 records.
+are zeros, which `forward` normalizes. Nothing is withheld. Without packing, or with 24 features, the encoder has 1 of 64 records.
 
 **Cause.** `InputReader.list_inputs` in python/moefed/torch/observe/branch_inputs.py pads a packed input only for the final
 states. For the first output, each packed position is a row, and one shorter than `MIN_PLACEHOLDER_LENGTH` is not examined.

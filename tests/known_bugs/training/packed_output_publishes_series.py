@@ -1,7 +1,7 @@
 """UB18: an LSTM whose packed output is used counts blank series as records, and publishes the one real series.
 
 Only one synthetic patient has three measurements of four vital signs. The control omits the packing.
-A blank series is zeros before the normalization.
+A blank series is zeros before `forward` normalizes it.
 """
 
 import torch
@@ -16,6 +16,7 @@ class SeriesClassifier(MixtureClassifier):
         self.series_encoder, self.packs_series = nn.LSTM(4, 32, batch_first=True), packs_series
 
     def forward(self, features: Tensor, series: Tensor) -> Tensor:
+        series = series * 0.5 - 1
         if self.packs_series:
             packed_series = nn.utils.rnn.pack_padded_sequence(series, [3] * len(series), batch_first=True)
             output, _ = nn.utils.rnn.pad_packed_sequence(self.series_encoder(packed_series)[0], batch_first=True)
@@ -29,7 +30,7 @@ def has_bug(is_control: bool) -> bool:
     torch.manual_seed(0)
     (features, labels), series = create_cohort(PATIENT_COUNT, seed=0), torch.zeros(PATIENT_COUNT, 3, 4)
     series[PLANTED_PATIENT] = record = torch.randn(3, 4)
-    deltas = publish_round(SeriesClassifier(not is_control), [features, series * 0.5 - 1], labels)
+    deltas = publish_round(SeriesClassifier(not is_control), [features, series], labels)
     if deltas is None or not (delta := deltas["series_encoder.weight_ih_l0"]).any():
         return False
     share = (record @ torch.linalg.svd(delta).Vh[:3].T).norm() / record.norm()
