@@ -14,3 +14,10 @@ it skips the integer, boolean and F64 local tensors. `UnboundBuffers` in isolati
 lacks, and `OutsidePasses` leaves all registered buffers to those two.
 
 **Script.** tests/known_bugs/privacy/validation_changes_integer_buffer.py; `--control` omits the trigger.
+
+**Fix.** `OutsidePasses` hides a pass's write to a buffer whose dtype is not float32, float16 or bfloat16,
+as it does for any plain attribute. The limits of that mechanism, such as S2b and UB17, apply to these too.
+
+**Test.** `test_validation_is_hidden_in_buffers_that_are_not_compared` in python/tests/test_outside_passes.py, and the script.
+
+**Cost.** One more copy of each such buffer.

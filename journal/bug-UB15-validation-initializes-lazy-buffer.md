@@ -14,3 +14,10 @@ buffer that `forward` registers, and a plain attribute whose first value is one 
 buffers that had a value when the `Site` was opened.
 
 **Script.** tests/known_bugs/privacy/validation_initializes_lazy_buffer.py; `--control` omits the trigger.
+
+**Fix.** `OutsidePasses` hides a pass's write to a buffer that had no value when the `Site` opened, or to an attribute that referred to a buffer,
+as it does for any plain attribute. The limits of that mechanism, such as S2b and UB17, apply to these too.
+
+**Test.** `test_validation_is_hidden_in_buffers_that_are_not_compared` in python/tests/test_outside_passes.py, and the script.
+
+**Cost.** One more copy of each such buffer.

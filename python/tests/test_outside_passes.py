@@ -368,3 +368,22 @@ def validate_on_ranks(job):
 
 def test_validation_is_hidden_on_every_rank(cluster):
     run_ranks(2, validate_on_ranks, cluster)
+
+
+class CallCounter(torch.nn.Module):
+    def forward(self):
+        self.count = torch.ones(()) if getattr(self, "count", None) is None else self.count + 1
+        return self.count.item()
+
+
+@pytest.mark.parametrize("kind", ["integer", "double", "lazy", "alias"])
+def test_validation_is_hidden_in_buffers_that_are_not_compared(kind):
+    values = {"integer": torch.tensor(0), "double": torch.zeros(()).double(), "lazy": None, "alias": torch.zeros(())}
+    model = CallCounter()
+    model.register_buffer("initial_count" if kind == "alias" else "count", values[kind])
+    model.count = values[kind]
+    with closing(OutsidePasses(model)) as outside_passes:
+        assert [model(), model()] == [1, 2]
+        with outside_passes.hide_changes(model):
+            assert model.count is values[kind]
+        assert model() == 3

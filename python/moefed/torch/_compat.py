@@ -25,6 +25,7 @@ FORWARD_HOOKS = ("_forward_pre_hooks", "_forward_hooks")
 """The attributes of a module that map a handle's id to a hook."""
 FORWARD_HOOK_OPTIONS = ("_forward_pre_hooks_with_kwargs", "_forward_hooks_with_kwargs", "_forward_hooks_always_called")
 BACKWARD_HOOKS = ("_backward_pre_hooks", "_backward_hooks")
+TENSOR_REGISTRIES = ("_parameters", "_buffers")
 COMPILED_CALL = "_compiled_call_impl"
 """The attribute that `Module.compile` sets."""
 CHECKPOINTED_CHILD = "_checkpoint_wrapped_module"

@@ -1,7 +1,8 @@
 """Hides from the private passes what any other pass, such as a validation, has written to the model's state.
 
 An outside pass is an outermost call of a module's method during which a module runs. A write at any other time is the
-site's own, and stays visible. Parameters and buffers are left to the comparison with their published values.
+site's own, and stays visible. Parameters, and buffers of a mergeable dtype that had a value when the site opened, are
+left to the comparison with their published or initial values.
 """
 
 import functools
@@ -39,6 +40,7 @@ from moefed.torch.loop.private.model_state import (
 from moefed.torch.loop.private.module_copies import INSTANCE_FUNCTIONS, create_copy_methods
 from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES, MISSING, restore_globals
 from moefed.torch.loop.private.state_record import Change, StateRecord
+from moefed.torch.model.binding import DTYPE_NAMES
 from moefed.torch.observe.hooks import call_observer, create_handle
 
 PASS_METHODS = ("_call_impl", "forward")
@@ -68,6 +70,8 @@ class OutsidePasses:
         self._objects: list[Any] = []
         self._owner_ids: set[int] = set()
         self._registered_tensors: dict[int, Tensor] = {}
+        self._initial_buffer_keys = set(_list_buffers(model))
+        self._registry_ids: set[int] = set()
         self.has_observed_pass = False
         self._wrappers: dict[int, tuple[Module, dict[str, tuple[MethodType, object]]]] = {}
         """For each module and method, the wrapper and the instance attribute that it replaced."""
@@ -253,7 +257,7 @@ class OutsidePasses:
         for change in changes:
             accessor, key, old_value, new_value = change
             is_hook = has_type(key, int) and any(callable(it) and is_framework_hook(it) for it in change[2:])
-            if is_hook or id(old_value) in self._registered_tensors:
+            if is_hook or (id(old_value) in self._registered_tensors and id(accessor.owner) in self._registry_ids):
                 continue
             if has_type(key, str) and (
                 key in VISIBLE_NAMES or (written_names is not None and key not in written_names)
@@ -297,7 +301,11 @@ class OutsidePasses:
         if self._is_external:
             self._wrap_modules(self._model.modules())
         else:
-            self._registered_tensors = {id(it): it for it in (*self._model.buffers(), *self._model.parameters())}
+            buffers = (it for key, it in _list_buffers(self._model).items() if key in self._initial_buffer_keys)
+            tensors = *(it for it in buffers if it.dtype in DTYPE_NAMES), *self._model.parameters()
+            self._registered_tensors = {id(it): it for it in tensors}
+            modules = self._model.modules()
+            self._registry_ids = {id(getattr(it, name)) for it in modules for name in _compat.TENSOR_REGISTRIES}
         self._large_objects = []
 
         def list_references(value: Any) -> Iterable[Any]:
@@ -327,6 +335,11 @@ class OutsidePasses:
         roots = [it for value in self._large_objects for it in (value, *self._list_references(value))]
         objects = traverse_objects(roots, self._list_references, recorded_objects)
         return self._create_record(objects[len(recorded_objects) :])
+
+
+def _list_buffers(model: Module) -> dict[tuple[int, str], Tensor]:
+    """Return the buffers that have a value, by their module's id and their name."""
+    return {(id(module), name): it for module in model.modules() for name, it in module.named_buffers(recurse=False)}
 
 
 def _get_code(function: Any) -> CodeType:
