@@ -12,3 +12,12 @@ version. The first 3 of 10 sites are refused as `outlier`. Without the revert no
 reading, a restore and an early release of the latest round on full disks remove that round too.
 
 **Script.** `tests/known_bugs/recovery/configured_rate_refuses_sites_after_revert.py`.
+
+**Fix.** From feature level 4 on, each site's figures and each round's references are stored with their rate, and each peer is scaled from its
+own rate. A revert lowers the rates with the figures. The rate with which a round opened outlasts its release and a restart of its period.
+The restore and the early release were both reproduced. [UJ1](bug-UJ1-rise-in-empty-first-round.md) remains.
+
+**Tests.** Case UA1, and the `configured_rise_*` tests in `crates/ledger/tests/ledger/outliers.rs`.
+
+**Cost.** The ledger and a backup hold one more number for each site, and two for each recent round. References from feature level 3 have no
+rate, so a revert to them takes the first rate that was recorded after the upgrade.

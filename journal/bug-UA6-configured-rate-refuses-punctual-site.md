@@ -11,3 +11,10 @@ refused as `outlier` in the second. After the first, the status also names both 
 `Peers::find_reference`, so the exemption ends before the reference has risen. `review_round_sizes` does not apply rule 7 at all.
 
 **Script.** `tests/known_bugs/recovery/configured_rate_refuses_punctual_site.py`.
+
+**Fix.** As for UA1, each peer's figures are scaled from their own rate before the reference is selected, so no second rank exists, and the
+peers of the open round count too. The commit and the close both call `scale_peers`.
+
+**Tests.** Case UA6, and `configured_rise_refuses_and_reports_no_site_in_any_mix_of_punctual_and_deferred_sites`.
+
+**Cost.** That of UA1. After a rise, the `reference` of a receipt is the scaled one.

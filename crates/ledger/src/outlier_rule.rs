@@ -8,7 +8,7 @@ use moefed_protocol::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize}
 use moefed_protocol::{Outlier, OutlierMeasure, Settings, Version};
 
 /// The reference is the value that one in this many other sites reaches.
-pub(crate) const SITES_PER_AGREEING_SITE: usize = 3;
+const SITES_PER_AGREEING_SITE: usize = 3;
 const MIN_PEER_COUNT: usize = 2;
 /// The first sites to submit are the smallest, so the first round needs more of them.
 const MIN_FIRST_PEER_COUNT: usize = 4;
@@ -22,11 +22,11 @@ const KEPT_REFERENCE_COUNT: usize = 16;
 const MAX_ABSENT_ROUND_COUNT: u32 = 8;
 
 /// The other sites with which a submission is compared.
-pub(crate) struct Peers<'a>(Vec<&'a SiteSize>);
+pub(crate) struct Peers(Vec<SiteSize>);
 
-impl<'a> Peers<'a> {
+impl Peers {
     /// Selects the sites of the open round and the one before it, or else the most recent ones.
-    pub fn select(sizes: &'a SiteSizes, excluded_site: &str, is_comparable: impl Fn(&SubmissionSize) -> bool) -> Self {
+    pub fn select(sizes: &SiteSizes, excluded_site: &str, is_comparable: impl Fn(&SubmissionSize) -> bool) -> Self {
         let others = sizes.sites.iter().filter(|(site, peer)| *site != excluded_site && is_comparable(&peer.latest));
         let (mut peers, mut older): (Vec<&SiteSize>, _) = others.map(|(_, peer)| peer).partition(|peer| peer.age <= 1);
         if peers.len() < MIN_PEER_COUNT {
@@ -34,7 +34,7 @@ impl<'a> Peers<'a> {
             older.sort_by_key(|peer| peer.age);
             peers.extend(older.into_iter().take(MIN_PEER_COUNT - peers.len()));
         }
-        Self(peers)
+        Self(peers.into_iter().copied().collect())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -45,10 +45,22 @@ impl<'a> Peers<'a> {
         self.0.iter().all(|peer| peer.latest.has_noise())
     }
 
-    /// Keeps the peers that have not committed in the open round.
-    pub fn retain_earlier(mut self) -> Self {
-        self.0.retain(|peer| peer.age > 0);
+    /// Raises the RMS figures that were trained below `rate` in proportion. `default_rate` applies to those without a rate.
+    pub fn scale_to_rate(mut self, rate: f64, default_rate: f64) -> Self {
+        for peer in self.0.iter_mut().filter(|peer| !peer.latest.has_noise()) {
+            let ratio = (rate / peer.learning_rate.unwrap_or(default_rate)).max(1.0) as f32;
+            peer.latest.rms *= ratio;
+            peer.latest.group_rms *= ratio;
+        }
         self
+    }
+
+    /// Returns the `learning_rate` at which the peers' RMS per unit of rate gives their RMS reference.
+    fn find_reference_rate(&self) -> Option<f64> {
+        let max_rate = self.0.iter().filter_map(|peer| peer.learning_rate).reduce(f64::max)?;
+        let scaled_peers = Self(self.0.clone()).scale_to_rate(max_rate, max_rate);
+        let ratio = self.find_rms_references()[0] / scaled_peers.find_rms_references()[0];
+        Some(max_rate * ratio).filter(|rate| *rate > 0.0)
     }
 
     pub fn can_justify_refusal(&self) -> bool {
@@ -143,10 +155,18 @@ fn round_count(count: u64) -> u64 {
     count.next_multiple_of(10u64.pow(count.checked_ilog10().unwrap_or(0)))
 }
 
-pub(crate) fn record_submission(sizes: &mut SiteSizes, site: &str, latest: SubmissionSize, is_acknowledged: bool) {
+pub(crate) fn record_submission(
+    sizes: &mut SiteSizes,
+    site: &str,
+    latest: SubmissionSize,
+    learning_rate: Option<f64>,
+    is_acknowledged: bool,
+) {
     let usual = sizes.find_usual_size(site, &latest);
     let has_earlier_round = sizes.sites.get(site).is_some_and(|earlier| earlier.age > 0 || earlier.has_earlier_round);
-    sizes.sites.insert(site.to_owned(), SiteSize { latest, is_acknowledged, age: 0, has_earlier_round, usual });
+    sizes
+        .sites
+        .insert(site.to_owned(), SiteSize { latest, is_acknowledged, age: 0, has_earlier_round, usual, learning_rate });
 }
 
 /// Precedes [`record_close`]. If the round refused every site of one kind, the long absent ones stop being peers.
@@ -163,6 +183,7 @@ pub(crate) fn remove_departed_sites(sizes: &mut SiteSizes) {
 pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version) {
     let classes = [false, true].map(|has_noise| Peers::select(sizes, "", |size| size.has_noise() == has_noise));
     let references = classes.each_ref().map(Peers::find_rms_references);
+    sizes.reference_rates.extend(classes[0].find_reference_rate().map(|rate| (round, rate)));
     let have_shares = classes.each_ref().map(|peers| peers.0.len() >= MIN_SITE_COUNT_FOR_SHARES);
     let reference_scales = classes.map(|peers| peers.find_reference(compute_peer_scale));
     for site in sizes.sites.values_mut() {
@@ -180,18 +201,26 @@ pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version) {
     sizes.references.insert(round, references);
     if sizes.references.len() > KEPT_REFERENCE_COUNT {
         sizes.references.pop_first();
+        sizes.reference_rates.retain(|round, _| sizes.references.contains_key(round));
     }
 }
 
 /// Lowers the figures to the references of the time of `target`. Later ones may stem from the damage that a revert undoes.
 pub(crate) fn record_revert(sizes: &mut SiteSizes, target: Version) {
     let Some((_, references)) = sizes.references.range(target..).next() else { return };
-    for SiteSize { latest, .. } in sizes.sites.values_mut() {
+    let reference_rate = sizes.reference_rates.range(target..).next().map(|(_, rate)| *rate);
+    for SiteSize { latest, learning_rate, .. } in sizes.sites.values_mut() {
+        let previous_rms = latest.rms;
         let references = references[usize::from(latest.has_noise())];
         for (value, reference) in [&mut latest.rms, &mut latest.group_rms].into_iter().zip(references) {
             if reference > 0.0 {
                 *value = value.min(reference as f32);
             }
+        }
+        // The rate falls in proportion to the RMS, but not below `reference_rate`, so that no scaling restores the damage.
+        if latest.rms < previous_rms && !latest.has_noise() {
+            let scaled_rate = learning_rate.map_or(0.0, |rate| rate * f64::from(latest.rms / previous_rms));
+            *learning_rate = reference_rate.map(|rate| rate.max(scaled_rate));
         }
     }
 }

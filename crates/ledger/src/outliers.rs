@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use moefed_protocol::instructions::TrainingConfig;
 use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
 use moefed_protocol::{FeatureLevel, Outlier, Settings, Version};
 
 use crate::Ledger;
-use crate::outlier_rule::{
-    Peers, SITES_PER_AGREEING_SITE, record_close, record_revert, record_submission, remove_departed_sites,
-};
+use crate::outlier_rule::{Peers, record_close, record_revert, record_submission, remove_departed_sites};
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
@@ -25,6 +24,10 @@ const MAX_NOISE_STEPS: f64 = 60.0;
 const MIN_MEASURED_TOKEN_COUNT: f64 = 1e3;
 /// The estimate of a private site with few patients can be far below its tokens.
 const MIN_PRIVATE_COUNT_REFERENCE: f64 = 1e4;
+
+fn find_learning_rate(config: &TrainingConfig) -> Option<f64> {
+    config.get("learning_rate")?.as_f64().filter(|rate| *rate > 0.0)
+}
 
 impl Ledger {
     /// Returns the latest refusal of each site that was refused as an outlier in the open round or the previous one.
@@ -45,13 +48,7 @@ impl Ledger {
         let peers = Peers::select(&self.site_sizes, site, |other| other.has_noise() == size.has_noise());
         if peers.can_justify_refusal() {
             let usual = self.site_sizes.find_usual_size(site, size);
-            let outlier = self.compare_with_peers(&peers, size, usual, 0.0)?;
-            let earlier_peers = peers.retain_earlier();
-            let is_expected = self.scale_to_previous_rate(base_version, size).is_some_and(|size| {
-                earlier_peers.can_justify_refusal()
-                    && self.compare_with_peers(&earlier_peers, &size, usual, 0.0).is_none()
-            });
-            return (!is_expected).then_some(outlier);
+            return self.compare_with_peers(&self.scale_peers(peers, base_version, size), size, usual, 0.0);
         }
         if let Some(max_noise) = self.find_max_credited_noise() {
             let peers = Peers::select(&self.site_sizes, site, |_| true);
@@ -65,34 +62,50 @@ impl Ledger {
         self.outlier_window.find_outlier(self.open_round, size, &self.settings).filter(|_| has_earlier_rule)
     }
 
-    /// Yields the `learning_rate` of each retained round in which a site can have trained on `base_version`.
-    fn iterate_learning_rates(&self, base_version: Version) -> impl Iterator<Item = Option<f64>> {
-        let rounds = self.rounds.range(Version(base_version.0 + 1)..);
-        rounds.map(|(_, round)| round.training_config.get("learning_rate")?.as_f64())
+    /// Yields each configured `learning_rate` with which a site can have trained on `base_version`, the earliest first.
+    /// Yields none below feature level 4.
+    fn iterate_learning_rates(&self, base_version: Version) -> impl Iterator<Item = f64> {
+        let initial_rates = self.site_sizes.initial_rates.range(base_version.get_next()..);
+        let mut rates = Vec::from_iter(initial_rates.map(|(round, rate)| (*round, *rate)));
+        let rounds = self.rounds.range(base_version.get_next()..);
+        rates.extend(rounds.filter_map(|(round, state)| Some((*round, find_learning_rate(&state.training_config)?))));
+        rates.sort_by_key(|(round, _)| *round);
+        rates.into_iter().map(|(_, rate)| rate).filter(|_| self.feature_level >= FeatureLevel::V4)
     }
 
-    /// Returns the `learning_rate` with which over a third of the previous round's submissions were trained, at least.
-    fn find_previous_rate(&self) -> Option<f64> {
-        let round = self.rounds.get(&self.open_round.get_previous()?)?;
-        let mut rates = Vec::from_iter(round.submissions.iter().filter_map(|id| {
-            let base_version = match self.submissions.get(id) {
-                Some(record) => record.manifest.base_version,
-                None => self.archived_submissions.get(id)?.base_version,
-            };
-            self.iterate_learning_rates(base_version).next()?
-        }));
-        rates.sort_by(|left, right| right.total_cmp(left));
-        let rate = rates.get(rates.len() / SITES_PER_AGREEING_SITE).copied();
-        rate.or_else(|| round.training_config.get("learning_rate")?.as_f64())
+    /// Returns the configured `learning_rate` of a submission without noise. A manifest does not declare it, so if it has
+    /// changed since `base_version`, the growth of the site's RMS selects a value between the lowest and the highest.
+    fn estimate_learning_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<f64> {
+        let rates = Vec::from_iter(self.iterate_learning_rates(base_version));
+        let first_rate = *rates.first().filter(|_| !size.has_noise())?;
+        let previous = self.site_sizes.sites.get(site).filter(|previous| previous.latest.rms > 0.0);
+        let estimate = previous.and_then(|it| Some(it.learning_rate? * f64::from(size.rms / it.latest.rms)));
+        let [min_rate, max_rate] = [f64::min, f64::max].map(|select| rates.iter().copied().fold(first_rate, select));
+        Some(estimate.unwrap_or(first_rate).clamp(min_rate, max_rate))
     }
 
-    /// Returns `size` at the rate of the previous round's submissions, if a round since `base_version` has a higher one.
-    fn scale_to_previous_rate(&self, base_version: Version, size: &SubmissionSize) -> Option<SubmissionSize> {
-        let rate = self.iterate_learning_rates(base_version).flatten().reduce(f64::max)?;
-        let previous_rate = self.find_previous_rate()?;
-        let ratio = (previous_rate / rate) as f32;
-        (self.feature_level >= FeatureLevel::V4 && !size.has_noise() && 0.0 < previous_rate && previous_rate < rate)
-            .then_some(SubmissionSize { rms: size.rms * ratio, group_rms: size.group_rms * ratio, ..*size })
+    /// Scales the peers of a submission without noise to the highest `learning_rate` since its `base_version`.
+    fn scale_peers(&self, peers: Peers, base_version: Version, size: &SubmissionSize) -> Peers {
+        let max_rate = self.iterate_learning_rates(base_version).reduce(f64::max);
+        // Figures from feature level 3 have no rate.
+        let oldest_rate = self.iterate_learning_rates(Version(0)).next();
+        match max_rate.zip(oldest_rate) {
+            Some((max_rate, oldest_rate)) if !size.has_noise() => peers.scale_to_rate(max_rate, oldest_rate),
+            _ => peers,
+        }
+    }
+
+    /// Precedes the start of the round after the open one, which copies `training_config` from the settings.
+    fn record_initial_rate(&mut self) {
+        if self.feature_level >= FeatureLevel::V4 {
+            let rate = self.settings.training_config.as_ref().and_then(find_learning_rate);
+            self.site_sizes.initial_rates.retain(|round, _| self.min_base < *round && *round <= self.open_round);
+            self.site_sizes.initial_rates.extend(rate.map(|rate| (self.open_round.get_next(), rate)));
+            // No close precedes the first round of a cluster or of a restore.
+            if let Some(rate) = self.get_round(self.open_round).and_then(|it| find_learning_rate(&it.training_config)) {
+                self.site_sizes.initial_rates.entry(self.open_round).or_insert(rate);
+            }
+        }
     }
 
     /// Returns how far a declaration of noise can raise a reference, or `None` below feature level 4, which has no limit.
@@ -113,7 +126,7 @@ impl Ledger {
 
     fn compare_with_peers(
         &self,
-        peers: &Peers<'_>,
+        peers: &Peers,
         size: &SubmissionSize,
         usual: Option<UsualSize>,
         min_rms: f64,
@@ -131,12 +144,19 @@ impl Ledger {
         peers.find_outlier(&size, usual, min_references, &self.settings)
     }
 
-    pub(crate) fn record_size(&mut self, site: &str, size: SubmissionSize, outlier: Option<Outlier>) {
+    pub(crate) fn record_size(
+        &mut self,
+        site: &str,
+        base_version: Version,
+        size: SubmissionSize,
+        outlier: Option<Outlier>,
+    ) {
         if let Some(outlier) = outlier {
             self.outlier_window.record_refusal(self.open_round, site, outlier);
         }
         if self.feature_level >= FeatureLevel::V3 {
-            record_submission(&mut self.site_sizes, site, size, outlier.is_none());
+            let learning_rate = self.estimate_learning_rate(site, base_version, &size);
+            record_submission(&mut self.site_sizes, site, size, learning_rate, outlier.is_none());
         } else if outlier.is_none() {
             self.outlier_window.record_acknowledgement(self.open_round, size);
         }
@@ -155,6 +175,7 @@ impl Ledger {
             if peers.is_empty() {
                 peers = Peers::select(sizes, site, |_| true);
             }
+            let peers = self.scale_peers(peers, record.manifest.base_version, &size);
             let outlier = self.compare_with_peers(&peers, &size, None, 0.0)?;
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))
@@ -166,6 +187,7 @@ impl Ledger {
             remove_departed_sites(&mut self.site_sizes);
         }
         record_close(&mut self.site_sizes, round);
+        self.record_initial_rate();
         // A reservation concentrates a site's training on a few experts, whose deltas then grow.
         if have_reservations_changed {
             self.site_sizes.sites.values_mut().for_each(|site| site.usual = None);
@@ -175,6 +197,7 @@ impl Ledger {
     pub(crate) fn revert_sizes(&mut self, target: Version) {
         self.merged_outliers.retain(|round, _| *round <= target);
         record_revert(&mut self.site_sizes, target);
+        self.record_initial_rate();
     }
 
     /// Replaces the default factor of feature level 2, whose reference was a maximum, in settings from that level.

@@ -210,9 +210,9 @@ impl Ledger {
             let size = SubmissionSize::new(&record.manifest, magnitude);
             if let Some(outlier) = self.find_outlier(site, base_version, &size) {
                 let response = self.refuse_outlier(site, id, base_version, outlier);
-                return response.inspect(|_| self.record_size(site, size, Some(outlier)));
+                return response.inspect(|_| self.record_size(site, base_version, size, Some(outlier)));
             }
-            self.record_size(site, size, None);
+            self.record_size(site, base_version, size, None);
         }
         let record = self.submissions.get_mut(&id).expect("a pending submission has a record");
         self.privacy.record_acknowledgement(round, &record.manifest);

@@ -63,6 +63,9 @@ pub struct SiteSize {
     pub age: u32,
     pub has_earlier_round: bool,
     pub usual: Option<UsualSize>,
+    /// The configured `learning_rate` with which `latest` was trained. `None` with noise, or below feature level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub learning_rate: Option<f64>,
 }
 
 /// The state of the outlier rule from feature level 3 on, in the ledger and in a backup.
@@ -71,6 +74,12 @@ pub struct SiteSizes {
     pub sites: BTreeMap<String, SiteSize>,
     /// For each recent round, the RMS and the group RMS of reference, without noise and with it.
     pub references: BTreeMap<Version, [[f64; 2]; 2]>,
+    /// The `learning_rate` of the `references` without noise, from feature level 4 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub reference_rates: BTreeMap<Version, f64>,
+    /// The `learning_rate` with which each recent round opened, from feature level 4 on. It outlasts the round's release.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub initial_rates: BTreeMap<Version, f64>,
 }
 
 impl SiteSizes {

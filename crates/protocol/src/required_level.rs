@@ -95,9 +95,9 @@ declare_variant_levels!(Encoding { V1: [Lossless, Raw, Bf16, Int8], V2: [Quantiz
 
 declare_field_levels!(Magnitude { V2: [largest_delta, rms, group_rms] });
 
-declare_field_levels!(SiteSizes { V3: [sites, references] });
+declare_field_levels!(SiteSizes { V3: [sites, references], V4: [reference_rates, initial_rates] });
 
-declare_field_levels!(SiteSize { V3: [latest, is_acknowledged, age, has_earlier_round, usual] });
+declare_field_levels!(SiteSize { V3: [latest, is_acknowledged, age, has_earlier_round, usual], V4: [learning_rate] });
 
 declare_field_levels!(SubmissionSize { V3: [token_count, rms, group_rms, noise_deviation] });
 

@@ -403,3 +403,110 @@ fn rise_of_the_configured_learning_rate_refuses_only_sites_that_exceed_it() {
         assert!(harness.ledger.list_merged_outliers().is_empty());
     }
 }
+
+const BASE_RATE: f64 = 1e-5;
+
+fn create_rate_config(factor: f32) -> instructions::TrainingConfig {
+    [("learning_rate".into(), (BASE_RATE * f64::from(factor)).into())].into()
+}
+
+fn set_rate_factor(harness: &mut Harness, factor: f32) {
+    harness.update_settings(|settings| settings.training_config = Some(create_rate_config(factor)));
+}
+
+/// Runs a round in which the deltas are `factor` times the usual ones, and those of site 1 another 50 times.
+#[track_caller]
+fn assert_only_faulty_site_is_refused(harness: &mut Harness, factor: f32) {
+    assert_eq!(run_round(harness, &scale_sites([USUAL.scale_deltas(factor); SITE_COUNT], [1], 50.0)), [1]);
+    assert!(harness.ledger.list_merged_outliers().is_empty());
+}
+
+#[test]
+fn configured_rise_applies_after_a_revert_and_after_a_restore() {
+    for factors in [&[1.0, 100.0][..], &[1.0, 5.0, 20.0, 100.0, 100.0]] {
+        let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+        harness.execute(AdminAction::PinVersion { version: Version(1) }).unwrap();
+        for pair in factors.windows(2) {
+            set_rate_factor(&mut harness, pair[1]);
+            assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(pair[0]); SITE_COUNT]), NONE);
+        }
+        for reverted_to in [None, Some(Version(1))] {
+            let restore = backup::Restore { reverted_to, ..create_restore(&harness) };
+            assert_only_faulty_site_is_refused(&mut restore_cluster(&harness, restore), 100.0);
+        }
+        harness.execute(AdminAction::RevertModel { version: Version(1) }).unwrap();
+        assert_only_faulty_site_is_refused(&mut harness, 100.0);
+    }
+}
+
+#[test]
+fn configured_rise_refuses_and_reports_no_site_in_any_mix_of_punctual_and_deferred_sites() {
+    for (deferred_mask, is_released_early) in (0..31).flat_map(|mask| [(mask, false), (mask, true)]) {
+        let mut harness = create_configured_federation(&[USUAL; 5], create_rate_config(1.0));
+        let get_factor = |base_version: u64| if base_version < 3 { 1.0 } else { 100.0 };
+        for round in 2..7 {
+            for site in 0..5 {
+                let base_version = round - 1 - (deferred_mask >> site & 1);
+                if base_version > 0 {
+                    let size = USUAL.scale_deltas(get_factor(base_version));
+                    let manifest = begin_sized_for_base(&mut harness, site, size, base_version);
+                    let reason = harness.commit(&manifest).unwrap().reason;
+                    assert_eq!(reason, None, "deferred_mask {deferred_mask:b}, round {round}, site {site}");
+                }
+            }
+            set_rate_factor(&mut harness, get_factor(round));
+            harness.close_round().unwrap();
+            harness.publish_round();
+            assert!(harness.ledger.list_merged_outliers().is_empty(), "deferred_mask {deferred_mask:b}, round {round}");
+            while is_released_early && let Some(round) = harness.ledger.find_releasable_round() {
+                harness.apply(Operation::ReleaseRound { round }).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn configured_rise_in_an_empty_round_applies_whichever_rate_its_sites_used() {
+    for factor in [1.0, 100.0] {
+        let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+        set_rate_factor(&mut harness, 100.0);
+        harness.time_ms += crate::harness::PERIOD_MS;
+        harness.apply(Operation::CheckDeadline { round: Version(2) }).unwrap();
+        assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(factor); SITE_COUNT]), NONE);
+        assert_only_faulty_site_is_refused(&mut harness, 100.0);
+    }
+}
+
+#[test]
+fn configured_rise_that_the_sites_ignore_raises_the_limit_for_one_round_only() {
+    let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+    set_rate_factor(&mut harness, 100.0);
+    (0..2).for_each(|_| assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE));
+    assert_only_faulty_site_is_refused(&mut harness, 1.0);
+}
+
+#[test]
+fn configured_rise_applies_to_figures_of_feature_level_3_only_after_the_upgrade() {
+    let mut harness = Harness::with_feature_level(FeatureLevel::V3);
+    for factor in [1.0, 100.0] {
+        set_rate_factor(&mut harness, factor);
+        assert_eq!(run_round(&mut harness, &[USUAL; 4]), NONE);
+    }
+    assert_eq!(submit_sized(&mut harness, 0, USUAL.scale_deltas(100.0)), Verdict::Refused);
+    assert_eq!(create_restore(&harness).backup.get_required_level(), FeatureLevel::V3);
+    harness.upgrade_ledger();
+    assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); 4]), NONE);
+}
+
+#[test]
+#[should_panic(expected = "bug UJ1")]
+fn configured_rise_in_an_empty_first_round_refuses_no_site() {
+    let mut genesis = create_federation_genesis();
+    genesis.settings.training_config = Some(create_rate_config(1.0));
+    let mut harness = Harness::from_genesis(genesis);
+    set_rate_factor(&mut harness, 100.0);
+    harness.time_ms += crate::harness::PERIOD_MS;
+    harness.apply(Operation::CheckDeadline { round: Version(1) }).unwrap();
+    assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+    assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); SITE_COUNT]), NONE, "bug UJ1");
+}
