@@ -1,0 +1,13 @@
+# VB4: A replacement releases old versions before it evicts stalled submissions
+
+**Found by.** A model, as tester.
+
+**Promise.** CORE-17, OPS-12, and docs/runbooks.md: stalled submissions are released first, also for the replacement of a failed node.
+
+**Symptom.** Four sites upload their chunks and never commit. A node dies 11 s later. Its replacement releases versions 1 and 2 and evicts
+nothing. Without those uploads it releases nothing.
+
+**Cause.** `is_replacement_blocked` in `crates/server/src/controller/disk_space.rs` requires a move that has begun and reserved space.
+Stored chunks prevent the move from beginning, and `free_space_for_replacements` in `placement_space.rs` considers only history.
+
+**Script.** `tests/known_bugs/nodes/replacement_releases_history_before_eviction.py`.
