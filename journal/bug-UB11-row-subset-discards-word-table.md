@@ -14,4 +14,10 @@ of the whole batch. Only the role `branch` is traced, in `Verifier.resolve_claim
 
 **Script.** tests/known_bugs/training/row_subset_discards_word_table.py; `--control` omits the trigger.
 
-**Open.** No fix was built. It needs a trace of the table's tokens, which only branches have.
+**Fix.** `WordMatcher` looks up the embedding's rows, by exact hashes, in the model's integer inputs. It credits a record only if
+a replay has verified that input's order, and has shown that the words depend on it. A trace would need a replay of every step,
+because some words always lack records. UB11b remains.
+
+**Test.** The script, and `test_embedding_of_some_rows_counts_their_records` in python/tests/test_word_counts.py.
+
+**Cost.** Each pass of a model with a word table hashes its integer inputs.

@@ -15,5 +15,10 @@ the batch.
 
 **Script.** tests/known_bugs/training/masked_loss_on_codes_counts_no_record.py; `--control` omits the trigger.
 
-**Open.** No fix was built. Equal rows do not show which of their records had the gradient, so counting all received rows could
-credit one labelled patient's tokens to many.
+**Fix.** If an expert's input has equal rows, and autograd shows that it was computed by indexing the tensor of the whole batch,
+the saved indexes locate each token. Counting all received rows instead could credit one labelled patient's tokens to many. UB12b
+remains.
+
+**Test.** The script, and `test_equal_rows_credit_only_the_labelled_records` in python/tests/test_word_counts.py.
+
+**Cost.** The indexes are copied to the host while the expert lacks records.

@@ -14,4 +14,8 @@ patients. Their rows of `lm_head` change by 1.28 at the site and by 0 in the pub
 
 **Script.** tests/known_bugs/training/answer_words_of_language_model_are_discarded.py; `--control` omits the trigger.
 
-**Open.** No fix was built. The existing label observer would search the gradient of all logits in every step of a language model.
+**Fix.** A listed output layer of a transformers model counts its labels, as a site's own layer does.
+
+**Test.** The script.
+
+**Cost.** Each step searches the gradient of the logits for labels, in chunks that bound the memory. The time was not measured.

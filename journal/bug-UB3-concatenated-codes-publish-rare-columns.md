@@ -14,5 +14,10 @@ columns activations. `find_vocabularies` in inference.py has no vocabulary for r
 
 **Script.** tests/known_bugs/training/concatenated_codes_publish_rare_columns.py; `--control` omits the trigger.
 
-**Open.** Treating every input of a linear layer as data was tried and undone. It passes this case, but discards all 64 columns of
-a layer after a sparse ReLU. An exact fix must follow each column through the graph.
+**Fix.** `find_data_columns` follows each column of a linear layer's input through concatenations and learned scales, and only the
+columns of data can be words. The input weights of recurrent layers and of `nn.Conv1d` have words too. Treating every input as
+data was tried first and undone, because it discards the columns after a sparse ReLU. UB3b remains.
+
+**Test.** The script, and `test_codes_beside_a_sparse_activation_are_words` in python/tests/test_word_counts.py.
+
+**Cost.** A sparse input of these layers now needs 64 records in the round.

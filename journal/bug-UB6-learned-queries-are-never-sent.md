@@ -14,5 +14,10 @@ embedding.weight` is discarded likewise, with its common words.
 
 **Script.** tests/known_bugs/training/learned_queries_are_never_sent.py; `--control` omits the trigger.
 
-**Open.** No fix was built. Sending an uncalled table if every row has a gradient would publish rare words under a weight penalty
-or a tied output layer, and an error would stop sites that train today.
+**Fix.** `submit` raises `ModelMismatchError` with the remedy if data has trained an embedding's table and no module that holds it
+has counted a token. The table is not sent instead, because a gradient in every row, as under a weight penalty, shows no records.
+
+**Test.** The script, and `test_trained_embedding_that_is_never_called_is_an_error` in python/tests/test_word_counts.py.
+
+**Cost.** Such a site must call the module or list it in `position_tables`. Where the source of a gradient is unknown, as with
+FSDP, the table is still discarded without an error.

@@ -14,4 +14,9 @@ and `find_rare_words` in python/moefed/usage.py then marks every row as rare. On
 
 **Script.** tests/known_bugs/training/feature_tokenizer_is_never_sent.py; `--control` omits the trigger.
 
-**Open.** No fix was built. A row's gradient is a sum over the batch, so it does not show that row's records.
+**Fix.** `TokenizerObserver` counts the records of each row if autograd shows that the matrix's module computed `features[...,
+None] * weight` from its first input. UB7b remains.
+
+**Test.** The script, and `test_feature_tokenizer_counts_the_records_of_each_row` in python/tests/test_word_counts.py.
+
+**Cost.** One more hook on each module with a bare matrix.

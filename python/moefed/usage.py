@@ -14,7 +14,7 @@ import os
 import uuid
 from collections import Counter
 from collections.abc import Iterable, Mapping, Set
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from functools import cached_property
 from typing import Any, Literal, TypeAlias
@@ -279,15 +279,16 @@ class Vocabulary:
 
     path: str
     axes: tuple[tuple[str, int], ...]
-    kind: Literal["embedding", "linear", "parameter", "output", "possible output"]
+    kind: Literal["embedding", "linear", "parameter", "tokenizer", "output", "possible output"]
     """A linear layer's words are its non-zero inputs, and its usage has a last index for all tokens. The words of a
     bare parameter cannot be seen: index 0 counts its rows without a gradient, and index 1 those with one. An output
-    layer's words are its labels, and its last two indexes count the tokens that resemble a label's, and the others."""
+    layer's words are its labels, and its last two indexes count the tokens that resemble a label's, and the others. A
+    tokenizer multiplies each row of a bare parameter by one input, and has the indexes of a linear layer."""
     padding_count: int = 0
     """The last outputs, which would only align the layer. If most of them are labels, its outputs are no words."""
 
 
-EXTRA_INDEX_COUNTS = {"linear": 1, "output": 2, "possible output": 2}
+EXTRA_INDEX_COUNTS = {"linear": 1, "tokenizer": 1, "output": 2, "possible output": 2}
 
 
 Subject: TypeAlias = ExpertGroup | FrozenExperts | Branch | Vocabulary
@@ -404,6 +405,10 @@ class RoundUsage:
             is_word = token_counts[:-1] < MAX_WORD_DENSITY * token_counts[-1]
             is_word |= record_counts[:-1] < MAX_WORD_DENSITY * record_counts[-1]
             rare_words[vocabulary] = is_word & (record_counts[:-1] < min_records)
+        for tokenizer in (it for it in totals if it.kind == "tokenizer"):
+            # A gradient in every step does not make a word common, since one record may be in every step.
+            rare_words[replace(tokenizer, kind="parameter")] |= rare_words[tokenizer]
+            rare_words[tokenizer] = totals[tokenizer].count_records()[:-1] < min_records
         return rare_words
 
 

@@ -167,6 +167,29 @@ def get_result_shape(node: Any) -> list[int]:
     return list(node._input_metadata[0].shape)
 
 
+def get_indexed_shape(node: Any) -> list[int]:
+    """Return the shape of the tensor that the forward function of an `IndexBackward0` node indexed."""
+    return list(node._saved_self_sym_sizes)
+
+
+def get_result_width(node: Any) -> int | None:
+    """Return the last length in `get_result_shape`, or None for a scalar or a nested tensor."""
+    shape = [] if node._input_metadata[0].is_nested_tensor else get_result_shape(node)
+    return shape[-1] if shape else None
+
+
+def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:
+    """Return a node's saved argument `name`, or nothing if reading it could run a hook, as under checkpointing."""
+    try:
+        is_list = isinstance(saved := getattr(node, f"_raw_saved_{name}"), tuple | list)
+        if any(getattr(it, "unpack_hook", True) is not None for it in (saved if is_list else [saved])):
+            return []
+        values = getattr(node, f"_saved_{name}")
+    except RuntimeError:  # It was freed or modified in place.
+        return []
+    return list(values) if is_list else [values]
+
+
 def get_running_sequence_number() -> int | None:
     return None if (node := get_running_node()) is None else int(node._sequence_nr())
 

@@ -17,7 +17,7 @@ from moefed.site import Site
 from moefed.torch.loop.softmax_rows import center_common_rows, estimate_decay
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.description import format_remedy
-from moefed.usage import NO_KEYS, Branch, Flags, RecordSets, RoundUsage, Vocabulary, count_records
+from moefed.usage import NO_KEYS, Branch, Flags, GradientSource, RecordSets, RoundUsage, Vocabulary, count_records
 
 Arrays = dict[str, NDArray[np.float32]]
 
@@ -81,6 +81,7 @@ class Withholding:
         if site._floors.min_records:
             self._examine_tensors(binding, usage)
             self._find_uncountable_tensors(usage)
+            self._find_uncalled_embeddings(binding, usage)
 
     def _read_branch_records(self, usage: RoundUsage, branch: Branch) -> RecordSets:
         """Placeholders add no record to carried progress that has data, which may be an earlier process's."""
@@ -171,6 +172,20 @@ class Withholding:
                     f"module {subject.path!r} is called outside of the model's forward, without one row for each "
                     "identifier, so its records are unknown. Pass it the whole batch, or move the call into forward",
                 )
+
+    def _find_uncalled_embeddings(self, binding: ModelBinding, usage: RoundUsage) -> None:
+        """Find the tables that data has trained although no module that holds them has counted a token."""
+        tables = [(subject, it) for subject, it in usage.usages if isinstance(subject, Vocabulary)]
+        counted_names = {name for table, it in tables if it.token_counts.any() for name, _ in table.axes}
+        for table in (table for table, _ in tables if table.kind == "embedding"):
+            for name in {name for name, _ in table.axes} - counted_names:
+                is_trained = usage.gradient_sources.get(name) == GradientSource.DATA
+                if is_trained and binding.locations[name].path.startswith(f"{table.path}."):
+                    self.unsendable_tensors[name] = (
+                        f"the model reads it without calling module {table.path!r}, so the records of its rows are "
+                        "unknown. Call the module with the indexes, or with torch.arange for all rows; or, if no row "
+                        f"is a word, {format_remedy(f'position_tables={[table.path]}')}"
+                    )
 
     def list_edited_parts(self) -> set[str]:
         """Return the parts that `edit_deltas` may change."""

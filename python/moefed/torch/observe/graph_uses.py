@@ -3,13 +3,16 @@
 import math
 import re
 from collections import defaultdict, deque
-from collections.abc import Container, Iterator
-from typing import Any, Literal, TypeAlias
+from collections.abc import Container, Hashable, Iterator
+from typing import Any, Literal, NamedTuple, TypeAlias
 
+import numpy as np
+import torch
 from torch import Tensor
 from torch.nn import Parameter
 
-from moefed.torch._compat import get_result_shape
+from moefed.torch._compat import get_indexed_shape, get_result_shape, get_result_width, read_saved_tensors
+from moefed.usage import Flags
 
 MatrixUse: TypeAlias = Literal["product", "lookup", "unknown"]
 """In a product, each row belongs to an output or to a trained activation, so no row is a word."""
@@ -21,6 +24,16 @@ LAYER_NODE = re.compile("(Mm|Addmm|Bmm|Baddbmm|Convolution|Embedding|EmbeddingBa
 TRANSPOSING_NODE = re.compile("(T|Transpose|Permute)Backward")
 REPEATING_NODE = re.compile("(Expand|Repeat|View|Unsqueeze|Transpose|Permute|Clone|ToCopy)Backward")
 ELEMENTWISE_NODE = re.compile("(ToCopy|Clone|Mul|Div|Expand|ClampMin|LinalgVectorNorm|WeightNormInterface)Backward")
+ORDER_PRESERVING_NODE = re.compile("(View|UnsafeView|ReshapeAlias|Unsqueeze|Squeeze|Clone|ToCopy)Backward")
+ZERO_PRESERVING_NODE = re.compile("(ToCopy|Clone|Mul|Div|NativeDropout|FusedRmsNorm|View|Unsqueeze|Squeeze)Backward")
+
+
+class RowSelection(NamedTuple):
+    """A tensor has the elements of `source.reshape(shape)[indexes]`, where `identify_result(source)` is `source_id`."""
+
+    source_id: Hashable
+    shape: list[int]
+    indexes: list[Tensor | None]
 
 
 def _iterate_nodes(root: Any) -> Iterator[Any]:
@@ -41,16 +54,95 @@ def depends_on_parameter(tensor: Tensor) -> bool:
     return isinstance(tensor, Parameter) or _has_parameter(tensor.grad_fn)
 
 
+def depends_on_node(tensor: Tensor, node: Any) -> bool:
+    return node in _iterate_nodes(tensor.grad_fn)
+
+
+def find_data_columns(features: Tensor) -> Flags:
+    """Return flags for the last axis of `features`. A column that is data times a parameter is data too."""
+    if features.grad_fn is None or features.is_nested:
+        return np.full(features.size(-1), not depends_on_parameter(features))
+    return _find_data_columns(features.grad_fn, features.size(-1))
+
+
+def _find_data_columns(node: Any, width: int) -> Flags:
+    is_data = np.ones(width, bool)
+    if not _has_parameter(node):
+        return is_data
+    is_concatenation, children = node.name().startswith("CatBackward"), [it for it, _ in node.next_functions]
+    if not (is_concatenation or ZERO_PRESERVING_NODE.match(node.name())) or get_result_width(node) != width:
+        return ~is_data
+    if is_concatenation:
+        # The backward function splits its argument, which gives the column indexes of each differentiable operand.
+        slices = node(torch.arange(width, device="cpu").expand(get_result_shape(node)))
+        for child, indexes in zip(children, slices if isinstance(slices, tuple) else [slices], strict=True):
+            if child is not None and indexes.numel():
+                columns = indexes[(0,) * (indexes.ndim - 1)].numpy()
+                is_data[columns] &= _find_data_columns(child, len(columns))
+        return is_data
+    operands = [child for child in children if not _repeats_parameter(child)]
+    for operand in operands:
+        is_data &= _find_data_columns(operand, width)
+        if not is_data.any():
+            break
+    return is_data if operands else ~is_data
+
+
+def _skip_reshapes(node: Any, result_index: int) -> tuple[Any, int]:
+    while node is not None and ORDER_PRESERVING_NODE.match(node.name()):
+        node, result_index = node.next_functions[0]
+    return node, result_index
+
+
+def _identify_edge(node: Any, result_index: int) -> Hashable:
+    node, result_index = _skip_reshapes(node, result_index)
+    return None if node is None else (node.metadata.setdefault("moefed_node_id", object()), result_index)
+
+
+def identify_result(tensor: Tensor) -> Hashable:
+    """Return a value that `tensor` shares only with its reshapes and copies, or None. It does not retain the graph."""
+    return _identify_edge(tensor.grad_fn, tensor.output_nr)
+
+
+def find_row_selection(tensor: Tensor) -> RowSelection | None:
+    """Return the indexing of leading axes that computed `tensor`, if autograd has recorded one."""
+    node, _ = _skip_reshapes(tensor.grad_fn, tensor.output_nr)
+    indexes: list[Tensor | None] = []
+    if node is not None and node.name() == "IndexBackward0":
+        indexes = read_saved_tensors(node, "indices")
+    if not indexes:
+        return None
+    shape = get_indexed_shape(node)
+    axis_count = sum(it.ndim if it is not None and it.itemsize == 1 else 1 for it in indexes)
+    return RowSelection(_identify_edge(*node.next_functions[0]), shape, indexes) if axis_count < len(shape) else None
+
+
+def scales_matrix_rows(output: Tensor, features: Tensor, matrix: Tensor) -> bool:
+    """Return whether `output` depends on `features[..., None] * matrix`, where `features` is not differentiable."""
+    expected_view = features.data_ptr(), (*features.shape, 1), features.stride()
+    for node in (it for it in _iterate_nodes(output.grad_fn) if it.name() == "MulBackward0"):
+        for edge, factor_name in zip(node.next_functions, ("other", "self"), strict=True):
+            if getattr(_skip_reshapes(*edge)[0], "variable", None) is not matrix:
+                continue
+            factors = (it for it in read_saved_tensors(node, factor_name) if it is not None)
+            if get_result_shape(edge[0])[-2:] == list(matrix.shape):
+                return any((it.data_ptr(), it.shape, it.stride()[:-1]) == expected_view for it in factors)
+    return False
+
+
 def list_node_metadata(tensor: Tensor, key: str) -> list[Any]:
     """Return the values of `key` in the metadata of the nodes that computed `tensor`."""
     return [node.metadata[key] for node in _iterate_nodes(tensor.grad_fn) if key in node.metadata]
 
 
 def is_repeated_parameter(tensor: Tensor) -> bool:
-    node: Any = tensor.grad_fn
+    return isinstance(tensor, Parameter) or _repeats_parameter(tensor.grad_fn)
+
+
+def _repeats_parameter(node: Any) -> bool:
     while node is not None and REPEATING_NODE.match(node.name()):
         node = node.next_functions[0][0]
-    return isinstance(getattr(node, "variable", tensor), Parameter)
+    return isinstance(getattr(node, "variable", None), Parameter)
 
 
 def iterate_matrix_uses(root: Any, matrices: Container[Tensor]) -> Iterator[tuple[Tensor, MatrixUse, float]]:

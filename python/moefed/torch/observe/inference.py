@@ -23,6 +23,8 @@ REPEATED_LAYER_PATH = re.compile(r"\.[0-9]+\.")
 MIN_VOCABULARY_SIZE = 32
 """A smaller embedding matches only an output layer of exactly its size."""
 MAX_PADDING_COUNT = 1024
+SEQUENCE_LAYERS = (nn.RNNBase, nn.RNNCellBase, nn.Conv1d)
+INPUT_WEIGHT_NAMES = ("weight_ih", "weight_ih_l0", "weight_ih_l0_reverse")
 KNOWN_LAYERS = (
     nn.Linear,
     nn.Embedding,
@@ -260,8 +262,9 @@ def find_vocabularies(binding: ModelBinding, description: ModelDescription) -> I
         for embedding_size in (sizes & {size} or sizes) if is_listed else ():
             output_axes[embedding_size] += axes
         is_possible = size not in hidden_widths and not list_parts(module, "expert")
-        if axes and sizes and (is_listed or is_possible) and not _is_called_by_transformers(path, modules):
-            padding_count = min(size - it if size - it > it // 10 else 0 for it in sizes)
+        is_own_layer = not _is_called_by_transformers(path, modules)
+        if axes and sizes and (is_listed or (is_possible and is_own_layer)):
+            padding_count = min(size - it if is_own_layer and size - it > it // 10 else 0 for it in sizes)
             sorted_axes = tuple(sorted(set(axes)))
             yield Vocabulary(path, sorted_axes, "output" if is_listed else "possible output", padding_count), size
     for path, module in modules.items():
@@ -277,13 +280,21 @@ def find_vocabularies(binding: ModelBinding, description: ModelDescription) -> I
                 locations = (binding.locations.get(other.name) for expert in experts for other in expert.parts)
                 readers = {it.module for it in locations if it and isinstance(it.module, nn.Linear)}
                 axes += [axis for it in readers for axis in list_module_axes(it, 1, size)]
-        else:
+        elif (
+            not isinstance(module, SEQUENCE_LAYERS)
+            or _is_called_by_transformers(path, modules)
+            or list_parts(module, "expert")
+        ):
             continue
+        elif isinstance(module, nn.Conv1d):
+            axes = list_module_axes(module, 1, size := module.in_channels)
+        else:
+            size, weights = module.input_size, module.named_parameters()
+            axes = [axis for name, it in weights if name in INPUT_WEIGHT_NAMES for axis in list_axes(it, 1)]
         if axes:
-            yield (
-                Vocabulary(path, tuple(sorted(set(axes))), "linear" if isinstance(module, nn.Linear) else "embedding"),
-                size,
-            )
+            yield Vocabulary(path, tuple(sorted(set(axes))), "embedding" if path in embeddings else "linear"), size
     for path, part in bare_parameters.items():
         if len(part.shape) == 2 and part.shape[0] > 1:
             yield Vocabulary(path, ((part.name, 0),), "parameter"), part.shape[0]
+            if (owner_path := path.rpartition(".")[0]) and owner_path in modules and has_forward(modules[owner_path]):
+                yield Vocabulary(path, ((part.name, 0),), "tokenizer"), part.shape[0]

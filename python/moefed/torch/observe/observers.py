@@ -36,13 +36,12 @@ from moefed.torch.observe.forward_pass import ForwardPass, TokenLocator
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, copy_to_host, select_call
 from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
 from moefed.torch.observe.row_contents import PlaceholderFilter
-from moefed.torch.observe.row_matching import RowSources
+from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
 from moefed.torch.observe.shadow import SavedCall
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.torch.observe.verification import Verifier
 from moefed.usage import Indexes
 
-INDEX_DTYPES = (torch.int64, torch.int32)
 INDEX_INPUT_NAME = re.compile("expert|top|rout|choice|select")
 
 

@@ -25,7 +25,6 @@ from moefed.torch.observe.description import ModelDescription, find_declared
 from moefed.torch.observe.hooks import HookSet, call_observer, create_handle
 from moefed.torch.observe.inference import ModelStructure, find_vocabularies
 from moefed.torch.observe.observers import (
-    INDEX_DTYPES,
     BranchObserver,
     DispatcherObserver,
     ManualObserver,
@@ -38,12 +37,12 @@ from moefed.torch.observe.replay import ProbedModules
 from moefed.torch.observe.replicas import propose_replica_ranks
 from moefed.torch.observe.rollbacks import RollbackDetector
 from moefed.torch.observe.row_contents import RowOwners
-from moefed.torch.observe.row_matching import RowSources
+from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
 from moefed.torch.observe.step_log import StepLog
 from moefed.torch.observe.tensor_records import TensorRecords
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.torch.observe.verification import Verifier
-from moefed.torch.observe.words import LabelObserver, MatrixObserver, WordObserver
+from moefed.torch.observe.words import LabelObserver, MatrixObserver, TokenizerObserver, WordObserver
 from moefed.usage import (
     EXTRA_INDEX_COUNTS,
     ExpertGroup,
@@ -332,6 +331,8 @@ class TokenCounter:
             if vocabulary.kind == "parameter":
                 parameter = self._model.get_parameter(vocabulary.path)
                 self._parameter_handles.append(matrices.observe_matrix(parameter, meters[0]))
+            elif vocabulary.kind == "tokenizer":
+                self._observers.append(TokenizerObserver(observed, vocabulary.path, meters))
             elif vocabulary.kind in ("output", "possible output"):
                 self._observers.append(LabelObserver(observed, vocabulary.path, meters))
             else:

@@ -2,7 +2,7 @@
 
 Each row of its input is looked up, by a hash of its values, in the tensors that hold the whole batch: the inputs of the
 enclosing block, and the inputs and outputs of the block's other modules, such as its router. The values only locate a
-row, and a row that they leave ambiguous credits no record.
+row, and a row that they leave ambiguous credits no record, unless autograd has saved the indexes that selected it.
 """
 
 from collections.abc import Callable, Hashable
@@ -14,11 +14,16 @@ import torch
 from torch import Tensor
 from torch.nn import Module
 
-from moefed.torch.observe.batches import BatchTracker
+from moefed.torch.observe.batches import Batch, BatchTracker
 from moefed.torch.observe.calls import Arguments, Keywords, list_tensors
+from moefed.torch.observe.forward_pass import TokenLocator
+from moefed.torch.observe.graph_uses import depends_on_node, find_row_selection, identify_result
 from moefed.torch.observe.hooks import HookSet, copy_to_host
 from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
 from moefed.usage import Indexes, Keys, rank_duplicates
+
+INDEX_DTYPES = (torch.int64, torch.int32)
+INDEX_INPUTS_KEY = ("", "index inputs")
 
 
 @cache
@@ -30,12 +35,28 @@ def _create_multipliers(width: int, device: torch.device) -> Tensor:
 class RowHashes:
     """A hash of each vector along the last axis of a tensor. A token's hash is the sum of those of its vectors."""
 
-    def __init__(self, tensor: Tensor, name: Hashable = None, projection: Tensor | None = None) -> None:
+    def __init__(
+        self, tensor: Tensor, name: Hashable = None, projection: Tensor | None = None, *, is_index: bool = False
+    ) -> None:
         # Rounding to bfloat16 ignores an autocast between the two modules, and adding zero turns -0.0 into 0.0.
-        bits = (tensor.detach().to(torch.bfloat16) + 0.0).view(torch.int16)
+        bits = tensor if is_index else (tensor.detach().to(torch.bfloat16) + 0.0).view(torch.int16)
         self.name, self.projection, self.shape = name, projection, tensor.shape
         self._hashes = copy_to_host((bits * _create_multipliers(tensor.shape[-1], tensor.device)).sum(-1))
         self._sorted_tokens: dict[int, tuple[Keys, Indexes]] = {}
+        self._result_id, self._selection = identify_result(tensor), find_row_selection(tensor)
+        if self._selection is not None:
+            indexes = [None if it is None else copy_to_host(it) for it in self._selection.indexes]
+            self._selection = self._selection._replace(indexes=indexes)
+
+    def _list_selected_vectors(self, subset: "RowHashes") -> Indexes | None:
+        """Return the index here of each vector of `subset`, if that was computed by indexing this tensor."""
+        selection = subset._selection
+        if selection is None or self._result_id is None or selection.source_id != self._result_id:
+            return None
+        if selection.shape[-1] != self.shape[-1]:
+            return None
+        vectors = torch.arange(self._hashes.numel(), device="cpu").view(selection.shape[:-1])
+        return vectors[tuple(slice(None) if it is None else it for it in selection.indexes)].numpy().reshape(-1)
 
     def _hash_tokens(self, vectors_per_token: int) -> Keys:
         hashes: Keys = self._hashes.numpy().reshape(-1, vectors_per_token).sum(-1)
@@ -55,7 +76,13 @@ class RowHashes:
         hashes, order = self._sorted_tokens[vectors_per_token]
         queries = subset._hash_tokens(vectors_per_token)[tokens]
         starts, ends = np.searchsorted(hashes, queries), np.searchsorted(hashes, queries, "right")
-        return None if (starts == ends).any() else RowMatch(self, order, starts, ends)
+        if (starts == ends).any():
+            return None
+        has_equal_vectors = vectors_per_token == 1 and (ends - starts > 1).any()
+        if has_equal_vectors and (vectors := self._list_selected_vectors(subset)) is not None:
+            starts = np.argsort(order)[vectors[tokens]]
+            ends = starts + 1
+        return RowMatch(self, order, starts, ends)
 
 
 class RowMatch:
@@ -116,6 +143,55 @@ class RowSources:
             return match
 
         return find_match
+
+
+class WordMatcher:
+    """Finds an embedding's rows of words, such as `notes[rows]`, in an input of the model that they depend on."""
+
+    def __init__(self, batches: BatchTracker) -> None:
+        self._batches = batches
+        self._source_names: set[Hashable] = set()
+        """The inputs on which the words have depended in a replay."""
+        batches.observe_inputs("", self._hash_inputs)
+
+    def _hash_inputs(self, tensors: dict[str, Tensor]) -> None:
+        batch = self._batches.get_batch()
+        if INDEX_INPUTS_KEY not in batch.row_hashes and not isinstance(batch.record_keys, str):
+            batch.row_hashes[INDEX_INPUTS_KEY] = [
+                RowHashes(tensor, (INDEX_INPUTS_KEY, name), batch.project_tensor(tensor), is_index=True)
+                for name, tensor in tensors.items()
+                if tensor.dtype in INDEX_DTYPES and is_hashable(tensor)
+            ]
+
+    def create_locator(self, layout: TokenLayout, words: Tensor, projection: Tensor | None) -> TokenLocator | None:
+        """Return a locator of the elements of `words`, whose `projection` is set in a replay."""
+        sources: list[RowHashes] = layout.batch.row_hashes.get(INDEX_INPUTS_KEY, [])
+        if not (sources := [it for it in sources if it.shape[-1:] == words.shape[-1:]]) or not words.numel():
+            return None
+        self._record_dependencies(layout.batch, sources, projection)
+        rows = words.reshape(-1, words.shape[-1])
+        subset, (row_count, length) = RowHashes(rows, is_index=True), rows.shape
+
+        def locate_words(tokens: Indexes) -> Credits | None:
+            for source in sources:
+                match = source.find_tokens(subset, row_count, np.arange(row_count))
+                if match is None or not layout.is_divisible(match.token_count):
+                    continue
+                # This call may run the replay that updates `_source_names`.
+                credits = match.locate_tokens(layout, Origin("branch input", ""))
+                if credits is not None and source.name in self._source_names:
+                    key_indexes = np.full(row_count, -1)
+                    key_indexes[credits.selection] = np.arange(len(credits.keys))
+                    indexes = key_indexes[tokens // length]
+                    return Credits(indexes >= 0, credits.keys[indexes[indexes >= 0]], None)
+            return None
+
+        return locate_words
+
+    def _record_dependencies(self, batch: Batch, sources: list[RowHashes], projection: Tensor | None) -> None:
+        if batch.replay_mode is not None and projection is not None:
+            edges = {it.name: batch.replay_mode.edges[it.projection] for it in sources if it.projection is not None}
+            self._source_names.update(name for name, edge in edges.items() if depends_on_node(projection, edge.node))
 
 
 def is_hashable(tensor: Tensor) -> bool:

@@ -12,16 +12,19 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed.torch import _compat
 from moefed.torch.observe.batches import Batch, list_ancestors
-from moefed.torch.observe.calls import Arguments, Keywords, list_tensors
+from moefed.torch.observe.calls import Arguments, Keywords, find_tensor, list_tensors
 from moefed.torch.observe.forward_pass import ForwardPass
-from moefed.torch.observe.graph_uses import MatrixUse, depends_on_parameter, iterate_matrix_uses
+from moefed.torch.observe.graph_uses import MatrixUse, find_data_columns, iterate_matrix_uses, scales_matrix_rows
 from moefed.torch.observe.hooks import GradientReceiver, copy_to_host
 from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
-from moefed.torch.observe.observers import INDEX_DTYPES, ModuleObserver, ObservedModel
+from moefed.torch.observe.observers import ModuleObserver, ObservedModel
+from moefed.torch.observe.row_matching import INDEX_DTYPES, WordMatcher, is_hashable
 from moefed.torch.observe.shadow import get_address
 from moefed.torch.observe.updates import UsageMeter
-from moefed.usage import Indexes
+from moefed.usage import Flags, Indexes
 
+MAX_CHUNK_ELEMENT_COUNT = 2**25
+"""Bounds the temporary memory of the search for labels in a gradient of logits."""
 MAX_CONSTANT_COUNT = 1024
 MAX_LABEL_COUNT = 32
 MIN_LABEL_GRADIENT_SHARE = 1 / 4
@@ -45,35 +48,55 @@ class _TableObserver(ModuleObserver):
 
 
 class WordObserver(_TableObserver):
-    """An embedding, or a linear layer that reads data, such as word counts. Words of unknown records count as rare."""
+    """An embedding, or a layer that reads data, such as word counts. Words of unknown records count as rare."""
 
     def __init__(self, observed: ObservedModel, path: str, meters: Sequence[UsageMeter], is_linear: bool) -> None:
         super().__init__(observed, path, meters)
         self._module, self._has_words = observed.model.get_submodule(path), not is_linear
         self._first_records: dict[int, int] = {}
         """A hash of the records that first had a tensor of indexes, by the hash of that tensor."""
+        self._matcher = None if is_linear else WordMatcher(observed.batches)
         observe_call = self._observe_linear if is_linear else self._observe_embedding
         observed.hooks.observe_inputs(self._module, _select_inputs, observe_call)
 
     def needs_records(self) -> bool:
         return self._has_words and super().needs_records()
 
-    def _is_data(self, features: Tensor, is_compiled: bool) -> bool:
+    def _find_data_columns(self, features: Tensor, is_compiled: bool) -> Flags:
         """Data is differentiable for a gradient penalty. A compiled or a recomputed pass hides a tensor's graph."""
-        if not features.requires_grad or _compat.is_transformed(features):
-            return not features.requires_grad
-        if is_compiled or _compat.is_in_backward():
-            return get_address(features) in self._observed.batches.get_batch().input_addresses
-        return not depends_on_parameter(features)
+        if self._observed.batches.is_replaying or not features.requires_grad:
+            is_data = True
+        elif _compat.is_transformed(features):
+            is_data = False
+        elif is_compiled or _compat.is_in_backward():
+            is_data = get_address(features) in self._observed.batches.get_batch().input_addresses
+        else:
+            return find_data_columns(features)
+        return np.full(features.size(-1), is_data)
 
-    def _observe_linear(self, is_compiled: bool, features: Tensor, *_: Tensor) -> None:
-        is_replaying = self._observed.batches.is_replaying
-        is_data = is_replaying or self._is_data(features, is_compiled)
-        self._has_words |= is_data and not is_replaying
-        if is_data and features.ndim > 1 and self.needs_records():
-            # The last index counts every token, which gives the density of the others.
+    def _has_word_axis(self, features: Tensor) -> bool:
+        """A subclass may take another layout, and the rows of a `PackedSequence` are in no order of records."""
+        module = self._module
+        if isinstance(module, torch.nn.Conv1d):
+            return features.ndim == 3 and features.size(1) == module.in_channels
+        if isinstance(module, torch.nn.RNNBase | torch.nn.RNNCellBase):
+            axis_count = 3 if isinstance(module, torch.nn.RNNBase) else 2
+            return features.ndim == axis_count and features.size(-1) == module.input_size
+        return True
+
+    def _observe_linear(self, is_compiled: bool, features: Tensor | None = None, *_: Tensor) -> None:
+        if features is None or not self._has_word_axis(features):
+            return
+        is_replaying, is_data = self._observed.batches.is_replaying, self._find_data_columns(features, is_compiled)
+        if isinstance(self._module, torch.nn.Conv1d):
+            features, is_data = features.detach().mT, np.full(features.size(-2), is_data.all())
+        has_data = bool(is_data.any())
+        self._has_words |= has_data and not is_replaying
+        if has_data and features.ndim > 1 and self.needs_records():
             features = features.to_padded_tensor(0) if features.is_nested else features
-            has_word = torch.nn.functional.pad(features.to_dense() != 0, (0, 1), value=True)
+            has_word = _mark_words(features)
+            if not is_data.all():
+                has_word[..., np.flatnonzero(~is_data)] = True  # A column that every token has is no word.
             self._add_words(has_word.flatten(0, -2), features, features.shape, None)
 
     def _observe_embedding(self, is_compiled: bool, words: Tensor, offsets: Tensor | None = None, *_: Tensor) -> None:
@@ -95,16 +118,21 @@ class WordObserver(_TableObserver):
         offsets = None if offsets is None else copy_to_host(offsets)
 
         host_selection = copy_to_host(selection)
+        locate_subset = None
+        if self._matcher is not None and (inputs.ndim == 1 or inputs.shape[:1] != (len(layout.batch.record_keys),)):
+            locate_subset = self._matcher.create_locator(layout, inputs, projection if offsets is None else None)
 
         def locate_words(words: Indexes) -> Credits | None:
             if offsets is None and self._serves_all_rows(layout, host_selection):
                 members = np.unique((keys := layout.get_record_keys()).reshape(-1, keys.shape[-1]), axis=0)
                 _, indexes = np.unique(host_selection.numpy()[words, 0], return_index=True)
                 return Credits(indexes.repeat(len(members)), np.tile(members, (len(indexes), 1)), None)
-            if not layout.is_divisible(token_count):
-                return None
-            tokens = words if offsets is None else np.searchsorted(offsets.numpy(), words, "right") - 1
-            credits = layout.locate_tokens(Origin("words", self.path), token_count, shape, projection, tokens)
+            credits = None
+            if layout.is_divisible(token_count):
+                tokens = words if offsets is None else np.searchsorted(offsets.numpy(), words, "right") - 1
+                credits = layout.locate_tokens(Origin("words", self.path), token_count, shape, projection, tokens)
+            if credits is None and locate_subset is not None:
+                return locate_subset(words)
             return credits and credits._replace(positions=None)
 
         forward_pass = ForwardPass(len(selection), host_selection, None, locate_words)
@@ -123,6 +151,42 @@ class WordObserver(_TableObserver):
             self._first_records.clear()
         is_range = len(indexes) > 1 and bool((np.diff(indexes) == 1).all())
         return is_range or self._first_records.setdefault(hash(indexes.tobytes()), records_hash) != records_hash
+
+
+class TokenizerObserver(_TableObserver):
+    """The module of a bare matrix. It counts the calls that compute `features[..., None] * matrix` from data."""
+
+    def __init__(self, observed: ObservedModel, matrix_path: str, meters: Sequence[UsageMeter]) -> None:
+        super().__init__(observed, matrix_path.rpartition(".")[0], meters)
+        self._matrix, self._has_words = observed.model.get_parameter(matrix_path), False
+        module = observed.model.get_submodule(self.path)
+        observed.hooks.observe_output(module, _select_first_tensors, self._observe_call, select_output=None)
+
+    def needs_records(self) -> bool:
+        return self._has_words and super().needs_records()
+
+    def _observe_call(self, features: Tensor | None, output: Tensor | None) -> None:
+        if features is None or output is None or not self._observed.tracks_records or _compat.is_transformed(output):
+            return
+        if not is_hashable(features) or features.shape[-1] != len(self._matrix):
+            return
+        if not self._observed.batches.is_replaying:
+            if features.requires_grad or not scales_matrix_rows(output, features, self._matrix):
+                return
+            self._has_words = True
+        if not self.needs_records():
+            return
+        layout, selection = self._get_layout(), copy_to_host(_mark_words(features).flatten(0, -2))
+        origin, shape = Origin("words", self.path, "features"), features.shape
+        projection = layout.batch.project_tensor(features)
+
+        def locate_features(tokens: Indexes) -> Credits | None:
+            credits = layout.locate_tokens(origin, len(selection), shape, projection, tokens)
+            return credits and credits._replace(positions=None)
+
+        forward_pass = ForwardPass(len(selection), selection, None, locate_features)
+        if layout.is_divisible(len(selection)) and self._prepare_pass(layout, forward_pass):
+            self._add_pass(forward_pass, features.device)
 
 
 class LabelObserver(_TableObserver):
@@ -152,9 +216,8 @@ class LabelObserver(_TableObserver):
 
         def count_labels(gradient: Tensor) -> None:
             rows = gradient.detach().movedim(self._word_axis, -1).reshape(token_count, -1)
-            negative_counts, positive_counts = (rows < 0).sum(1), (rows > 0).sum(1)
-            kinds = shape[-1] + (2 * negative_counts > positive_counts).long()
-            selection = torch.column_stack([_find_labels(rows), kinds]).where(negative_counts[:, None] > 0, -1)
+            chunks = torch.split(rows, max(1, MAX_CHUNK_ELEMENT_COUNT // shape[-1]))
+            selection = torch.cat([_select_label_indexes(chunk) for chunk in chunks])
             self._add_pass(ForwardPass(token_count, copy_to_host(selection), None, locate_tokens), rows.device)
 
         return count_labels if self._prepare_pass(layout, ForwardPass(token_count, None, None, locate_tokens)) else None
@@ -190,6 +253,17 @@ class MatrixObserver:
         meter.add_pass(ForwardPass(len(gradient), copy_to_host(has_gradient.long()), None, None), gradient.device)
 
 
+def _mark_words(features: Tensor) -> Tensor:
+    """Return flags for the non-zero `features`. A last flag counts every token, which gives the others' density."""
+    return torch.nn.functional.pad(features.to_dense() != 0, (0, 1), value=True)
+
+
+def _select_label_indexes(gradient: Tensor) -> Tensor:
+    negative_counts, positive_counts = (gradient < 0).sum(1), (gradient > 0).sum(1)
+    kinds = gradient.shape[1] + (2 * negative_counts > positive_counts).long()
+    return torch.column_stack([_find_labels(gradient), kinds]).where(negative_counts[:, None] > 0, -1)
+
+
 def _find_labels(gradient: Tensor) -> Tensor:
     """Return each row's labels, padded with -1. A row that sums to zero, as under a softmax, has only one."""
     values, labels = gradient.topk(min(MAX_LABEL_COUNT, gradient.shape[1]), largest=False)
@@ -201,6 +275,10 @@ def _find_labels(gradient: Tensor) -> Tensor:
 
 def _select_inputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
     return [torch.compiler.is_compiling(), *list_tensors([arguments, keywords])]
+
+
+def _select_first_tensors(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
+    return [find_tensor([arguments, keywords]), find_tensor(output)]
 
 
 def _select_output(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
