@@ -1,0 +1,14 @@
+# VC1: a common laboratory panel withholds its encoder
+
+**Found by.** A model, as tester.
+
+**Broken promise.** CORE-08, and docs/floors.md: shared tensors are sent once 64 records have trained them.
+
+**Symptom.** An encoder receives `(codes, values)` of one shape. All 1,024 patients have distinct values, and all but 32 have
+the standard codes. The encoder's own parameter is withheld with 32 of 64 records, and further rounds have the same 32. It was
+sent before the fix of UB2.
+
+**Cause.** `InputReader.convert_words` in python/moefed/torch/observe/branch_inputs.py takes any other input of the codes' shape
+for their mask, also floating-point data, so the codes alone decide which rows are placeholders.
+
+**Script.** tests/known_bugs/training/common_lab_panel_withholds_encoder.py; `--control` omits the trigger.

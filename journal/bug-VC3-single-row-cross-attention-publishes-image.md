@@ -1,0 +1,15 @@
+# VC3: a cross-attention publishes the one image in batches of one row
+
+**Found by.** A model, as tester.
+
+**Broken promise.** PRIV-15, and docs/floors.md: the value of most batches of one row is a placeholder, also in the memory of
+torch's cross-attention.
+
+**Symptom.** One of 1,024 patients has an image. With batches of one row, the image encoder is withheld but the attention is
+published, and its key delta has cosine 0.999 with the difference of that patient's encoded patches. With 32 rows both are
+withheld.
+
+**Cause.** `PlaceholderFilter.wrap_locator` in python/moefed/torch/observe/row_contents.py compares a single row that is a
+trained activation only through an enclosing encoder's input. A module after the encoder has none.
+
+**Script.** tests/known_bugs/training/single_row_cross_attention_publishes_image.py; `--control` omits the trigger.
