@@ -284,4 +284,8 @@ def _build_input(
     counts = {key: count if isinstance(count, RecordCount) else RecordCount(count) for key, count in records.items()}
     shared_records = counts.pop("shared", None)
     expert_records = {check_integer("an expert index in records", key, 0): count for key, count in counts.items()}
+    # An unused expert is not a withheld one, for which the router's sent rows would be centered.
+    expert_records = {
+        expert: count for expert, count in expert_records.items() if count.records or expert in submission_input.tokens
+    }
     return submission_input._replace(expert_records=expert_records, shared_records=shared_records)

@@ -3,7 +3,7 @@
 import pytest
 import torch
 from torch import nn
-from torch.nn.utils.rnn import pack_padded_sequence
+from torch.nn.utils.rnn import pack_padded_sequence, pad_packed_sequence
 
 from observed_models import ROW_COUNT, Network, read_record_counts, take_step, train_steps
 from plain_model import WIDTH
@@ -91,3 +91,25 @@ def test_layer_before_a_batch_norm_counts_only_labelled_rows(observe_model, acti
     model = Network(lambda model, it: model.head(model.route(it)), head=head)
     counts = train_steps(model, observe_model(model, 99), create_rows, run_model=lambda it: model(it)[:label_count])
     assert counts["head.0"] == expected_count
+
+
+def count_packed_records(observe_model, lengths, data_count):
+    def encode(stem, features, series):
+        packed_series = pack_padded_sequence(series - 1, lengths, True, enforce_sorted=False)
+        return pad_packed_sequence(stem(packed_series)[0], True)[0].sum(1)
+
+    def create_series():
+        return torch.randn(ROW_COUNT, max(lengths), 4)
+
+    return count_branch_records(observe_model, encode, nn.GRU(4, WIDTH), data_count, create_series)["stem"]
+
+
+@each_data_count
+def test_packed_output_counts_no_placeholder_of_few_features(observe_model, data_count, expected_count):
+    lengths = 1 + ROWS % 3 if data_count else torch.full_like(ROWS, 3)  # Distinct lengths are no constant input.
+    assert count_packed_records(observe_model, lengths, data_count) == expected_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="UB18b: the majority is that of the packed positions")
+def test_packed_output_counts_no_short_placeholder_beside_a_long_series(observe_model):
+    assert count_packed_records(observe_model, torch.where(ROWS == 0, 2 * ROW_COUNT, 1), 1) == 1

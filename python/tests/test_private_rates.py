@@ -122,3 +122,15 @@ def test_step_does_not_depend_on_lora_alpha(start_cluster, monkeypatch):
     models = [peft.get_peft_model(ClinicModel(), peft.LoraConfig(lora_alpha=alpha, **options)) for alpha in (1, 64)]
     norms = measure_steps(start_cluster, models, [1, 1])
     assert norms[0] == pytest.approx(norms[1], rel=0.01)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="UN2: the step's manifest precedes the evaluation")
+def test_receipt_includes_an_evaluation_that_follows_the_step(start_cluster, monkeypatch):
+    monkeypatch.setattr("moefed.torch.loop.private.round.PrivateRound._wait_for_release", lambda _: None)
+    cluster = start_cluster(model := ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.train_patients(patients := create_patients(150), model.compute_loss)
+        training_round.evaluate_patients(patients, lambda _: {"loss": 0.5}, {"loss": (0, 1)})
+        receipt = training_round.submit()
+    assert receipt.max_epsilon == read_logged_epsilon(cluster)

@@ -9,6 +9,8 @@ from moefed.torch.observe.calls import Arguments, Keywords, find_tensor, list_te
 from moefed.torch.observe.inference import POSITION_TABLE_PATH
 
 EMBEDDINGS = (nn.Embedding, nn.EmbeddingBag)
+MIN_PACKED_WIDTH = 8
+"""`PlaceholderFilter` examines no shorter row."""
 
 
 class BranchInput(NamedTuple):
@@ -59,6 +61,9 @@ class InputReader:
             if isinstance(others[0], PackedSequence):
                 return [BranchInput(pad_packed_sequence(others[0], batch_first=True)[0], (0, 1))]
             return [BranchInput(first, (self._row_axis, 1) if first.ndim == 3 else None)]
+        if self._is_recurrent and isinstance(others[0], PackedSequence) and first.shape[-1] < MIN_PACKED_WIDTH:
+            # Each packed position is a row, but the length of a whole series decides whether it is examined.
+            return [BranchInput(first.repeat(1, min(len(others[0].batch_sizes), MIN_PACKED_WIDTH)))]
         if self._memory_argument is not None:
             memories = (it for it in list_tensors(others) if it is not first and it.ndim == 3)
             row_axes = self._row_axis, 0 if output_index else self._row_axis

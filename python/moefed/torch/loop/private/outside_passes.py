@@ -10,8 +10,7 @@ import inspect
 import threading
 import traceback
 import weakref
-from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any
@@ -38,8 +37,14 @@ from moefed.torch.loop.private.model_state import (
     traverse_objects,
 )
 from moefed.torch.loop.private.module_copies import INSTANCE_FUNCTIONS, create_copy_methods
+from moefed.torch.loop.private.moved_state import (
+    MOVE_METHOD,
+    can_move_hidden_state,
+    convert_change,
+    list_hidden_entries,
+)
 from moefed.torch.loop.private.object_state import HOOKS_INSTALLED_FLAG, MAX_COPIED_BYTES, MISSING, restore_globals
-from moefed.torch.loop.private.state_record import Change, StateRecord
+from moefed.torch.loop.private.state_record import Change, StateRecord, is_overwritten
 from moefed.torch.model.binding import DTYPE_NAMES
 from moefed.torch.observe.hooks import call_observer, create_handle
 
@@ -62,6 +67,8 @@ class OutsidePasses:
         weakref.finalize(self, self._assignments.select_attributes, ())
         self._changes: dict[tuple[int, Any], Change] = {}
         """By owner and key. `old_value` precedes the first pass that wrote the entry."""
+        self._moved_changes: dict[tuple[int, Any], Change] = {}
+        """Of the hidden entries that `Module.to` has replaced since the last comparison."""
         self._record: StateRecord | None = None
         """Compared before and after each outermost call."""
         self._large_objects: list[Any] = []
@@ -78,6 +85,7 @@ class OutsidePasses:
         self._has_wrappers = False
         """torch.compile fails on code that reads `_wrappers` if that has both a module and its compiled form."""
         self._lock, self._depth = threading.RLock(), 0
+        self._thread_id = threading.get_ident()
         self._has_pass_run = self._has_compiled_pass_run = False
         self._method_codes: set[CodeType] = set()
         self._loop_codes = _list_running_codes()
@@ -144,7 +152,7 @@ class OutsidePasses:
             stack.callback(self._record_state)
             for change_id, change in list(self._changes.items()):
                 accessor, key, old_value, _ = change
-                if _is_overwritten(change, current_value := accessor.read_entry(key)):
+                if is_overwritten(change, current_value := accessor.read_entry(key)):
                     del self._changes[change_id]
                 else:
                     accessor.write_entry(key, old_value)
@@ -156,7 +164,7 @@ class OutsidePasses:
             self._wrap_module(module)
 
     def _wrap_module(self, module: Module) -> None:
-        names = {"_call_impl"}
+        names = {"_call_impl", MOVE_METHOD} if can_move_hidden_state(module) else {"_call_impl"}
         for base in (it for it in type(module).__mro__ if not it.__module__.startswith("torch.")):
             names.update(it for it in vars(base) if it == "forward" or not (it.startswith("__") or hasattr(Module, it)))
         wrappers = {}
@@ -172,17 +180,28 @@ class OutsidePasses:
         self._wrappers[id(module)], self._has_wrappers = (module, wrappers), True
 
     def _wrap_method(self, module: Module, name: str, instance_function: Any) -> MethodType:
-        """A deep copy or a pickle that includes the wrapper gets a method that observes nothing."""
+        """A deep copy shares the wrapper, and globals with `module`. A pickle gets a method that observes nothing.
+
+        A copy's call is not observed if it is compiled or in another thread, where the site's writes can overlap it.
+        """
 
         @functools.wraps(instance_function or getattr(type(module), name))
         def observe_call(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
             method = instance_function or getattr(type(instance), name)
-            if instance is not module or not self._has_wrappers or _compat.is_exporting():
+            if not self._has_wrappers or _compat.is_exporting():
                 return method(instance, *arguments, **keywords)
+            is_copy = instance is not module
+            if is_copy and (torch.compiler.is_compiling() or threading.get_ident() != self._thread_id):
+                return method(instance, *arguments, **keywords)
+            if name == MOVE_METHOD:
+                if is_copy or torch.compiler.is_compiling() or not arguments:
+                    return method(instance, *arguments, **keywords)
+                with self._observe_move(module, arguments[0]):
+                    return method(instance, *arguments, **keywords)
             if torch.compiler.is_compiling():
                 call_observer(self._compiled_pass_handle, [])
                 return method(instance, *arguments, **keywords)
-            self._begin_call(name in PASS_METHODS)
+            self._begin_call(name in PASS_METHODS, is_copy)
             try:
                 return method(instance, *arguments, **keywords)
             finally:
@@ -191,8 +210,24 @@ class OutsidePasses:
         observe_call.__name__, INSTANCE_FUNCTIONS[observe_call] = name, instance_function
         return MethodType(observe_call, module)
 
+    @contextmanager
+    def _observe_move(self, module: Module, convert_tensor: Callable[[Tensor], Tensor]) -> Iterator[None]:
+        """A conversion of a hidden value is no assignment by the site, so its result stays hidden."""
+        assigned_keys = self._assignments.assigned_keys
+        with self._lock:
+            entries = list_hidden_entries(module, self._changes | self._moved_changes)
+            changes = {key: it for it in entries if (key := (id(it.accessor.owner), it.key)) not in assigned_keys}
+        try:
+            yield
+        finally:
+            with self._lock:
+                assigned_keys.difference_update(changes)
+                for key, change in changes.items():
+                    if change.accessor.read_entry(change.key) is not change.new_value:
+                        self._moved_changes[key] = convert_change(change, convert_tensor)
+
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _begin_call(self, is_pass: bool) -> None:
+    def _begin_call(self, is_pass: bool, is_copy: bool = False) -> None:
         with self._lock, _compat.suspend_transforms():
             if self._depth == 0:
                 self._enclosing_codes = self._list_running_methods() - self._loop_codes
@@ -202,8 +237,9 @@ class OutsidePasses:
                 if self._enclosing_codes and not self._has_pass_run:
                     self._unobserved_codes |= self._enclosing_codes
                     self._collect_changes()
-                self._has_pass_run = self.has_observed_pass = True
-                if self._large_record is None:
+                self._has_pass_run = True
+                self.has_observed_pass |= not is_copy
+                if self._large_record is None and not is_copy:
                     self._large_record = self._record_large_objects()
                     self._observe_external_modules()
             self._depth += 1
@@ -236,6 +272,9 @@ class OutsidePasses:
         )
         is_ambiguous = self._has_compiled_pass_run or bool(self._unobserved_codes)
         written_names = self._list_written_names() if is_ambiguous and (changes or assigned_ids) else None
+        if not (is_ambiguous or self._has_pass_run):
+            self._changes |= self._moved_changes
+        self._moved_changes = {}
         if is_ambiguous or not self._has_pass_run:
             self._changes = {
                 key: it
@@ -263,7 +302,7 @@ class OutsidePasses:
                 key in VISIBLE_NAMES or (written_names is not None and key not in written_names)
             ):
                 continue
-            if (earlier := self._changes.get((id(accessor.owner), key))) and not _is_overwritten(earlier, old_value):
+            if (earlier := self._changes.get((id(accessor.owner), key))) and not is_overwritten(earlier, old_value):
                 old_value = earlier.old_value
             elif is_ambiguous:
                 LOGGER.warning(
@@ -366,8 +405,3 @@ def _list_callees(codes: Iterable[CodeType], caller: CodeType) -> list[CodeType]
 def _is_large_array(value: Any) -> bool:
     is_dense = has_type(value, np.ndarray) or (has_type(value, Tensor) and value.layout == torch.strided)
     return is_dense and not torch.nn.parameter.is_lazy(value) and value.nbytes > MAX_COPIED_BYTES
-
-
-def _is_overwritten(change: Change, value: object) -> bool:
-    """Return whether the site's own code has written `value` since. A collection would keep the pass's elements."""
-    return not (has_type(change.accessor.owner, list | set | deque) or change.accessor.is_same(change.new_value, value))

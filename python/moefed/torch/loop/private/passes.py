@@ -31,7 +31,7 @@ from moefed.torch.loop.private.estimates import NoisySum, build_length_vector, b
 from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
 from moefed.torch.loop.private.isolation import Isolation, UnboundBuffers, initialize_adapters, isolate_patients
 from moefed.torch.loop.private.outside_passes import OutsidePasses
-from moefed.torch.model.binding import ModelBinding
+from moefed.torch.model.binding import DTYPE_NAMES, ModelBinding
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.routing import TokenCounter
@@ -185,6 +185,7 @@ class PatientPasses:
 
     def __init__(self, model: Module, binding: ModelBinding, counter: TokenCounter, ranks: RankGroup) -> None:
         self._model, self._binding, self._counter, self._rank_index = model, binding, counter, ranks.index
+        self._global_ranks = ranks.global_ranks
         self._patients: Mapping[Any, Any] = {}
         self._callback: Callback | None = None
         self.outside_passes: OutsidePasses | None = None
@@ -195,6 +196,8 @@ class PatientPasses:
         self._buffers, self._adapter_seed = UnboundBuffers(binding.tensors), secrets.randbits(32)
         self._list_on_every_rank = ranks.register_operation(self._list_own_identifiers)
         self._run_on_every_rank = ranks.register_operation(self._run_own_passes)
+        self._detect_on_every_rank = ranks.register_operation(self._has_own_outside_pass)
+        self._hash_on_every_rank = ranks.register_operation(self._hash_own_tensors)
 
     @contextmanager
     def provide_patients(self, patients: Mapping[Any, Any], callback: Callback) -> Iterator[None]:
@@ -204,6 +207,33 @@ class PatientPasses:
                 yield
         finally:
             self._patients, self._callback, self._keys, self._sums, self._first_error = {}, None, {}, {}, None
+
+    def has_outside_pass(self) -> bool:
+        """Return whether any rank has observed another pass, such as a validation."""
+        return any(self._detect_on_every_rank())
+
+    def _has_own_outside_pass(self) -> bool:
+        return self.outside_passes is not None and self.outside_passes.has_observed_pass
+
+    def list_diverged_tensors(self, includes_parameters: bool) -> list[str]:
+        """Describe each floating-point tensor of the layout that differs from the first rank's."""
+        if len(self._global_ranks) == 1:
+            return []
+        expected, *others = self._hash_on_every_rank(includes_parameters)
+        return [
+            f"tensor {path} of rank {rank}"
+            for rank, checksums in zip(self._global_ranks[1:], others, strict=True)
+            for path, checksum in checksums.items()
+            if checksum != expected.get(path, checksum)
+        ]
+
+    def _hash_own_tensors(self, includes_parameters: bool) -> dict[str, int]:
+        tensors = {it.path: self._binding.get_current_tensor(name) for name, it in self._binding.locations.items()}
+        return {
+            path: zlib.crc32(it.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy().data)
+            for path, it in tensors.items()
+            if it.dtype in DTYPE_NAMES and (includes_parameters or not isinstance(it, torch.nn.Parameter))
+        }
 
     def assign_ranks(self) -> dict[bytes, int]:
         """Return each patient's rank. Ranks may hold the same patients or different ones."""

@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.nn import Parameter
 
 from moefed import _native
 from moefed._arguments import InputArgument, convert_delta
@@ -35,6 +36,8 @@ from moefed.torch.loop.private.release import OverrunTracker
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.session import ClusterSession
 from moefed.torch.loop.upload_planner import Selection
+from moefed.torch.model.binding import DTYPE_NAMES
+from moefed.torch.model.unsent_tensors import has_changed
 from moefed.upload import Upload
 
 LOSSLESS_NOISE_FRACTION = 0.85
@@ -65,8 +68,20 @@ class PrivateRound:
         self.selection: Selection | None = None
         """Set by `take_step`."""
         self.explanation: str | None = None
+        self._outside_buffers = {name: it.clone() for name, it in self._read_outside_buffers().items()}
+        """As loaded. The cache that they came from can receive a newer version during the round."""
         if session.client.privacy_mode == "differential" and round_info.feature_level >= 3:
             self._merged_noise = json.loads(self._client.witness_charges())
+
+    def _read_outside_buffers(self) -> dict[str, torch.Tensor]:
+        """Return the buffers of the experts outside the working set, which the patients' passes also run."""
+        binding, working_set = self._session.working_copy.binding, self._session.working_set
+        groups = (group for expert, group in enumerate(binding.layout.experts) if expert not in working_set)
+        parts = (it for group in groups for it in group.parts if it.name in binding.locations)
+        tensors = {it.name: binding.get_current_tensor(it.name) for it in parts}
+        # `OutsidePasses` reverts the buffers of other dtypes, possibly to a value that precedes the round.
+        names = [name for name, it in tensors.items() if it.dtype in DTYPE_NAMES and not isinstance(it, Parameter)]
+        return binding.read_parts(names) if names else {}
 
     def _plan_charge(self, kind: str, ranks: dict[bytes, int], settings: StepSettings) -> _native.Charge | None:
         self._check_model_is_public()
@@ -86,7 +101,7 @@ class PrivateRound:
         session, snapshot = self._session, self._snapshot
         binding, layout = session.working_copy.binding, session.client.layout
         # The detector reads a sample, which misses a pass that wrote single rows, as an embedding's `max_norm` does.
-        compares_weights = self._passes.outside_passes is not None and self._passes.outside_passes.has_observed_pass
+        compares_weights = self._passes.has_outside_pass()
         with binding.cache_reads():
             is_trained = session.working_copy.local_state.has_stepped or session.detector.find_changed_parameter()
             changed_names = ["the model"] if is_trained else []
@@ -105,7 +120,11 @@ class PrivateRound:
                 for name, values in binding.read_parts(names).items():
                     loaded = torch.from_numpy(base[name]).to(binding.loaded_dtypes.get(name, values.dtype))
                     changed_names += [] if values.equal(loaded.to(values)) else [f"tensor {name}"]
-            if changed_names:
+            for name, values in self._read_outside_buffers().items():
+                changed_names += (
+                    [f"tensor {name}"] if has_changed(values, self._outside_buffers.get(name, values)) else []
+                )
+            if changed_names := changed_names or self._passes.list_diverged_tensors(compares_weights):
                 raise ModelMismatchError(
                     f"{changed_names[0]} differs from version {snapshot.version}, as after an optimizer's step, a pass "
                     "in training mode or keep_local; train_patients and evaluate_patients need the published values"

@@ -56,6 +56,15 @@ class StateRecord:
                     yield Change(accessor, key, old_value, new_value)
 
 
+def is_overwritten(change: Change, value: object) -> bool:
+    """Return whether the site's own code has written `value` since. A collection would keep the pass's elements."""
+    return not (has_type(change.accessor.owner, list | set | deque) or change.accessor.is_same(change.new_value, value))
+
+
+def create_dict_accessor(entries: dict[Any, Any]) -> Accessor:
+    return Accessor(entries, lambda: dict(dict.items(entries)), partial(_write_item, entries))
+
+
 def _list_accessors(graph: ModelGraph, value: Any) -> Iterator[Accessor]:
     def access_whole(read: Callable[[], Any], write: Callable[[Any], object], is_same: Any = _are_equal) -> Accessor:
         return Accessor(value, lambda: {None: read()}, lambda _, state: write(state), is_same)
@@ -73,8 +82,7 @@ def _list_accessors(graph: ModelGraph, value: Any) -> Iterator[Accessor]:
         if graph.is_site_code(value.__module__ if has_type(value, type) else value.__name__):
             yield Accessor(value, partial(_read_members, value), partial(_write_member, value))
     elif has_type(value, Module | dict):
-        entries = vars(value) if has_type(value, Module) else value
-        yield Accessor(entries, lambda: dict(dict.items(entries)), partial(_write_item, entries))
+        yield create_dict_accessor(vars(value) if has_type(value, Module) else value)
     elif has_type(value, list | set | deque):
         yield access_whole(partial(list, value), partial(restore_contents, value), _have_same_items)
     elif has_type(value, np.ndarray) and value.flags.writeable:
