@@ -26,7 +26,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: moefed, severity: critical}
             exp_annotations:
-              summary: Some stripes have most of their replicas down, so submissions that need them wait.
+              summary: Some stripes have most of their replicas down or unable to write, so submissions that need them wait.
 
   - interval: 15s
     input_series:

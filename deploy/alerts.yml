@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Some stripes have most of their replicas down, so submissions that need them wait.
+          summary: Some stripes have most of their replicas down or unable to write, so submissions that need them wait.
 
       - alert: MoefedRoundLate
         expr: max by (job) (moefed_round_unpublished_seconds) > 60

@@ -10,8 +10,8 @@
   crates/ledger/src/privacy.rs answers `released` for a new charge. Only `send_charged_reports` in crates/client/src/site/private_release.rs
   handles that code; `upload_submission`, `resume_submissions` and `maintain_submission` do not.
 - **Script:** tests/known_bugs/recovery/final_backup_crashes_private_loop.py.
-- **Fix:** If the witness is refused and this process has sent no commit, the site records `study_finished` itself, and sends nothing about
-  the submission. `resume_submissions` skips such a submission, and a later evaluation returns `None`.
+- **Fix:** If the witness is refused, the site sends nothing about the submission. If an earlier process may have committed it, the site
+  looks for its id in the list of its receipts for that base. Without such a receipt, it records `study_finished` itself. A later evaluation
+  returns `None`.
 - **Test:** Case UC1, extended by a site that stopped before its upload, and by a final evaluation.
-- **Cost and limits:** The charge stays spent. A submission that is resumed after a restart may have been committed, so it keeps its spool
-  and gets no verdict while the study is read-only.
+- **Cost:** The charge stays spent.

@@ -9,5 +9,6 @@
 - **Script:** tests/known_bugs/operations/provisioning_ignores_new_public_ca.py.
 - **Fix:** Each provisioning copies a PEM file of `public_ca` over the `ca.pem` of the kits and further accounts that use the public
   address.
-- **Test:** Case UC10.
-- **Cost and limits:** By reading, existing kits are not updated if `public_ca` is removed or becomes `"system"`.
+- **Second fix:** A `public_ca` that is removed, or changes to or from `"system"`, updates `ca.pem` and the `ca_file` of those files. A
+  `ca_file` that was edited to another path is kept.
+- **Test:** Case UC10, and `existing_kits_follow_a_removed_or_system_public_ca`.

@@ -7,7 +7,6 @@
 - **Cause:** `Admin::open` in crates/client/src/admin/mod.rs makes the operator's connection the `reader` whenever the file has that token,
   and `open_round_reader` uses it for the layout, hashes and record.
 - **Script:** tests/known_bugs/operations/operator_revocation_blocks_auditor.py.
-- **Fix:** An audit and its export send every request with the `auditor_token`.
+- **Fix:** An audit and its export send every request with the `auditor_token`. A command that either role may run, such as `moefed
+  metrics`, is repeated with the `auditor_token` if the `operator_token` is refused.
 - **Test:** Case UC3.
-- **Cost and limits:** Commands that either role may run, such as `moefed metrics`, still use the file's `operator_token`. Preferring the
-  other token would fail after the auditor's revocation instead.

@@ -8,5 +8,8 @@
   treat all later rounds as discarded. Release 0.3.0 recorded no published version, so it is 0. By the code, the same holds for all timed
   rounds after the directory's last command.
 - **Script:** tests/known_bugs/operations/second_init_refuses_receipts_of_earlier_release.py.
-- **Why it is open:** The nodes are empty, and neither the directory nor an export by 0.3.0 records the last published version. Counting no
-  round as discarded would leave `accepted` on the open round's submissions, which no model contains. That hides a loss, and is worse.
+- **Attempt:** `cluster init` now reads the version from an export's metadata. That fixes exported directories (UL4), but a single exported
+  file has no such metadata, so this case still fails.
+- **Why it is open:** The nodes are empty, and neither the directory nor that file records the last published version. Nor does the site:
+  its state is the same whether or not the round of its last submission was published. Counting no round as discarded would leave `accepted`
+  on the open round's submissions, which no model contains. That hides a loss, and is worse.

@@ -8,5 +8,8 @@
 - **Cause:** `record_and_send_action` in crates/client/src/admin/recording.rs needs `GET /v1/round` for the entry's incarnation before it
   writes the entry. The documented row therefore holds only if the cluster fails between two requests of one command.
 - **Script:** tests/known_bugs/operations/restore_forgets_revocation_during_outage.py.
-- **Why it is open:** No fix was tried, for lack of time. The entry would need the history's last incarnation, which may be outdated, and no
-  log copy would then resolve it. An entry for an action that was never sent would also make `study start` refuse the final backup.
+- **Fix:** A command records its action before its first request, with an unknown incarnation, and removes that entry when the cluster
+  responds. Any later copy of a log resolves the entry. `cluster init` and `study start` ignore it, because the action was never sent.
+- **Test:** Case UC6. Case UL2 checks that the entry neither outlasts a later command nor blocks `study start`.
+- **Cost and limits:** Each such command writes two more files. The entry has the operator's time. If that clock is behind the last
+  confirmed action on the same account, the restore names the action as not repeated.

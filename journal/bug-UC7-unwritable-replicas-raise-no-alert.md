@@ -8,3 +8,7 @@
 - **Cause:** `list_cluster_gauges` in crates/server/src/metrics.rs counts only `view.down_nodes`; the fix of QA9 changed only problems.rs.
   The archive's gauge omits `Ledger::get_lost_records`.
 - **Script:** tests/known_bugs/nodes/unwritable_replicas_raise_no_alert.py.
+- **Fix:** The leader's heartbeats list the nodes that cannot write, and the gauge counts them like nodes that are down. The archive's gauge
+  includes the skipped records that the status names.
+- **Test:** Case UC7, and case UL3 for the archive's gauge.
+- **Cost:** Heartbeats gain `unwritable_nodes`, which earlier releases ignore.

@@ -17,7 +17,7 @@ mod writer;
 
 pub use assignment::{Inspection, LayoutOptions, MoeLayer};
 pub use error::CheckpointError;
-pub use model_files::{CLUSTER_ID_KEY, ExportedFiles, read_model_files};
+pub use model_files::{CLUSTER_ID_KEY, ExportedFiles, VERSION_KEY, read_model_files};
 pub use parts::{TensorPart, list_group_parts};
 pub use presets::Preset;
 pub use reader::{Checkpoint, Storage, StoredTensor};

@@ -21,6 +21,8 @@ use crate::writer::{create_temporary_file, persist_file, sync_directory};
 
 /// The entry of an export's safetensors metadata that names its cluster.
 pub const CLUSTER_ID_KEY: &str = "moefed.cluster_id";
+/// The entry that names its version.
+pub const VERSION_KEY: &str = "moefed.version";
 const FILE_NAME_PATTERN: &str = r"(?x)(^|/)(
     (generation_|tokenizer_|audio_tokenizer_|sentence_bert_|(video_)?(pre)?processor_)?config\.json
     | (tokenizer|tekken|special_tokens_map|added_tokens|normalizer|chat_template|byte_maps|emoji)\.json

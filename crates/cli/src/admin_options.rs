@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use moefed_client::{Admin, ClientOptions};
+use moefed_client::{Admin, ClientError, ClientOptions};
 use moefed_platform::load_config;
+use moefed_protocol::ErrorCode;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::AdminConfig;
 use moefed_provision::{LockedDeployment, can_update_history, connect_admin};
@@ -48,6 +49,26 @@ impl AdminOptions {
         let client = connect_admin(&self.config, options)?;
         context.history_client.replace_client(can_update_history(&self.config).then(|| client.clone()));
         Ok(client)
+    }
+
+    /// Calls `read`, which either role may run. If the `operator_token` is refused, it is repeated as the auditor.
+    pub async fn read_with_either_role<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        context: &Context,
+        read: impl Fn(Admin) -> F,
+    ) -> Result<T> {
+        let client = self.connect(context)?;
+        let is_refused = |error: &anyhow::Error| {
+            let code = error.downcast_ref().and_then(ClientError::get_api_code);
+            matches!(code, Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden))
+        };
+        match (read(client.clone()).await.map_err(Into::into), client.restrict_to_auditor()) {
+            (Err(error), Some(auditor)) if is_refused(&error) => {
+                context.history_client.replace_client(can_update_history(&self.config).then(|| auditor.clone()));
+                read(auditor).await.map_err(Into::into)
+            }
+            (result, _) => result,
+        }
     }
 
     /// Completes an interrupted rotation of the caller's token if a node accepts the new one, and returns the client to

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use moefed_checkpoint::{
     CLUSTER_ID_KEY, Checkpoint, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions,
-    read_model_files,
+    VERSION_KEY, read_model_files,
 };
 use moefed_client::{Admin, StripeSink, StripeSource};
 use moefed_protocol::layout::LayoutSpec;
@@ -17,6 +17,8 @@ use crate::exit::{ExitStatus, create_error};
 struct ImportedModel {
     weights: Arc<dyn StripeSource>,
     file_blocks: Vec<Vec<u8>>,
+    /// The cluster id and the version of an exported model.
+    export_origin: Option<(String, Version)>,
 }
 
 impl StripeSource for ImportedModel {
@@ -27,13 +29,19 @@ impl StripeSource for ImportedModel {
     fn get_file_blocks(&self) -> &[Vec<u8>] {
         &self.file_blocks
     }
+
+    fn get_exported_version(&self, cluster_id: &str) -> Option<Version> {
+        self.export_origin.as_ref().filter(|(id, _)| id == cluster_id).map(|(_, version)| *version)
+    }
 }
 
 pub fn open_model(path: &Path, options: &LayoutOptions) -> Result<(ModelLayout, Arc<dyn StripeSource>)> {
     let checkpoint = Checkpoint::open(path)?;
     let (files, file_blocks) = read_model_files(path)?;
     let layout = ModelLayout::try_from(LayoutSpec { files, ..checkpoint.build_layout(options)?.get_spec().clone() })?;
-    Ok((layout.clone(), Arc::new(ImportedModel { weights: create_source(checkpoint, layout.into()), file_blocks })))
+    let export_origin = checkpoint.get_export_origin();
+    let weights = create_source(checkpoint, layout.clone().into());
+    Ok((layout, Arc::new(ImportedModel { weights, file_blocks, export_origin })))
 }
 
 pub fn create_source(checkpoint: Checkpoint, layout: Arc<ModelLayout>) -> Arc<dyn StripeSource> {
@@ -80,7 +88,7 @@ pub async fn export_version(admin: &Admin, version: Version, output: &Path, dtyp
     let mut spec = layout.get_spec().clone();
     spec.metadata.entry("format".into()).or_insert("pt".into());
     spec.metadata.insert(CLUSTER_ID_KEY.into(), admin.get_cluster_id().into());
-    spec.metadata.insert("moefed.version".into(), version.to_string());
+    spec.metadata.insert(VERSION_KEY.into(), version.to_string());
     if files.is_empty() {
         tracing::warn!("the model was imported without a config.json, so only model.safetensors is written");
     }

@@ -197,6 +197,31 @@ impl LockedDeployment {
         Ok(())
     }
 
+    /// Applies a changed `public_ca` to the files that use the public address. An edited `ca_file` path is kept.
+    pub(crate) fn replace_public_trust_anchor(&self) -> Result<()> {
+        let mut ca_files = BTreeMap::new();
+        for AccountSpec { name, role, .. } in self.inventory.accounts.values() {
+            let path = self.get_credentials_path(name, *role);
+            let directory = get_parent_directory(&path);
+            let Some(address) = self.get_public_address(*role).filter(|_| directory.exists()) else { continue };
+            if !ca_files.contains_key(directory) {
+                ca_files.insert(directory.to_owned(), self.prepare_connection(directory, *role)?.ca_file);
+            }
+            let Ok(mut config) = load_config::<toml::Table>(&path) else { continue };
+            if let Some(connection) = config.get_mut("connection")
+                && let Ok(previous) = connection.clone().try_into::<ConnectionConfig>()
+                && previous.addresses.contains(&address)
+                && previous.ca_file != ca_files[directory]
+                && previous.ca_file.as_deref().is_none_or(|ca_file| ca_file == Path::new(CA_FILE))
+            {
+                let ca_file = ca_files[directory].clone();
+                *connection = toml::Value::try_from(ConnectionConfig { ca_file, ..previous })?;
+                write_toml(&path, SECRET_COMMENT, &config)?;
+            }
+        }
+        Ok(())
+    }
+
     fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
         let known_accounts = self.inventory.accounts.values().map(|account| (account.name.as_str(), account.role));
         let mut accounts: BTreeMap<_, _> = known_accounts.map(|account| (account.0.to_lowercase(), account)).collect();
@@ -346,6 +371,11 @@ impl LockedDeployment {
         let ca_file = ca_pem.map(|_| CA_FILE.into());
         Ok(ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() })
     }
+}
+
+/// Returns the hash of a new token that is stored nowhere.
+pub fn generate_unused_token_hash() -> Hash {
+    generate_token().compute_hash()
 }
 
 /// Returns 256 random bits. The prefix lets secret scanners recognize a token.

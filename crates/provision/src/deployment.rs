@@ -110,7 +110,8 @@ impl Deployment {
         let (settings, mut history) = (self.inventory.description.settings.clone(), self.read_history()?);
         let spec = ClusterSpec { layout, nodes: self.list_nodes(), accounts: self.list_accounts(), settings };
         let mut first_version = Version(0);
-        if Self::is_initialized(&self.directory) || !history.entries.is_empty() || !history.logs.is_empty() {
+        history.remove_unsent_actions();
+        if Self::is_initialized(&self.directory) || !history.is_empty() {
             match admin.recreate_cluster(&history, spec.clone(), model.clone()).await {
                 // This call may repeat the one that created the cluster on these nodes.
                 Err(error)
@@ -168,6 +169,10 @@ impl LockedDeployment {
         let mut retired_addresses = previous.list_site_addresses();
         retired_addresses.retain(|address| !locked.inventory.description.has_api_address(address));
         let new_nodes = locked.assign_node_ids()?;
+        // This precedes the first write of the inventory, so that the call after an interruption repeats it.
+        if previous.public_ca != locked.inventory.description.public_ca {
+            locked.replace_public_trust_anchor()?;
+        }
         locked.write_admin_credentials()?;
         let new_sites = locked.create_accounts(site_names, Role::Site)?;
         let updated_accounts = locked.replace_retired_addresses(&retired_addresses)?;

@@ -16,6 +16,7 @@ mod ports;
 pub mod site_list;
 
 pub use child_guard::ChildGuard;
+pub use credentials::generate_unused_token_hash;
 pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
 pub use history::{can_update_history, connect_admin};

@@ -175,6 +175,25 @@ fn public_address_and_external_certificate_reach_the_kits_and_nodes() {
 }
 
 #[test]
+fn existing_kits_follow_a_removed_or_system_public_ca() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("proxy-ca.pem"), "proxy").unwrap();
+    let sites_directory = directory.path().join("output/sites");
+    let provision_authority = |public_ca: &str| {
+        let description = format!("public_address = 'proxy.test:443'\n{public_ca}\n{}", describe_nodes(&["a"]));
+        provision(directory.path(), &description, &["north"]).unwrap();
+        let connection = load_config::<SiteConfig>(sites_directory.join("north.toml")).unwrap().connection;
+        connection.ca_file.map(|path| fs::read_to_string(sites_directory.join(path)).unwrap())
+    };
+    let cluster_authority = provision_authority("");
+    let proxy = ("public_ca = 'proxy-ca.pem'", Some("proxy"));
+    let (system, removed) = (("public_ca = 'system'", None), ("", cluster_authority.as_deref()));
+    for (public_ca, expected) in [proxy, removed, system, proxy, system, removed] {
+        assert_eq!(provision_authority(public_ca).as_deref(), expected, "{public_ca:?}");
+    }
+}
+
+#[test]
 fn invalid_descriptions_name_the_cause_and_change_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let nodes = describe_nodes(&["a", "b", "c"]);

@@ -29,6 +29,8 @@ pub(crate) struct ClusterView {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub down_nodes: BTreeSet<NodeId>,
+    /// The nodes whose last report has a failed or a stalled write. Only the metrics use this.
+    pub unwritable_nodes: BTreeSet<NodeId>,
     pub slow_nodes: SlowNodes,
     /// The replicas for which majorities wait. Sites cannot avoid them, so only the status uses this.
     pub blocking_nodes: SlowNodes,

@@ -105,8 +105,8 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
         .and_then(|round| Some(round.published_at_ms?.saturating_sub(round.deadline_ms)));
     let load = view.load.plan.0.unwrap_or_default();
     let acknowledged_count = ledger.get_acknowledged_count();
-    let blocked_count =
-        stripes.iter().filter(|stripe| !stripe.has_majority(|node| !view.down_nodes.contains(&node))).count();
+    let is_writable = |node| !view.down_nodes.contains(&node) && !view.unwritable_nodes.contains(&node);
+    let blocked_count = stripes.iter().filter(|stripe| !stripe.has_majority(is_writable)).count();
     let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
     vec![
         ("version", "The latest published version", ledger.get_latest_version().0 as f64),
@@ -123,7 +123,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
         ("nodes", "Nodes in the cluster", ledger.iterate_nodes().count() as f64),
         ("down_nodes", "Nodes that miss heartbeats", view.down_nodes.len() as f64),
         ("diverged_nodes", "Nodes whose ledger differs from others'", view.digests.diverged_nodes.len() as f64),
-        ("stripes_without_majority", "Stripes with most replicas down", blocked_count as f64),
+        ("stripes_without_majority", "Stripes with most replicas down or unable to write", blocked_count as f64),
         ("moving_stripes", "Stripes with a replica move in progress", moving_count as f64),
         ("lost_chunks", "Chunks that a round needs and no reachable replica holds", view.lost_chunks.len() as f64),
     ]
@@ -131,6 +131,9 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
 
 fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
     let (shard, consensus, admission) = (&probe.report.shard, &probe.report.consensus, &context.admission);
+    // As in the status, a record without a hash is omitted, because no repair could end its alert.
+    let skipped_count = context.ledger.read(|ledger| ledger.get_lost_records().values().flatten().count());
+    let lost_count = consensus.archive.lost_count + skipped_count as u64;
     vec![
         ("ready", "1 if this node has caught up and has nothing to repair", probe.is_ready().into()),
         ("ledger_has_quorum", "1 if this node reaches a ledger quorum", probe.has_quorum.into()),
@@ -147,7 +150,7 @@ fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
         ),
         ("archive_unchecked_records", "Records yet to be verified", consensus.archive.unchecked_count as f64),
         ("archive_missing_records", "Records yet to be fetched", consensus.archive.missing_count as f64),
-        ("archive_lost_records", "Records that no reachable node has", consensus.archive.lost_count as f64),
+        ("archive_lost_records", "Records that no reachable node has", lost_count as f64),
         ("missing_blobs", "Chunks and weights that this node has yet to fetch", shard.missing_blob_count as f64),
         ("disk_available_bytes", "Free space on the data disk", shard.available_bytes as f64),
         ("disk_unreserved_bytes", "Disk space for new submissions", shard.unreserved_bytes as f64),

@@ -4,6 +4,8 @@ The submission gets no verdict, and every restart of the loop raises again. Site
 upload, and restarts after the backup. The control omits the backup.
 """
 
+import subprocess
+
 from harness import IS_CONTROL, Cluster, enter_namespaces, exit_with_result
 
 cluster = Cluster(enter_namespaces(), site_count=2, expert_count=2, expert_bytes=1024, round_duration="8s")
@@ -42,4 +44,8 @@ for kit, is_restart in [(kits[1], False), (kits[1], True), (kits[0], True)]:
             assert IS_CONTROL or report is None
     except moefed.VersionReleasedError as error:
         errors.append(error)
+for kit in kits:
+    receipts = subprocess.check_output([cluster.binary, "site", "receipts", "--config", kit], text=True)
+    if "study_finished" not in receipts:
+        errors.append(f"{kit.name} has no verdict: {receipts}")
 exit_with_result(bool(errors), f"the errors of the loop and of two restarts are {errors}")

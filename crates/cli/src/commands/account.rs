@@ -7,10 +7,10 @@ use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use moefed_client::{Admin, ClientError};
 use moefed_protocol::ErrorCode;
-use moefed_protocol::admin::{AccountState, AdminAction, Role};
+use moefed_protocol::admin::{AccountSpec, AccountState, AdminAction, Role};
 use moefed_protocol::privacy::PrivacyMode;
 use moefed_provision::site_list::read_site_names;
-use moefed_provision::{Deployment, LockedDeployment};
+use moefed_provision::{Deployment, LockedDeployment, generate_unused_token_hash};
 use serde_json::json;
 
 use crate::admin_options::AdminOptions;
@@ -95,7 +95,14 @@ impl AddCommand {
         let client = self.admin.connect(context)?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let mut new_names: BTreeSet<_> = self.names.into_iter().collect();
-        for account in client.list_accounts().await?.into_iter().filter(|account| account.role == self.role) {
+        let create_spec = |name: &String| AccountSpec {
+            name: name.clone(),
+            role: self.role,
+            token_hash: generate_unused_token_hash(),
+        };
+        let attempt = AdminAction::AddAccounts { accounts: new_names.iter().map(create_spec).collect() };
+        let existing_accounts = client.record_attempt(attempt, client.list_accounts()).await?;
+        for account in existing_accounts.into_iter().filter(|account| account.role == self.role) {
             new_names.remove(&account.name);
         }
         let names = Vec::from_iter(new_names.clone());
@@ -171,7 +178,10 @@ async fn rotate_account_token(
     client: &Admin,
     name: &str,
 ) -> Result<(Role, PathBuf)> {
-    let account = client.list_accounts().await?.into_iter().find(|account| account.name == name);
+    // No token has this hash. A restore that applies the attempt invalidates the old token, and asks for a rotation.
+    let attempt = AdminAction::RotateToken { name: name.into(), token_hash: generate_unused_token_hash() };
+    let account =
+        client.record_attempt(attempt, client.list_accounts()).await?.into_iter().find(|account| account.name == name);
     let account = account.ok_or_else(|| create_error(ExitStatus::BadInput, format!("no account is named {name:?}")))?;
     Ok((account.role, deployment.rotate_token(client, name, account.role).await?))
 }

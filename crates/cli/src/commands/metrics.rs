@@ -49,7 +49,8 @@ impl MetricsCommand {
             site,
             all_sites,
         };
-        let page = admin.connect(context)?.list_evaluations(query).await?;
+        let page =
+            admin.read_with_either_role(context, async |client| client.list_evaluations(query.clone()).await).await?;
         context.print_result(&page, || match (csv, by_site) {
             (true, _) => format_csv(&page),
             (_, true) if !page.versions.is_empty() => format_site_table(&page),

@@ -119,9 +119,11 @@ impl ModelCommand {
 
 impl ExportCommand {
     async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let client = self.admin.connect(context)?;
-        let version = self.version.resolve_version(&client).await?;
-        export_version(&client, version, &self.output, self.dtype).await?;
+        let export_model = async |client| {
+            let version = self.version.resolve_version(&client).await?;
+            export_version(&client, version, &self.output, self.dtype).await.map(|()| version)
+        };
+        let version = self.admin.read_with_either_role(context, export_model).await?;
         context.print_result(&json!({"version": version, "output": self.output}), || {
             format!("Wrote version {version} to {}.", self.output.display())
         })?;

@@ -1,6 +1,7 @@
 //! `moefed receipts` and `moefed actions`: the ledger's permanent records.
 
 use anyhow::Result;
+use moefed_client::Admin;
 use moefed_protocol::Version;
 use serde_json::json;
 
@@ -34,8 +35,9 @@ pub struct ActionsCommand {
 
 impl ReceiptsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let receipts =
-            self.admin.connect(context)?.list_receipts(&self.site, self.from_version, self.to_version).await?;
+        let list_receipts =
+            async |client: Admin| client.list_receipts(&self.site, self.from_version, self.to_version).await;
+        let receipts = self.admin.read_with_either_role(context, list_receipts).await?;
         context.print_result(&json!({"receipts": receipts}), || format_receipts(&receipts))?;
         Ok(ExitStatus::Success)
     }
@@ -43,7 +45,7 @@ impl ReceiptsCommand {
 
 impl ActionsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let records = self.admin.connect(context)?.list_actions().await?;
+        let records = self.admin.read_with_either_role(context, async |client| client.list_actions().await).await?;
         context.print_result(&json!({"actions": records}), || {
             let rows = records
                 .iter()

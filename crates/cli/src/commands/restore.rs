@@ -63,6 +63,14 @@ struct RestoreReport {
     unknown: String,
 }
 
+/// A command that could not read the current settings has recorded the defaults as a placeholder.
+fn describe_attempt(action: &AdminAction) -> String {
+    match action {
+        AdminAction::UpdateSettings { settings } if *settings == Default::default() => "change the settings".into(),
+        action => describe_action(action),
+    }
+}
+
 impl RestoreCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = self.admin.connect(context)?;
@@ -117,7 +125,7 @@ impl RestoreCommand {
             lost_versions: backup.get_lost_versions().clone(),
             repeated_actions: describe_actions(true),
             failed_actions: describe_actions(false),
-            unconfirmed_actions: unconfirmed_actions.iter().map(|record| describe_action(&record.action)).collect(),
+            unconfirmed_actions: unconfirmed_actions.iter().map(|record| describe_attempt(&record.action)).collect(),
             outdated_accounts: outdated_accounts.into_iter().map(|account| account.name).collect(),
             is_caller_token_replaced,
             unknown: format!(

@@ -42,7 +42,8 @@ impl RoundCommand {
             Self::Pause(admin) => admin.execute_action(context, AdminAction::PauseRounds).await,
             Self::Resume(admin) => admin.execute_action(context, AdminAction::ResumeRounds).await,
             Self::Show { admin, round } => {
-                let record = admin.connect(context)?.get_round_record(round).await?;
+                let record =
+                    admin.read_with_either_role(context, async |client| client.get_round_record(round).await).await?;
                 context.print_result(&record, || format_record(&record))?;
                 Ok(ExitStatus::Success)
             }

@@ -124,7 +124,9 @@ impl SettingsOptions {
 impl SettingsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let settings = match self {
-            Self::Show(admin) => admin.connect(context)?.get_round().await?.settings,
+            Self::Show(admin) => {
+                admin.read_with_either_role(context, async |client| client.get_round().await).await?.settings
+            }
             Self::Set { changes, .. } if *changes == SettingsOptions::default() => {
                 return Err(create_error(
                     ExitStatus::BadInput,

@@ -57,7 +57,10 @@ impl ActionLogCopy {
     }
 }
 
-/// An action that this operator has sent.
+/// The incarnation of an action whose command got no response before it could send the action. It follows all others.
+pub(super) const UNKNOWN_INCARNATION: Version = Version(u64::MAX);
+
+/// An action that this operator has sent, or has attempted to send if `incarnation` is `UNKNOWN_INCARNATION`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SentAction {
     pub record: ActionRecord,
@@ -166,6 +169,20 @@ impl OperatorHistory {
         }
     }
 
+    /// Removes the actions that were attempted and never sent. Only a restore names and applies those.
+    pub fn remove_unsent_actions(&mut self) {
+        for entry in &mut self.entries {
+            if matches!(entry, HistoryEntry::Sent(sent) if sent.incarnation == UNKNOWN_INCARNATION) {
+                *entry = HistoryEntry::Empty;
+            }
+        }
+    }
+
+    /// Returns whether the history has no action, restore or log.
+    pub fn is_empty(&self) -> bool {
+        self.logs.is_empty() && self.entries.iter().all(|entry| matches!(entry, HistoryEntry::Empty))
+    }
+
     fn iterate_restores(&self) -> impl Iterator<Item = (usize, Version)> {
         self.entries.iter().enumerate().filter_map(|(entry_index, entry)| match entry {
             HistoryEntry::Restore(version) => Some((entry_index, *version)),
@@ -223,10 +240,13 @@ impl OperatorHistory {
 
     /// An action without a response took effect if a log has it, and otherwise not if its log was copied after its deadline.
     fn is_resolved_by_copy(&self, sent: &SentAction) -> bool {
-        let mut records = self.logs.range(sent.incarnation..).flat_map(|(_, log)| log.records.values());
+        let (first_incarnation, completed_at_ms) = match sent.incarnation {
+            UNKNOWN_INCARNATION => (Version(0), self.get_completion_time_ms()),
+            incarnation => (incarnation, self.logs.get(&incarnation).and_then(|log| log.completed_at_ms)),
+        };
+        let mut records = self.logs.range(first_incarnation..).flat_map(|(_, log)| log.records.values());
         sent.deadline_ms.is_some()
-            && (self.logs.get(&sent.incarnation).is_some_and(|log| log.completed_at_ms > sent.deadline_ms)
-                || records.any(|record| record.request_id == sent.record.request_id))
+            && (completed_at_ms > sent.deadline_ms || records.any(|record| record.request_id == sent.record.request_id))
     }
 
     /// Returns each action once, oldest first.

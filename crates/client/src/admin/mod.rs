@@ -81,6 +81,12 @@ impl Admin {
         require_token(self.operator.as_ref(), "operator_token")
     }
 
+    /// Returns this client without its `operator_token`, if it has both tokens.
+    pub fn restrict_to_auditor(&self) -> Option<Self> {
+        let reader = self.operator.as_ref().and(self.auditor.clone())?;
+        Some(Self { operator: None, reader, ..self.clone() })
+    }
+
     pub fn get_cluster_id(&self) -> &str {
         &self.reader.cluster_id
     }
@@ -171,7 +177,9 @@ impl Admin {
         &self,
         update: impl Fn(Settings) -> Result<Settings, E>,
     ) -> Result<Settings, E> {
-        let mut current = self.get_round().await?.settings;
+        // The new settings depend on the current ones, so the attempt has the defaults as a placeholder.
+        let attempt = AdminAction::UpdateSettings { settings: Settings::default() };
+        let mut current = self.record_attempt(attempt, self.get_round()).await?.settings;
         loop {
             let settings = update(current.clone())?;
             let action = AdminAction::UpdateSettings { settings: settings.clone() };

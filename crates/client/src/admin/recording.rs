@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_platform::process::{get_unix_millis, run_blocking};
+use moefed_platform::process::{generate_random_u64, get_unix_millis, run_blocking};
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction};
 use moefed_protocol::api::RoundInfo;
 use moefed_protocol::backup::Backup;
 use moefed_protocol::{ErrorCode, Version};
 
 use super::Admin;
-use super::history::{ActionLogCopy, SentAction, get_action_id, get_incarnation};
+use super::history::{ActionLogCopy, SentAction, UNKNOWN_INCARNATION, get_action_id, get_incarnation};
 use crate::connection::Request;
 use crate::{ClientError, Result};
 
@@ -111,6 +111,39 @@ impl Admin {
         }
     }
 
+    /// Awaits `response`, which a command needs before it can send `action`. Until the cluster responds, the history has
+    /// `action` as unconfirmed, so that a restore after the outage knows of it.
+    pub async fn record_attempt<T>(&self, action: AdminAction, response: impl Future<Output = Result<T>>) -> Result<T> {
+        self.record_attempt_with_id(generate_random_u64(), action, response).await
+    }
+
+    async fn record_attempt_with_id<T>(
+        &self,
+        request_id: u64,
+        action: AdminAction,
+        response: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.get_operator()?;
+        let time_ms = get_unix_millis();
+        let attempt = SentAction {
+            record: ActionRecord { request_id, operator: UNCONFIRMED_OPERATOR.into(), time_ms, action, version: None },
+            incarnation: UNKNOWN_INCARNATION,
+            first_version: Version(0),
+            // The action is not in flight, so any later copy of a log resolves it.
+            deadline_ms: Some(time_ms),
+        };
+        self.write_action(attempt).await?;
+        let result = response.await;
+        if !matches!(result, Err(ClientError::Unavailable { .. })) {
+            self.access_history(move |store| store.remove_action(request_id)).await?;
+        }
+        result
+    }
+
+    async fn write_action(&self, sent: SentAction) -> Result<()> {
+        self.access_history(move |store| store.write_action(&sent)).await
+    }
+
     /// An action that a restore would repeat is sent only once it is durable in the history.
     pub(super) async fn record_and_send_action(&self, request: ActionRequest) -> Result<ActionRecord> {
         let connection = self.get_operator()?;
@@ -119,7 +152,7 @@ impl Admin {
             return response.await;
         }
         let (ActionRequest { request_id, action, .. }, timeout) = (request, connection.options.timeout);
-        let round = self.get_round_with_restores().await?;
+        let round = self.record_attempt_with_id(request_id, action.clone(), self.get_round_with_restores()).await?;
         // The action may invalidate this client's token.
         self.try_update_history(timeout / 4).await;
         let (operator, time_ms) = (UNCONFIRMED_OPERATOR.into(), round.server_time_ms);
@@ -129,8 +162,7 @@ impl Admin {
             first_version: round.first_version,
             deadline_ms: Some(get_unix_millis().saturating_add(timeout.as_millis() as u64)),
         };
-        let write_action = |sent: SentAction| self.access_history(move |store| store.write_action(&sent));
-        write_action(sent.clone()).await?;
+        self.write_action(sent.clone()).await?;
         let result = response.await;
         match &result {
             Ok(record) => (sent.record, sent.deadline_ms) = (record.clone(), None),
@@ -138,7 +170,7 @@ impl Admin {
         }
         let written = match result.as_ref().err().and_then(ClientError::get_api_code) {
             // A retry gets these codes if the first attempt has invalidated this client's token.
-            None | Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden) => write_action(sent).await,
+            None | Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden) => self.write_action(sent).await,
             Some(_) => self.access_history(move |store| store.remove_action(request_id)).await,
         };
         if let Err(error) = written {

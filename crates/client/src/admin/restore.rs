@@ -2,7 +2,7 @@
 //!
 //! The steps are plan, begin and complete. After an interruption, the same three calls finish the restore.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,6 +10,7 @@ use moefed_platform::TransferProgress;
 use moefed_protocol::admin::{ActionRecord, AdminAction};
 use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::backup::{Backup, Restore, RestoreOutcome, create_running_node_error};
+use moefed_protocol::evaluation::MAX_REPORT_AGE;
 use moefed_protocol::{NodeSpec, Version};
 
 use super::backup::compute_action_hash;
@@ -35,6 +36,28 @@ impl BackupDirectory {
     pub async fn list_unconfirmed_actions(&self, history: &OperatorHistory) -> Result<Vec<ActionRecord>> {
         let actions = self.list_later_actions(history).await?.into_iter();
         Ok(actions.filter(|action| !action.is_confirmed).map(|action| action.record.clone()).collect())
+    }
+
+    /// Returns the backup's `search_first_versions`. Releases before 0.3.1 omit them. The current search then considers
+    /// no version whose metrics were final when `best_metric` last changed from `off`, but always its best version.
+    async fn find_search_first_versions(&self, saved_actions: &[ActionRecord]) -> BTreeMap<String, Version> {
+        let ledger = self.get_ledger();
+        let changes = Vec::from_iter(saved_actions.iter().filter_map(|record| match &record.action {
+            AdminAction::UpdateSettings { settings } => Some((record.time_ms, settings.best_metric.as_deref())),
+            _ => None,
+        }));
+        if ledger.search_first_versions.is_empty()
+            && let Some(criterion) = &ledger.settings.best_metric
+            && let Some([_, (time_ms, _)]) = changes.windows(2).rfind(|pair| pair[0].1 == Some("off"))
+            && let Some(version) = self.find_latest_version_before(*time_ms).await
+        {
+            let first_version = Version(version.0.saturating_sub(MAX_REPORT_AGE));
+            let first_version = ledger.best_version.iter().map(|best| best.version).fold(first_version, Version::min);
+            if ledger.stripe_hashes.keys().any(|version| *version < first_version) {
+                return [(criterion.clone(), first_version)].into();
+            }
+        }
+        ledger.search_first_versions.clone()
     }
 
     /// Returns the members and the former nodes that this backup names, possibly more than once.
@@ -129,7 +152,8 @@ impl Admin {
         let is_finished = ledger.is_finished
             || has_unpublished_final_version(&saved_actions, ledger.version)
             || (has_all_actions && is_finished_at(&saved_actions, ledger.version));
-        let ledger = &Backup { is_finished, ..ledger.clone() };
+        let search_first_versions = backup.find_search_first_versions(&saved_actions).await;
+        let ledger = &Backup { is_finished, search_first_versions, ..ledger.clone() };
         let mut restore = Restore {
             backup: ledger.clone(),
             version: Version(0),

@@ -10,6 +10,9 @@ use moefed_protocol::backup::choose_first_version;
 use super::{Admin, BackupDirectory, ClusterSpec, OperatorHistory};
 use crate::{ClientError, Result, StripeSource};
 
+/// A version that exceeds the known one by this much follows a restore or a study that the history lacks.
+const MAX_UNRECORDED_ROUND_COUNT: u64 = 1_000_000;
+
 impl Admin {
     /// Like [`Self::create_cluster`], with the accounts of `backup` in place of those of `spec`. Returns the version of
     /// `model`. The backup must be the study's last state, or a revoked site or a witnessed charge could be forgotten.
@@ -20,7 +23,9 @@ impl Admin {
         spec: ClusterSpec,
         model: Arc<dyn StripeSource>,
     ) -> Result<Version> {
-        if let Some(cause) = self.find_backup_defect(backup, history).await? {
+        let mut history = history.clone();
+        history.remove_unsent_actions();
+        if let Some(cause) = self.find_backup_defect(backup, &history).await? {
             return Err(ClientError::InvalidInput(format!("cannot start a study from this backup: {cause}")));
         }
         let ledger = backup.get_ledger();
@@ -42,7 +47,7 @@ impl Admin {
         model: Arc<dyn StripeSource>,
     ) -> Result<Version> {
         let previous_study = PreviousStudy {
-            final_version: history.get_known_version(),
+            final_version: self.find_final_version(history, &*model),
             restores: history.logs.values().next_back().map(|log| log.restores.clone()).unwrap_or_default(),
             former_nodes: history.list_former_nodes(&spec.nodes, Vec::new()),
             ..PreviousStudy::default()
@@ -54,6 +59,14 @@ impl Admin {
             new_hash != token_hash && caller.is_some_and(|account| account.name == name)
         });
         self.import_next_model(previous_study, &history.list_accounts(spec.accounts.clone()), spec, model).await
+    }
+
+    /// Returns the highest version of the last known incarnation that `history` or an exported model shows as published.
+    fn find_final_version(&self, history: &OperatorHistory, model: &dyn StripeSource) -> Version {
+        let known_version = history.get_known_version();
+        let later_versions = known_version.0..known_version.0.saturating_add(MAX_UNRECORDED_ROUND_COUNT);
+        let exported_version = model.get_exported_version(self.get_cluster_id());
+        exported_version.filter(|version| later_versions.contains(&version.0)).unwrap_or(known_version)
     }
 
     async fn import_next_model(

@@ -24,6 +24,7 @@ use super::spool::{SpooledSubmission, get_upload_rank};
 use super::submitter::Submitter;
 use super::{PreparedSubmission, ScreenedInput};
 use crate::connection::{Direction, Request, build_path};
+use crate::receipts::fetch_receipt_pages;
 use crate::{ClientError, Event, Result};
 
 /// The delay before an upload is repeated that left as many chunks missing as the one before.
@@ -100,6 +101,19 @@ impl Submitter {
         self.record_receipt(submission, refusal).await
     }
 
+    /// An earlier process may have committed `submission`. The receipts of a read-only study are final, and their list
+    /// is requested without a submission id.
+    async fn decide_unwitnessed_submission(&self, submission: &Arc<SpooledSubmission>) -> Result<Receipt> {
+        if !submission.is_uncommitted.load(Ordering::Relaxed) {
+            let base_version = Some(submission.entry.key.base_version);
+            let receipts = fetch_receipt_pages(&self.connection, "/v1/receipts", base_version, base_version).await?;
+            if let Some(receipt) = receipts.into_iter().find(|receipt| receipt.submission_id == submission.get_id()) {
+                return Ok(self.record_receipt(submission, receipt).await);
+            }
+        }
+        Ok(self.record_finished_study_refusal(submission).await)
+    }
+
     async fn decide_submission(
         &self,
         submission: &Arc<SpooledSubmission>,
@@ -107,10 +121,8 @@ impl Submitter {
     ) -> Result<Receipt> {
         match self.check_charge(submission).await {
             // A finished study witnesses no charge after its backup, so not even the submission's id may be sent.
-            Err(ClientError::Api(ApiError { code: ErrorCode::Released, .. }))
-                if submission.is_uncommitted.load(Ordering::Relaxed) =>
-            {
-                return Ok(self.record_finished_study_refusal(submission).await);
+            Err(ClientError::Api(ApiError { code: ErrorCode::Released, .. })) => {
+                return self.decide_unwitnessed_submission(submission).await;
             }
             result => result?,
         }

@@ -60,6 +60,7 @@ impl Controller {
             }
             if let Some(report) = health.get_current_report() {
                 view.has_disk_shortage |= report.space_refusal_age.is_some_and(|age| age < REFUSAL_LIFETIME);
+                view.unwritable_nodes.extend((!report.can_write()).then_some(node.id));
                 view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
                 if let Some(disk) = &report.disk {
                     view.has_disk_shortage |= disk.is_repair_blocked;
