@@ -14,5 +14,4 @@
 - **Fix:** A submission whose base is the restored backup's version cannot count in any round, so the node refuses it as `stale_base`
   without the record. A report for a version whose record is lost is refused. For an older base, `resume_submissions` warns and continues.
 - **Test:** Case UC2, which now has one site for each kind of record.
-- **Cost and limits:** A submission of an older base may have been merged, so it has no verdict until `backup repair`, and a direct `submit`
-  of it still fails with `released`.
+- **Cost and limits:** UC2b and UC2c cover the submissions of older bases.

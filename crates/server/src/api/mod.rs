@@ -13,6 +13,7 @@ mod evaluations;
 mod extractors;
 mod holds;
 mod link_test;
+mod lost_receipts;
 mod model;
 mod monitoring;
 mod omitted_settings;

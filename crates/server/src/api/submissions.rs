@@ -29,6 +29,7 @@ use super::extractors::{
     Binary, Path, Query, attach_reservation, get_max_manifest_bytes, get_stripe_bytes, read_body, read_json,
     reserve_ledger_wait,
 };
+use super::lost_receipts::rebuild_history;
 use crate::node::NodeContext;
 use crate::shard::DurabilityReport;
 
@@ -115,13 +116,11 @@ impl<'a> Submission<'a> {
         self.context.ledger.read(|ledger| ledger.look_up_submission(self.site, self.id, self.base_version))
     }
 
-    /// Fails with `released` if the base's record is lost, unless the base is the version of a restored backup. The
-    /// restore has discarded every round that could count a submission of that base.
+    /// Fails with `released` if the base's record is lost, and the rounds' records cannot replace it.
     async fn read_archived_history(&self) -> Result<BaseHistory, ApiError> {
-        let is_backup_version = |ledger: &Ledger| ledger.get_restores().values().any(|it| *it == self.base_version);
         match self.context.ledger.read_histories(self.base_version).await {
-            Err(ApiError { code: ErrorCode::Released, .. }) if self.context.ledger.read(is_backup_version) => {
-                Ok(BaseHistory::default())
+            Err(error @ ApiError { code: ErrorCode::Released, .. }) => {
+                Box::pin(rebuild_history(self.context, self.site, self.base_version)).await?.ok_or(error)
             }
             result => Ok(result?.get(self.site).cloned().unwrap_or_default()),
         }
