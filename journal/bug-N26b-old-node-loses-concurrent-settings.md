@@ -7,3 +7,5 @@
 - **Why it is open:** The released node proposes an unconditional entry, which every node must apply alike. Refusing to send it the request
   would prevent all changes of an old cluster's settings. Make one change at a time until the upgrade is complete.
 - **Test:** Case N26b, which is expected to fail.
+- **Alternative considered:** The command could detect the overwritten change in the action log and repeat it. The wrong settings would
+  still apply in between, and callers of the API would gain nothing.

@@ -7,3 +7,5 @@
 - **Why it is open:** The state equals that after the deletion of an unedited kit, whose rotation must keep its mode. Check the printed
   mode, or run `cluster provision` between the edit and the deletion.
 - **Test:** Case QC2b, which is expected to fail.
+- **Alternative considered:** Issuing the strictest mode after every deletion would stop a `public` site whose kit was handed out and
+  deleted, as documented.

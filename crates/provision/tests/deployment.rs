@@ -180,7 +180,8 @@ fn existing_kits_follow_a_removed_or_system_public_ca() {
     fs::write(directory.path().join("proxy-ca.pem"), "proxy").unwrap();
     let sites_directory = directory.path().join("output/sites");
     let provision_authority = |public_ca: &str| {
-        let description = format!("public_address = 'proxy.test:443'\n{public_ca}\n{}", describe_nodes(&["a"]));
+        let description =
+            format!("public_address = 'proxy.test:443'\n{public_ca}\n{}", describe_nodes(&["a", "b", "c"]));
         provision(directory.path(), &description, &["north"]).unwrap();
         let connection = load_config::<SiteConfig>(sites_directory.join("north.toml")).unwrap().connection;
         connection.ca_file.map(|path| fs::read_to_string(sites_directory.join(path)).unwrap())
