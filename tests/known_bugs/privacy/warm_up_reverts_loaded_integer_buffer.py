@@ -30,16 +30,18 @@ class GroupedModel(ClinicModel):
 
 
 is_control, model, patients = parse_control_flag(__doc__), GroupedModel(), create_patients(100)
-with start_cluster(GroupedModel(PUBLISHED_GROUP), round_duration="6s") as cluster:
-    with moefed.torch.Site(set_epsilon(cluster, 1e8), model) as site:
-        if not is_control:
-            with torch.no_grad():
-                model(torch.zeros(1, WIDTH))
-        for training_round in site.iterate_rounds(1):
-            training_round.load_experts()
-            means = training_round.evaluate_patients(
-                patients, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 20)}
-            )
+with (
+    start_cluster(GroupedModel(PUBLISHED_GROUP), round_duration="6s") as cluster,
+    moefed.torch.Site(set_epsilon(cluster, 1e8), model) as site,
+):
+    if not is_control:
+        with torch.no_grad():
+            model(torch.zeros(1, WIDTH))
+    for training_round in site.iterate_rounds(1):
+        training_round.load_experts()
+        means = training_round.evaluate_patients(
+            patients, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 20)}
+        )
 expected_loss = model.compute_loss(torch.cat(list(patients.values()))).item()
 print(message := f"the reported loss is {means['loss']:.3f}, and that of version 0 is {expected_loss:.3f}")
 exit_with_violations([message] if abs(means["loss"] - expected_loss) > 0.1 else [])

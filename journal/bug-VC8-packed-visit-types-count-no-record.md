@@ -1,0 +1,13 @@
+# VC8: an LSTM of packed one-hot visits counts no record
+
+**Found by.** A model, as tester.
+
+**Broken promise.** CORE-08, and docs/floors.md: a changed tensor that no round could send raises `ModelMismatchError`.
+
+**Symptom.** An LSTM reads packed one-hot visits of 1,024 patients, and the model uses each last visit's output. The submission
+is `accepted`, and the encoder has 0 of 64 records. It is sent without packing, or with distinct feature values.
+
+**Cause.** Probably `BranchObserver._create_locator` in python/moefed/torch/observe/observers.py: packed positions are located
+only by their values, which several patients share. The `batch_sizes` and `sorted_indices` of the `PackedSequence` are not used.
+
+**Script.** tests/known_bugs/training/packed_visit_types_count_no_record.py; `--control` omits the trigger.
