@@ -1,0 +1,13 @@
+# VB10: Abandoned submissions block the replacement of a stripe without a majority
+
+**Found by.** A model, as tester.
+
+**Promise.** docs/guarantees.md: after 30 s the leader replaces one of two replicas that are down. CORE-17.
+
+**Symptom.** Two of five nodes die, and nine sites try to begin a submission and give up. After 30 s, 26 moves begin. None has completed 25
+s later, and a new submission gets 507. Without the begins it is accepted.
+
+**Cause.** `is_replacement_blocked` in `crates/server/src/controller/disk_space.rs` requires that the outgoing node has failed, which it has
+not before `replace_node_after`. `find_shortage` ignores every refusal while some stripe has no majority.
+
+**Script.** `tests/known_bugs/nodes/abandoned_begins_block_majority_replacement.py`.
