@@ -12,3 +12,9 @@ sent before the fix of UB2.
 for their mask, also floating-point data, so the codes alone decide which rows are placeholders.
 
 **Script.** tests/known_bugs/training/common_lab_panel_withholds_encoder.py; `--control` omits the trigger.
+
+**Fix.** A row of codes is a placeholder only if it is one in each other input of the call too.
+
+**Test.** The script, and `test_common_codes_are_placeholders_only_with_common_values` in python/tests/test_branch_inputs.py.
+
+**Cost.** Empty notes count as records again if another input differs in their rows.

@@ -11,3 +11,9 @@ Without that argument it is withheld with 1 of 64 records. No recovery of the no
 input has a different shape, even one integer for each row.
 
 **Script.** tests/known_bugs/training/note_lengths_publish_only_note.py; `--control` omits the trigger.
+
+**Fix.** Another input may have one integer for each row. As in VC1, a row must be a placeholder in that input too.
+
+**Test.** The script.
+
+**Cost.** Rows with the codes of most others, and an integer that is zero or that of most others, no longer count.

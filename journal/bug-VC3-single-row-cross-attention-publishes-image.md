@@ -13,3 +13,7 @@ withheld.
 trained activation only through an enclosing encoder's input. A module after the encoder has none.
 
 **Script.** tests/known_bugs/training/single_row_cross_attention_publishes_image.py; `--control` omits the trigger.
+
+**Open.** No fix was built. A trained activation differs in every step, so its value would have to be traced to the data in each
+pass. `_trace_source_rows` finds only the inputs of branches that still lack records, and a partial value would withhold modules
+that many patients have trained.

@@ -15,3 +15,12 @@ record unless the rows have the batch's order, and `WordMatcher` serves only emb
 python/moefed/usage.py then takes each column of low density for a rare word.
 
 **Script.** tests/known_bugs/training/sorted_visits_discard_input_weights.py; `--control` omits the trigger.
+
+**Fix.** The fix of UB3 is narrowed. In the layers that it added, each token of unknown records counts as one record. That is an
+upper bound, so no common word is discarded, and a word of fewer than 64 tokens still is. UB3c remains. The counts of a feature
+tokenizer had the same mistake, and now override the rule for bare matrices only if they have 64 records.
+
+**Test.** The script, and in python/tests/test_word_counts.py `test_sorted_or_selected_codes_are_words` and
+`test_feature_tokenizer_of_sorted_rows_sends_a_sparse_feature_of_every_step`.
+
+**Cost.** UB3c, and UK1b also holds for a tokenizer of sorted or selected rows.

@@ -11,3 +11,9 @@ Each step retains 4 MB: tensors of 272 MB remain after 64 steps and `Site.close`
 and `_create_multipliers` has an unbounded cache with one vector for each length.
 
 **Script.** tests/known_bugs/training/edge_lists_leak_memory.py; `--control` omits the trigger.
+
+**Fix.** The cache has one vector for each power of two, so it is bounded by four times the longest row.
+
+**Test.** The script.
+
+**Cost.** None.

@@ -11,3 +11,9 @@ linear layer. The first forward pass raises `RecursionError`.
 axes other than the last.
 
 **Script.** tests/known_bugs/training/repeated_concatenation_exceeds_recursion_limit.py; `--control` omits the trigger.
+
+**Fix.** `find_data_columns` traverses the graph with a queue, and visits each operand once.
+
+**Test.** The script.
+
+**Cost.** None.

@@ -406,9 +406,12 @@ class RoundUsage:
             is_word |= record_counts[:-1] < MAX_WORD_DENSITY * record_counts[-1]
             rare_words[vocabulary] = is_word & (record_counts[:-1] < min_records)
         for tokenizer in (it for it in totals if it.kind == "tokenizer"):
-            # A gradient in every step does not make a word common, since one record may be in every step.
-            rare_words[replace(tokenizer, kind="parameter")] |= rare_words[tokenizer]
-            rare_words[tokenizer] = totals[tokenizer].count_records()[:-1] < min_records
+            record_counts = totals[tokenizer].count_records()
+            # A gradient in every step does not make a word common, since one record may be in every step. Sorted or
+            # selected rows have no known records, so their counts cannot override that rule.
+            if record_counts[-1] >= min_records:
+                rare_words[replace(tokenizer, kind="parameter")] |= rare_words[tokenizer]
+            rare_words[tokenizer] = record_counts[:-1] < min_records
         return rare_words
 
 

@@ -113,3 +113,36 @@ def test_packed_output_counts_no_placeholder_of_few_features(observe_model, data
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="UB18b: the majority is that of the packed positions")
 def test_packed_output_counts_no_short_placeholder_beside_a_long_series(observe_model):
     assert count_packed_records(observe_model, torch.where(ROWS == 0, 2 * ROW_COUNT, 1), 1) == 1
+
+
+class PanelEncoder(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding, self.weight = nn.Embedding(13, WIDTH, padding_idx=0), nn.Parameter(torch.randn(WIDTH))
+
+    def forward(self, codes, values):
+        return (self.embedding(codes) + values[..., None] / 100 * self.weight).tanh().mean(1)
+
+
+@pytest.mark.parametrize("common_code", [0, 1])
+@pytest.mark.parametrize(
+    ("create_values", "expected_count"),
+    [
+        (lambda codes: torch.randn(codes.shape), 22),
+        (lambda codes: torch.randint(99, codes.shape), 22),
+        (lambda codes: (codes > 0).float(), 1),
+        (lambda codes: codes == 0, 1),
+    ],
+)
+def test_common_codes_are_placeholders_only_with_common_values(
+    observe_model, common_code, create_values, expected_count
+):
+    def encode(stem, features, codes):
+        return stem(codes, create_values(codes))
+
+    def create_codes():
+        return torch.full((ROW_COUNT, 12), common_code).index_fill(0, ROWS[0], 12)
+
+    assert (
+        count_branch_records(observe_model, encode, PanelEncoder(), ROW_COUNT, create_codes)["stem"] == expected_count
+    )

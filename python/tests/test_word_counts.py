@@ -106,6 +106,17 @@ def test_codes_of_a_recurrent_or_convolutional_layer_are_words(observe_model, en
     assert list_common_words(counter, f"stem.{name}", 1) == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("rows", [ROWS.flip(0), ROWS[:-1]])
+@pytest.mark.parametrize("rare_step_count", [1, mark_open_bug("UB3c", STEP_COUNT)])
+def test_sorted_or_selected_codes_are_words(observe_model, rows, rare_step_count):
+    def encode(model, codes):
+        return torch.zeros(ROW_COUNT, WIDTH).index_add(0, rows, model.stem(codes[None, rows])[0][0])
+
+    batches = (create_codes() * (ROWS[:WORD_COUNT] >= (step >= rare_step_count)) for step in range(STEP_COUNT))
+    counter = train_encoder(observe_model, encode, lambda: next(batches), stem=nn.GRU(WORD_COUNT, WIDTH))
+    assert list_common_words(counter, "stem.weight_ih_l0", 1) == [1, 2, 3, 4]
+
+
 class Tokenizer(nn.Module):
     def __init__(self, compute):
         super().__init__()
@@ -139,6 +150,12 @@ def test_feature_of_one_patient_in_every_step_is_rare(observe_model, compute):
     stem = Tokenizer(compute)
     counter = train_encoder(observe_model, lambda model, it: model.stem(it), create_codes, stem=stem)
     assert list_common_words(counter, "stem.weight") == [1, 2, 3, 4]
+
+
+def test_feature_tokenizer_of_sorted_rows_sends_a_sparse_feature_of_every_step(observe_model):
+    stem = Tokenizer(lambda codes, weight: (codes[..., None] * weight).sum(1))
+    counter = train_encoder(observe_model, lambda model, it: model.stem(it.flip(0)).flip(0), create_codes, stem=stem)
+    assert 1 in list_common_words(counter, "stem.weight")
 
 
 class EqualRowModel(PlainModel):

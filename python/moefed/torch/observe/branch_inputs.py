@@ -19,6 +19,8 @@ class BranchInput(NamedTuple):
     """The row axis of `tensor` and that of the output, if the module's class defines them."""
     has_declared_padding: bool = False
     """Whether a row of zeros is a placeholder at any length."""
+    other_inputs: tuple[Tensor, ...] = ()
+    """A row of `tensor` is a placeholder only if it is one in each of these too."""
 
 
 class InputReader:
@@ -47,12 +49,13 @@ class InputReader:
         return [find_tensor([arguments, keywords]), others]
 
     def convert_words(self, words: Tensor, others: list[Tensor]) -> Tensor:
-        """Return word indexes as floats with zero for padding, unless one of `others` cannot be their mask."""
+        """Return word indexes as floats with zero for padding, if all `others` have their shape or may be lengths."""
         is_index = not words.is_floating_point() and words.itemsize >= 4
         if not (self._padding_indexes and is_index) or any(it.is_nested for it in (words, *others)):
             return words
-        if any(it.shape != words.shape for it in others):
-            return words
+        for other in (it for it in others if it.shape != words.shape):
+            if words.ndim != 2 or other.shape != words.shape[:1] or other.is_floating_point():
+                return words
         return (words - (self._padding_indexes[0] or 0)).float()
 
     def list_inputs(self, first: Tensor, others: list[Any], output_index: int) -> list[BranchInput]:
@@ -68,5 +71,6 @@ class InputReader:
             memories = (it for it in list_tensors(others) if it is not first and it.ndim == 3)
             row_axes = self._row_axis, 0 if output_index else self._row_axis
             return [BranchInput(first), *(BranchInput(it, row_axes) for it in memories)]
-        words = self.convert_words(first, others)
-        return [BranchInput(words, None, words is not first and self._padding_indexes[0] is not None)]
+        if (words := self.convert_words(first, others)) is first:
+            return [BranchInput(first)]
+        return [BranchInput(words, None, self._padding_indexes[0] is not None, tuple(others))]

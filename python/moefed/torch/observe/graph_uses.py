@@ -12,7 +12,7 @@ from torch import Tensor
 from torch.nn import Parameter
 
 from moefed.torch._compat import get_indexed_shape, get_result_shape, get_result_width, read_saved_tensors
-from moefed.usage import Flags
+from moefed.usage import Flags, Indexes
 
 MatrixUse: TypeAlias = Literal["product", "lookup", "unknown"]
 """In a product, each row belongs to an output or to a trained activation, so no row is a word."""
@@ -62,30 +62,35 @@ def find_data_columns(features: Tensor) -> Flags:
     """Return flags for the last axis of `features`. A column that is data times a parameter is data too."""
     if features.grad_fn is None or features.is_nested:
         return np.full(features.size(-1), not depends_on_parameter(features))
-    return _find_data_columns(features.grad_fn, features.size(-1))
+    is_data = np.ones(features.size(-1), bool)
+    queue: deque[tuple[Any, Indexes]] = deque([(features.grad_fn, np.arange(len(is_data)))])
+    visited_operands: set[tuple[Any, bytes]] = set()
+    while queue:
+        node, columns = queue.popleft()
+        if (key := (node, columns.tobytes())) in visited_operands or not is_data[columns].any():
+            continue
+        visited_operands.add(key)
+        if _has_parameter(node):
+            if not (operands := _list_column_operands(node, columns)):
+                is_data[columns] = False
+            queue.extend(operands)
+    return is_data
 
 
-def _find_data_columns(node: Any, width: int) -> Flags:
-    is_data = np.ones(width, bool)
-    if not _has_parameter(node):
-        return is_data
+def _list_column_operands(node: Any, columns: Indexes) -> list[tuple[Any, Indexes]]:
+    """Return the operands whose zeros `node` preserves, each with its part of the result's `columns`."""
     is_concatenation, children = node.name().startswith("CatBackward"), [it for it, _ in node.next_functions]
-    if not (is_concatenation or ZERO_PRESERVING_NODE.match(node.name())) or get_result_width(node) != width:
-        return ~is_data
-    if is_concatenation:
-        # The backward function splits its argument, which gives the column indexes of each differentiable operand.
-        slices = node(torch.arange(width, device="cpu").expand(get_result_shape(node)))
-        for child, indexes in zip(children, slices if isinstance(slices, tuple) else [slices], strict=True):
-            if child is not None and indexes.numel():
-                columns = indexes[(0,) * (indexes.ndim - 1)].numpy()
-                is_data[columns] &= _find_data_columns(child, len(columns))
-        return is_data
-    operands = [child for child in children if not _repeats_parameter(child)]
-    for operand in operands:
-        is_data &= _find_data_columns(operand, width)
-        if not is_data.any():
-            break
-    return is_data if operands else ~is_data
+    if not (is_concatenation or ZERO_PRESERVING_NODE.match(node.name())) or get_result_width(node) != len(columns):
+        return []
+    if not is_concatenation:
+        return [(child, columns) for child in children if not _repeats_parameter(child)]
+    # The backward function splits its argument, which gives the column indexes of each differentiable operand.
+    slices = node(torch.arange(len(columns), device="cpu").expand(get_result_shape(node)))
+    return [
+        (child, columns[indexes[(0,) * (indexes.ndim - 1)].numpy()] if indexes.numel() else columns[:0])
+        for child, indexes in zip(children, slices if isinstance(slices, tuple) else [slices], strict=True)
+        if child is not None
+    ]
 
 
 def _skip_reshapes(node: Any, result_index: int) -> tuple[Any, int]:

@@ -142,7 +142,7 @@ class PlaceholderFilter:
     def wrap_locator(
         self, locate_tokens: TokenLocator, branch_input: BranchInput, output: Tensor, token_count: int, batch: Batch
     ) -> TokenLocator:
-        if not _has_rows(inputs := branch_input.tensor):
+        if not (_has_rows(inputs := branch_input.tensor) and all(map(_is_plain, branch_input.other_inputs))):
             return locate_tokens
         axis = int(inputs.ndim == 3 and inputs.shape[1] == len(batch.record_keys) != len(inputs))
         grid = inputs.shape[: axis + 1]
@@ -156,6 +156,9 @@ class PlaceholderFilter:
             return locate_tokens
         inherited = [it for it in self._enclosing_inputs.get(batch, {}).values() if len(it.is_placeholder) == len(rows)]
         own_flags = ~rows.any(1) if is_short else _find_placeholders(rows) | self._is_parameter(inputs, rows)
+        for other in branch_input.other_inputs:
+            other_rows = other.detach().movedim(axis, 0).reshape(len(rows), -1).to(rows)
+            own_flags, rows = own_flags & _find_placeholders(other_rows), torch.cat([rows, other_rows], 1)
         is_placeholder = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):

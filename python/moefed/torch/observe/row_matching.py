@@ -41,7 +41,10 @@ class RowHashes:
         # Rounding to bfloat16 ignores an autocast between the two modules, and adding zero turns -0.0 into 0.0.
         bits = tensor if is_index else (tensor.detach().to(torch.bfloat16) + 0.0).view(torch.int16)
         self.name, self.projection, self.shape = name, projection, tensor.shape
-        self._hashes = copy_to_host((bits * _create_multipliers(tensor.shape[-1], tensor.device)).sum(-1))
+        width = tensor.shape[-1]
+        # Rounding `width` up to a power of two bounds the cache if it differs in each batch.
+        multipliers = _create_multipliers(1 << (width - 1).bit_length(), tensor.device)[:width]
+        self._hashes = copy_to_host((bits * multipliers).sum(-1))
         self._sorted_tokens: dict[int, tuple[Keys, Indexes]] = {}
         self._result_id, self._selection = identify_result(tensor), find_row_selection(tensor)
         if self._selection is not None:

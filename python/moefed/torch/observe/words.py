@@ -1,6 +1,7 @@
 """Counts the records of each word, for the tensors that have a row or a column for each."""
 
 import math
+import secrets
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
@@ -14,14 +15,21 @@ from moefed.torch import _compat
 from moefed.torch.observe.batches import Batch, list_ancestors
 from moefed.torch.observe.calls import Arguments, Keywords, find_tensor, list_tensors
 from moefed.torch.observe.forward_pass import ForwardPass
-from moefed.torch.observe.graph_uses import MatrixUse, find_data_columns, iterate_matrix_uses, scales_matrix_rows
+from moefed.torch.observe.graph_uses import (
+    MatrixUse,
+    depends_on_parameter,
+    find_data_columns,
+    iterate_matrix_uses,
+    scales_matrix_rows,
+)
 from moefed.torch.observe.hooks import GradientReceiver, copy_to_host
+from moefed.torch.observe.inference import SEQUENCE_LAYERS
 from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
 from moefed.torch.observe.observers import ModuleObserver, ObservedModel
 from moefed.torch.observe.row_matching import INDEX_DTYPES, WordMatcher, is_hashable
 from moefed.torch.observe.shadow import get_address
 from moefed.torch.observe.updates import UsageMeter
-from moefed.usage import Flags, Indexes
+from moefed.usage import KEY_BITS, KEY_MASK, Flags, Indexes
 
 MAX_CHUNK_ELEMENT_COUNT = 2**25
 """Bounds the temporary memory of the search for labels in a gradient of logits."""
@@ -48,7 +56,11 @@ class _TableObserver(ModuleObserver):
 
 
 class WordObserver(_TableObserver):
-    """An embedding, or a layer that reads data, such as word counts. Words of unknown records count as rare."""
+    """An embedding, or a layer that reads data, such as word counts.
+
+    Words of unknown records count as rare in an embedding, and in a linear layer of untrained inputs. In the other
+    layers each such token counts as a record, so only the words that are certainly rare are discarded.
+    """
 
     def __init__(self, observed: ObservedModel, path: str, meters: Sequence[UsageMeter], is_linear: bool) -> None:
         super().__init__(observed, path, meters)
@@ -97,7 +109,10 @@ class WordObserver(_TableObserver):
             has_word = _mark_words(features)
             if not is_data.all():
                 has_word[..., np.flatnonzero(~is_data)] = True  # A column that every token has is no word.
-            self._add_words(has_word.flatten(0, -2), features, features.shape, None)
+            counts_unknown_tokens = isinstance(self._module, SEQUENCE_LAYERS) or (
+                not (is_compiled or is_replaying) and depends_on_parameter(features)
+            )
+            self._add_words(has_word.flatten(0, -2), features, features.shape, None, counts_unknown_tokens)
 
     def _observe_embedding(self, is_compiled: bool, words: Tensor, offsets: Tensor | None = None, *_: Tensor) -> None:
         if words.dtype not in INDEX_DTYPES or not self._observed.tracks_records:
@@ -108,7 +123,14 @@ class WordObserver(_TableObserver):
         else:
             self._add_words(words.reshape(-1, 1), words, (*words.shape, 1), None)
 
-    def _add_words(self, selection: Tensor, inputs: Tensor, shape: Sequence[int], offsets: Tensor | None) -> None:
+    def _add_words(
+        self,
+        selection: Tensor,
+        inputs: Tensor,
+        shape: Sequence[int],
+        offsets: Tensor | None,
+        counts_unknown_tokens: bool = False,
+    ) -> None:
         """The tokens are the leading axes of `shape`. With `offsets` a token is a bag of words."""
         layout, token_count = self._get_layout(), math.prod(shape[:-1])
         projection = layout.batch.project_tensor(inputs, has_features=inputs.is_floating_point())
@@ -133,6 +155,8 @@ class WordObserver(_TableObserver):
                 credits = layout.locate_tokens(Origin("words", self.path), token_count, shape, projection, tokens)
             if credits is None and locate_subset is not None:
                 return locate_subset(words)
+            if credits is None and counts_unknown_tokens:
+                return Credits(slice(None), (secrets.randbits(KEY_BITS) + words[:, None]) & KEY_MASK, None)
             return credits and credits._replace(positions=None)
 
         forward_pass = ForwardPass(len(selection), host_selection, None, locate_words)
