@@ -12,4 +12,10 @@ pinned, and no submission is pending. The status and the runbook advise unpinnin
 `is_base_stale` handles a released base. By reading, the reverted best versions and those of earlier searches are also never released, and
 the status does not list them as pinned.
 
-**Script.** `tests/known_bugs/nodes/fresh_bases_fill_disks_permanently.py`.
+**Fix.** At feature level 4, `ReleaseFreshBase` releases the oldest version within `max_staleness` that nothing requires, but never one of
+the last two. The leader proposes it only after a shortage of 10 s that no other release, eviction or close ends, and never for the
+replacement of a node. The retention of best versions is unchanged.
+
+**Test.** `tests/known_bugs/nodes/fresh_bases_fill_disks_permanently.py`.
+
+**Cost.** A site that still trains on a released base is refused as `stale_base`.

@@ -12,4 +12,10 @@ round, the cluster recovers.
 removed. `scan_store` in `inventory.rs` therefore keeps a move incomplete for the chunks of a published round or the weights of an old
 version. Without a majority no round publishes, so retention never releases them.
 
-**Script.** `tests/known_bugs/nodes/old_blob_on_dead_nodes_blocks_replacement.py`.
+**Fix.** A holder that is down, has failed and is being removed no longer prevents the verdict that an old blob is lost. Unpublished chunks
+and the latest weights still never count as lost. A failure alone does not suffice: the node may return with the only copy of a pinned
+version, and would delete it once its move had completed.
+
+**Test.** `tests/known_bugs/nodes/old_blob_on_dead_nodes_blocks_replacement.py`.
+
+**Cost.** The recovery needs the operator's `remove-node`.

@@ -11,4 +11,10 @@ begin gets 507, and nothing is released. If the operator releases the history, t
 node, not for a `full_replica`, and `plan_releases` (`crates/server/src/controller/disk_space.rs`, `release_plan.rs`) considers only the
 current placement.
 
-**Script.** `tests/known_bugs/nodes/history_prevents_unloading_full_nodes.py`.
+**Fix.** If the replicas that lack space for a refused submission leave a stripe without a majority, its move needs no headroom, and counts
+as a blocked replacement, for which the leader releases history. One full replica, or a shortage without a refused submission, costs no
+history.
+
+**Test.** `tests/known_bugs/nodes/history_prevents_unloading_full_nodes.py`.
+
+**Cost.** Sites wait for at least 13 s before the release.

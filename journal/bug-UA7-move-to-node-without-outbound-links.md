@@ -15,4 +15,4 @@ while the detector has it down, so by reading a restarted member in that state i
 **Script.** `tests/known_bugs/nodes/move_to_node_without_outbound_links.py`.
 
 **Fix.** For the planner, a node that has not caught up for 4 s is down. It gets no new stripe, and a move to it is aborted once the stripe
-needs it for a majority. The ledger still does not mark such a node as failed.
+needs it for a majority. UA7b is the remainder.

@@ -27,6 +27,8 @@ pub trait Catalog: Send + Sync {
     /// Returns a number that increases whenever the result of any other method changes.
     fn get_revision(&self) -> u64;
     fn find_node(&self, node: NodeId) -> Option<NodeSpec>;
+    /// Returns whether the node has failed and an operator has removed it, which gives up its copies.
+    fn is_node_abandoned(&self, node: NodeId) -> bool;
     fn get_placement(&self, stripe: StripeIndex) -> StripePlacement;
     /// Returns the size of the stripe's weights.
     fn get_stripe_bytes(&self, stripe: StripeIndex) -> usize;

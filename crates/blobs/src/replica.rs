@@ -88,10 +88,13 @@ impl Replica {
         })
     }
 
-    /// Returns whether every other holder of the stripe answers that it lacks `blob`.
+    /// Returns whether every other holder of the stripe answers that it lacks `blob`, or is down and abandoned.
     pub(crate) async fn is_absent_from_peers(&self, blob: BlobId) -> bool {
         let placement = self.peers.catalog.get_placement(blob.stripe);
-        let other_nodes = Vec::from_iter(placement.iterate_holders().filter(|node| *node != self.peers.node_id));
+        let is_abandoned = |node| self.peers.is_down(node) && self.peers.catalog.is_node_abandoned(node);
+        let other_nodes = Vec::from_iter(
+            placement.iterate_holders().filter(|node| *node != self.peers.node_id && !is_abandoned(*node)),
+        );
         if self.store.may_hold_blob(&blob.get_key()) || other_nodes.iter().any(|node| self.peers.is_down(*node)) {
             return false;
         }

@@ -127,6 +127,8 @@ pub enum Operation {
     },
     /// Ends the reports and charges of a finished study, until a revert or a resume.
     SetStudyReadOnly,
+    /// Releases a base within `max_staleness`, if [`crate::Ledger::find_releasable_fresh_base`] returns it.
+    ReleaseFreshBase(Version),
 }
 
 /// No pattern has `..`, so a new field does not compile until its level is given here.
@@ -158,6 +160,7 @@ impl RequiredLevel for Operation {
             Self::RaiseFeatureLevel { feature_level: _ } => FeatureLevel::V1,
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
             Self::SetStudyReadOnly => FeatureLevel::V4,
+            Self::ReleaseFreshBase(version) => combine_levels!(V4, version),
             Self::RegisterSubmission { id, manifest } => combine_levels!(V2, id, manifest),
             Self::ReportMetrics { site, report, sequence: None } => combine_levels!(V2, site, report),
             Self::ReportMetrics { site, report, sequence: Some(_) } => combine_levels!(V3, site, report),

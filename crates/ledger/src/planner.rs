@@ -41,6 +41,7 @@ pub struct Planner {
     /// Of the nodes that are up.
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
+    unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
 /// The number of stripes that each node holds among some stripes, once all their moves complete.
@@ -99,12 +100,18 @@ impl Planner {
     pub fn new(ledger: &Ledger, capacities: BTreeMap<NodeId, Capacity>) -> Option<Self> {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
         let (placement, nodes) = (ledger.placement.clone(), ledger.nodes.clone());
-        Some(Self { layout, placement, nodes, capacities, replaceable_nodes: BTreeSet::new() })
+        let (replaceable_nodes, unreachable_sources) = Default::default();
+        Some(Self { layout, placement, nodes, capacities, replaceable_nodes, unreachable_sources })
     }
 
     /// `replaceable_nodes` are down. A stripe that has no majority without them replaces one before it has failed.
     pub fn set_replaceable_nodes(&mut self, replaceable_nodes: BTreeSet<NodeId>) {
         self.replaceable_nodes = replaceable_nodes;
+    }
+
+    /// `unreachable_sources` has, for some nodes, the peers from which they cannot fetch.
+    pub fn set_unreachable_sources(&mut self, unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>) {
+        self.unreachable_sources = unreachable_sources;
     }
 
     pub fn plan_moves(&self) -> MovePlan {
@@ -145,10 +152,20 @@ impl Planner {
         self.capacities.contains_key(&node) && !self.nodes[&node].is_failed
     }
 
-    /// A move is aborted when its incoming node leaves service, or is down while the stripe needs it for a majority.
+    /// Returns whether some replicas are up, and `node` can fetch from none of them.
+    fn is_unreachable_from(&self, stripe: &StripePlacement, node: NodeId) -> bool {
+        self.unreachable_sources.get(&node).is_some_and(|sources| {
+            let mut up_replicas = stripe.replicas.iter().filter(|replica| self.is_up(**replica)).peekable();
+            up_replicas.peek().is_some() && up_replicas.all(|replica| sources.contains(replica))
+        })
+    }
+
+    /// A move is aborted when its incoming node leaves service, cannot fetch the stripe, or is down while the stripe needs
+    /// it for a majority.
     fn is_move_obsolete(&self, stripe: &StripePlacement) -> bool {
         stripe.replica_move.is_some_and(|ReplicaMove { incoming, .. }| {
             !self.nodes[&incoming].is_eligible()
+                || self.is_unreachable_from(stripe, incoming)
                 || (!self.is_up(incoming) && !stripe.has_majority(|node| self.is_up(node)))
         })
     }
@@ -187,14 +204,19 @@ impl Planner {
     fn choose_move(&self, index: StripeIndex, context: &GroupContext, space: &mut DiskSpace) -> Option<ReplicaMove> {
         let stripe = self.placement.get_stripe(index);
         let full_replica = stripe.replicas.iter().copied().find(|node| space.should_unload_node(*node));
+        let is_refusing_submissions = !stripe.has_majority(|node| !space.has_refused_demand(node));
         let mut has_space = |node: NodeId, is_optional| {
             let can_hold = space.can_hold_stripe(node, index, is_optional);
             space.has_limited_plan |= !can_hold;
             can_hold
         };
         let GroupContext { group_loads, prefix_loads, total_loads } = context;
-        let is_target =
-            |node: &NodeId| self.nodes[node].is_eligible() && self.is_up(*node) && !stripe.is_held_by(*node);
+        let is_target = |node: &NodeId| {
+            self.nodes[node].is_eligible()
+                && self.is_up(*node)
+                && !stripe.is_held_by(*node)
+                && !self.is_unreachable_from(stripe, *node)
+        };
         let targets = self.nodes.keys().copied().filter(is_target);
         let create_moves = |outgoing: NodeId| targets.clone().map(move |incoming| ReplicaMove { outgoing, incoming });
         let get_rank = |replica_move: &ReplicaMove| {
@@ -221,16 +243,23 @@ impl Planner {
             }
             return replica_move;
         }
-        let mut choose_replacement = |outgoing_nodes: Vec<NodeId>| {
-            let moves = outgoing_nodes.into_iter().flat_map(create_moves);
-            let moves = moves.filter(|it| self.count_added_zone_conflicts(stripe, *it) <= 0);
-            moves.filter(|it| has_space(it.incoming, true)).min_by_key(get_rank)
+        let keeps_zones = |it: &ReplicaMove| self.count_added_zone_conflicts(stripe, *it) <= 0;
+        let mut choose_replacement = |outgoing_nodes: Vec<NodeId>, is_optional| {
+            let moves = outgoing_nodes.into_iter().flat_map(create_moves).filter(keeps_zones);
+            moves.filter(|it| has_space(it.incoming, is_optional)).min_by_key(get_rank)
         };
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
-            return choose_replacement(self.list_blocking_replicas(stripe));
+            return choose_replacement(self.list_blocking_replicas(stripe), true);
         }
         if let Some(outgoing) = full_replica {
-            return choose_replacement(vec![outgoing]);
+            let replica_move = choose_replacement(vec![outgoing], !is_refusing_submissions);
+            if replica_move.is_none() && is_refusing_submissions {
+                space.record_blocked_replacement(
+                    index,
+                    create_moves(outgoing).filter(keeps_zones).map(|it| it.incoming),
+                );
+            }
+            return replica_move;
         }
         // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
         // and evens every prefix of the groups, which spreads the moves over all experts.

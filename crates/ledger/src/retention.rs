@@ -96,6 +96,24 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
+    /// Returns the oldest base within `max_staleness` that nothing requires, unless the close of the open round or an
+    /// eviction may free space. A site that is one round late always keeps its base.
+    pub fn find_releasable_fresh_base(&self) -> Option<Version> {
+        let is_allowed = self.feature_level >= FeatureLevel::V4
+            && !self.is_waiting_for_close()
+            && self.list_evictable_submissions().is_empty();
+        let end_version = self.latest_version.get_previous().filter(|_| is_allowed)?;
+        self.iterate_unrequired_versions(end_version).find(|version| *version >= self.get_min_fresh_base())
+    }
+
+    pub(crate) fn release_fresh_base(&mut self, version: Version) -> Response {
+        if self.find_releasable_fresh_base() == Some(version) {
+            self.versions.remove(&version);
+            self.version_series.remove_version(version);
+        }
+        Ok(Outcome::Applied)
+    }
+
     fn release_oldest_round(&mut self) {
         let (_, round) = self.rounds.pop_first().expect("a published round is retained");
         for id in &round.submissions {
@@ -130,16 +148,20 @@ impl Ledger {
         }
     }
 
-    /// Yields the retained versions that are stale, and that no pin, best mean, revert, round or submission requires.
+    /// Yields the stale versions that nothing requires.
     fn iterate_optional_versions(&self) -> impl Iterator<Item = Version> {
+        self.iterate_unrequired_versions(self.get_min_fresh_base().min(self.latest_version))
+    }
+
+    /// Yields the retained versions below `end_version` that no pin, best mean, revert, round or submission requires.
+    fn iterate_unrequired_versions(&self, end_version: Version) -> impl Iterator<Item = Version> {
         let mut required_versions = self.pinned_versions.clone();
         required_versions.extend(self.iterate_best_versions());
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));
         required_versions.extend(self.archived_submissions.values().map(|submission| submission.base_version));
-        let stale_versions =
-            self.versions.range(..self.get_min_fresh_base().min(self.latest_version)).map(|(version, _)| *version);
-        stale_versions.filter(move |version| !required_versions.contains(version))
+        let versions = self.versions.range(..end_version).map(|(version, _)| *version);
+        versions.filter(move |version| !required_versions.contains(version))
     }
 }

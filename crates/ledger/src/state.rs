@@ -155,6 +155,7 @@ impl Ledger {
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
             Operation::ArchiveManifests(ids) => self.archive_manifests(&ids, archive),
+            Operation::ReleaseFreshBase(version) => self.release_fresh_base(version),
             Operation::ReleaseVersions(versions) => self.release_versions_early(&versions),
             Operation::ReleaseRound { round } => self.release_round_early(round),
             Operation::PublishRound { round, placement_epoch, hashes } => {

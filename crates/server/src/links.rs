@@ -1,5 +1,5 @@
 //! Finds the nodes with which this node is *linked*: each of the two can open connections to the other. It keeps no
-//! state, and runs only when the leader considers a transfer of its leadership.
+//! state, and runs only when the leader considers a transfer of its leadership, or checks the incoming node of a move.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -28,7 +28,7 @@ struct NodeBudget {
     held_bytes: i64,
     /// What the node frees once its outgoing moves complete.
     outgoing_bytes: i64,
-    /// What the node would take from failed nodes if it had the space.
+    /// What the node would take from failed or full nodes if it had the space.
     blocked_bytes: i64,
 }
 
@@ -103,7 +103,12 @@ impl DiskSpace {
         budget.is_some_and(|it| Some(it.space.spare_bytes + it.outgoing_bytes) < it.space.unmet_demand_bytes)
     }
 
-    /// Assigns a failed node's stripe, for which none of `targets` has space, to the one that lacks least.
+    /// Returns whether the node lacks space for a refused submission even after its outgoing moves.
+    pub(super) fn has_refused_demand(&self, node: NodeId) -> bool {
+        self.should_unload_node(node) && self.budgets[&node].space.unmet_demand_bytes > Some(0)
+    }
+
+    /// Assigns a failed or full node's stripe, for which none of `targets` has space, to the one that lacks least.
     pub(super) fn record_blocked_replacement(&mut self, stripe: StripeIndex, targets: impl Iterator<Item = NodeId>) {
         let required_bytes = self.get_stripe_bytes(stripe) + self.growth_bytes;
         let get_spare_bytes = |node: &NodeId| self.budgets.get(node).map(|it| it.space.spare_bytes - it.blocked_bytes);
@@ -112,7 +117,7 @@ impl DiskSpace {
         }
     }
 
-    /// Returns the space that each node lacks for the replacement of all failed nodes.
+    /// Returns the space that each node lacks for all blocked replacements.
     pub fn list_replacement_deficits(&self) -> BTreeMap<NodeId, u64> {
         let deficits = self.budgets.iter().filter(|(_, budget)| budget.blocked_bytes > 0).map(|(node, budget)| {
             (*node, budget.blocked_bytes + budget.stripe_count * self.growth_bytes - budget.space.spare_bytes)

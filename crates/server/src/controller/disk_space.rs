@@ -25,6 +25,8 @@ use crate::probes::NodeReport;
 const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(1);
 /// Old versions would otherwise stay for weeks, so they are released only for a longer shortage.
 pub(super) const MIN_VERSION_SHORTAGE_DURATION: Duration = Duration::from_secs(3);
+/// The release of a base within `max_staleness` refuses the sites that are still training on it.
+const MIN_FRESH_BASE_SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 /// After a shortage this long, the stalled uploads have been evicted.
 const MAX_EVICTION_DELAY: Duration = STALL_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// The nodes' reports reflect a release or a publication within this time.
@@ -193,6 +195,14 @@ impl DiskMonitor {
     }
 }
 
+fn get_min_shortage_duration(operation: &Operation) -> Duration {
+    match operation {
+        Operation::ReleaseFreshBase(_) => MIN_FRESH_BASE_SHORTAGE_DURATION,
+        Operation::ReleaseVersions(_) => MIN_VERSION_SHORTAGE_DURATION,
+        _ => MIN_SHORTAGE_DURATION,
+    }
+}
+
 /// Chooses among uploads that block each other. The survivors are random, because they may be the abandoned ones.
 fn choose_evictions(ledger: &Ledger) -> Vec<SubmissionId> {
     let mut ids = ledger.list_evictable_submissions();
@@ -253,8 +263,7 @@ impl Controller {
             let shortage = ledger.read(|ledger| monitor.find_shortage(ledger, monitor.freed_at.0.elapsed()));
             let Some(shortage) = shortage.filter(|_| Instant::now() >= next_step_at) else { continue };
             let operations = self.choose_operations(&monitor, shortage).await;
-            let has_versions = operations.iter().any(|operation| matches!(operation, Operation::ReleaseVersions(_)));
-            let min_duration = if has_versions { MIN_VERSION_SHORTAGE_DURATION } else { MIN_SHORTAGE_DURATION };
+            let min_duration = operations.iter().map(get_min_shortage_duration).max().unwrap_or(MIN_SHORTAGE_DURATION);
             next_step_at = (monitor.shortage_since + min_duration).max(monitor.freed_at.0 + DELETION_DELAY);
             if operations.is_empty() {
                 next_step_at = Instant::now() + MIN_SHORTAGE_DURATION / 2;
@@ -291,10 +300,13 @@ impl Controller {
         let ledger = &self.context.ledger;
         let mut ids = ledger.read(|ledger| monitor.list_stalled_submissions(ledger));
         if ids.is_empty() {
-            let planner = self.create_release_planner();
+            let mut planner = self.create_release_planner();
             let plan = move || {
-                shortage.alternatives.iter().find_map(|deficits| {
-                    planner.plan_releases(|_, freed_bytes| deficits.is_covered_by(&planner.ledger, freed_bytes))
+                [false, true].into_iter().find_map(|may_release_fresh_bases| {
+                    planner.may_release_fresh_bases = may_release_fresh_bases;
+                    shortage.alternatives.iter().find_map(|deficits| {
+                        planner.plan_releases(|_, freed_bytes| deficits.is_covered_by(&planner.ledger, freed_bytes))
+                    })
                 })
             };
             let releases = run_compute(plan).await;
@@ -313,7 +325,7 @@ impl Controller {
 
     pub(super) fn create_release_planner(&self) -> ReleasePlanner {
         let reports = self.map_reports(NodeReport::get_disk_report);
-        ReleasePlanner { ledger: self.context.ledger.read(Ledger::clone), reports }
+        ReleasePlanner { ledger: self.context.ledger.read(Ledger::clone), reports, may_release_fresh_bases: false }
     }
 
     pub(super) async fn free_space(&self, operations: Vec<Operation>) {

@@ -33,6 +33,7 @@ struct PlanInput {
     nodes: Vec<NodeRecord>,
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
+    unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
 impl Controller {
@@ -66,6 +67,7 @@ impl Controller {
         }
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
         let (reports, replaceable_nodes) = (self.collect_space_reports(), self.list_replaceable_nodes());
+        let unreachable_sources = self.list_unreachable_sources();
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
             let input = Some(PlanInput {
@@ -73,25 +75,24 @@ impl Controller {
                 nodes,
                 capacities: capacities.clone(),
                 replaceable_nodes: replaceable_nodes.clone(),
+                unreachable_sources: unreachable_sources.clone(),
             });
-            let planner = if input == *settled_input && !reports.has_deficit() {
-                None
-            } else {
-                Planner::new(ledger, capacities.clone())
-            };
+            let planner =
+                if input == *settled_input && !reports.has_deficit() { None } else { Planner::new(ledger, capacities) };
             (input, planner)
         });
         let Some(mut planner) = planner else { return Ok(()) };
         planner.set_replaceable_nodes(replaceable_nodes);
+        planner.set_unreachable_sources(unreachable_sources);
         let mut space = ledger.read(|ledger| reports.build_disk_space(ledger));
-        let (plan, space) = run_compute(move || (planner.plan_moves_within(&mut space), space)).await;
+        let (plan, space, planner) = run_compute(move || (planner.plan_moves_within(&mut space), space, planner)).await;
         for &node in &space.overcommitted_nodes {
             tracing::warn!(%node, "aborting moves to a node that has no disk space for them");
             self.health.lock().entry(node).and_modify(|health| health.move_aborted_at = Some(Instant::now()));
         }
         if plan.changes.is_empty() {
             *settled_input = input.filter(|_| !space.has_limited_plan);
-            self.free_space_for_replacements(&space, reports, capacities, blocked_since).await;
+            self.free_space_for_replacements(&space, reports, planner, blocked_since).await;
             return Ok(());
         }
         *blocked_since = None;

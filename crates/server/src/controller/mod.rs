@@ -12,6 +12,7 @@ mod leadership;
 mod load;
 mod manifests;
 mod membership;
+mod move_links;
 mod node_health;
 mod overload_filter;
 mod placement_space;
@@ -60,6 +61,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
     spawn_essential(controller.clone().run_disk_space());
     spawn_essential(controller.clone().run_holds());
     spawn_essential(controller.clone().run_rounds());
+    spawn_essential(controller.clone().run_link_checks());
     spawn_essential(controller.run_membership());
 }
 

@@ -1,7 +1,9 @@
 //! What the leader knows of one node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use moefed_protocol::NodeId;
 use tokio::time::Instant;
 
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
@@ -15,6 +17,10 @@ pub(super) struct NodeHealth {
     pub is_heartbeat_in_flight: bool,
     /// The ticks since the last answer of a process that had caught up. A crash loop does not reset it.
     pub unavailable_tick_count: u32,
+    /// Since when every answer of the node says that it is catching up.
+    pub catching_up_since: Option<Instant>,
+    /// The consecutive failed checks of the node's link with each peer that is up.
+    pub link_failure_counts: BTreeMap<NodeId, u32>,
     /// Since when the node cannot write its ledger or its store.
     pub write_blocked_since: Option<Instant>,
     /// The placement epoch in which the node lacks disk space for its stripes, and since when.
@@ -30,8 +36,10 @@ impl NodeHealth {
             self.unavailable_tick_count.saturating_add(1).max(self.detector.silent_tick_count);
     }
 
+    /// A node that has been catching up for all of `duration` counts as down, because it stores nothing.
     pub fn has_been_down_for(&self, duration: Duration) -> bool {
-        self.detector.is_down() && self.get_unavailable_duration() >= duration
+        (self.detector.is_down() || self.catching_up_since.is_some_and(|time| time.elapsed() >= duration))
+            && self.get_unavailable_duration() >= duration
     }
 
     pub fn get_unavailable_duration(&self) -> Duration {
@@ -44,6 +52,7 @@ impl NodeHealth {
             self.unavailable_tick_count = 0;
         }
         let now = Instant::now();
+        self.catching_up_since = report.consensus.is_catching_up.then(|| self.catching_up_since.unwrap_or(now));
         self.write_blocked_since = (!report.can_write()).then(|| self.write_blocked_since.unwrap_or(now));
         self.report = Some(report);
     }

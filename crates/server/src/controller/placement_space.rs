@@ -8,7 +8,7 @@ use moefed_blobs::DiskReport;
 use moefed_ledger::Ledger;
 use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_platform::process::run_compute;
-use moefed_protocol::{Capacity, NodeId};
+use moefed_protocol::NodeId;
 use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
@@ -91,12 +91,13 @@ impl SpaceReports {
 }
 
 impl Controller {
-    /// Releases history if that lets other nodes take all stripes of the failed ones, which `space` has long prevented.
+    /// Releases history if that lets other nodes take all stripes of the failed ones, and those that full nodes leave
+    /// without a majority, which `space` has long prevented.
     pub(super) async fn free_space_for_replacements(
         &self,
         space: &DiskSpace,
         reports: SpaceReports,
-        capacities: BTreeMap<NodeId, Capacity>,
+        move_planner: Planner,
         blocked_since: &mut Option<Instant>,
     ) {
         if space.list_replacement_deficits().is_empty() {
@@ -108,8 +109,8 @@ impl Controller {
                 planner.plan_releases(|ledger, freed_bytes| {
                     let mut space =
                         reports.predict_reports(ledger, &planner.reports, freed_bytes).build_disk_space(ledger);
-                    let plan = Planner::new(ledger, capacities.clone()).map(|it| it.plan_moves_within(&mut space));
-                    plan.is_some() && space.list_replacement_deficits().is_empty()
+                    move_planner.plan_moves_within(&mut space);
+                    space.list_replacement_deficits().is_empty()
                 })
             };
             self.free_space(run_compute(plan).await.unwrap_or_default()).await;

@@ -1,6 +1,7 @@
 //! Chooses the history whose release ends a shortage of disk space, by applying releases to a copy of the ledger.
 //!
-//! The order is the chunks of superseded rounds, every second old version, and last the chunks of the latest round.
+//! The order is the chunks of superseded rounds, every second old version, and the chunks of the latest round. Bases
+//! within `max_staleness` come last, and only where the caller allows it, because sites may be training on them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,13 +48,14 @@ pub(super) fn count_missing_weights_bytes(ledger: &Ledger, report: &DiskReport) 
     report.missing_weights_bytes.iter().filter(|(range, _)| is_retained(*range)).map(|(_, bytes)| bytes).sum()
 }
 
-fn choose_next_release(ledger: &Ledger) -> Option<Operation> {
+fn choose_next_release(ledger: &Ledger, may_release_fresh_bases: bool) -> Option<Operation> {
     let (round, versions) = (ledger.find_releasable_round(), ledger.list_releasable_versions());
     match round {
         Some(round) if round < ledger.get_latest_version() || versions.is_empty() => {
             Some(Operation::ReleaseRound { round })
         }
-        _ => (!versions.is_empty()).then_some(Operation::ReleaseVersions(versions)),
+        _ if !versions.is_empty() => Some(Operation::ReleaseVersions(versions)),
+        _ => ledger.find_releasable_fresh_base().filter(|_| may_release_fresh_bases).map(Operation::ReleaseFreshBase),
     }
 }
 
@@ -64,6 +66,7 @@ fn apply_release(ledger: &mut Ledger, operation: &Operation) -> Option<()> {
 pub(super) struct ReleasePlanner {
     pub ledger: Ledger,
     pub reports: BTreeMap<NodeId, DiskReport>,
+    pub may_release_fresh_bases: bool,
 }
 
 impl ReleasePlanner {
@@ -78,7 +81,7 @@ impl ReleasePlanner {
         };
         let (mut ledger, mut operations) = (self.ledger.clone(), Vec::new());
         while !is_sufficient(&ledger) {
-            let operation = choose_next_release(&ledger)?;
+            let operation = choose_next_release(&ledger, self.may_release_fresh_bases)?;
             apply_release(&mut ledger, &operation)?;
             operations.push(operation);
         }
@@ -98,7 +101,7 @@ impl ReleasePlanner {
     /// Omits the chunks of the latest round, which the first acknowledgement of the open round makes unreleasable.
     pub fn count_releasable_bytes(&self) -> BytesByNode {
         let (mut ledger, latest_round) = (self.ledger.clone(), self.ledger.get_latest_version());
-        while let Some(operation) = choose_next_release(&ledger)
+        while let Some(operation) = choose_next_release(&ledger, false)
             && !matches!(operation, Operation::ReleaseRound { round } if round == latest_round)
             && apply_release(&mut ledger, &operation).is_some()
         {}

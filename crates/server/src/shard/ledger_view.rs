@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use moefed_aggregation::ClosingWeights;
 use moefed_blobs::{Catalog, ExpectedBlobs};
-use moefed_ledger::Ledger;
+use moefed_ledger::{Ledger, NodeState};
 use moefed_protocol::{
     ApiError, ErrorCode, Hash, Manifest, ModelLayout, NodeId, NodeSpec, StripeIndex, StripePlacement, SubmissionId,
 };
@@ -151,6 +151,12 @@ impl Catalog for LedgerReader {
 
     fn find_node(&self, node: NodeId) -> Option<NodeSpec> {
         self.read(|ledger| ledger.get_node(node).cloned())
+    }
+
+    fn is_node_abandoned(&self, node: NodeId) -> bool {
+        self.read(|ledger| {
+            ledger.iterate_nodes().any(|it| it.spec.id == node && it.is_failed && it.state == NodeState::Removing)
+        })
     }
 
     fn get_placement(&self, stripe: StripeIndex) -> StripePlacement {
