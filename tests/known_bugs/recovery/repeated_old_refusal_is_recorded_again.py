@@ -4,6 +4,7 @@ A site gets 20 refusals for an archived base in each of two rounds, which is wit
 repeats those begins. With `--control` it repeats them one round later.
 """
 
+import os
 import time
 
 from harness import IS_CONTROL, Cluster, enter_namespaces, exit_with_result
@@ -29,7 +30,7 @@ for batch in (manifests[:20], manifests[20:]):
     publish_rounds(1)
     for manifest in batch:
         assert cluster.send_submission(manifest, {}, 60)["reason"] == "stale_base"
-publish_rounds(1 if IS_CONTROL else 5)
+publish_rounds(1 if IS_CONTROL else int(os.environ.get("REFUSAL_AGE_ROUNDS", "5")))
 limited_count = [send_begin(manifest) for manifest in manifests].count(429)
 refusals = get_json(cluster, f"/v1/rounds/{cluster.get_version() + 1}").get("refusals", {}).get("s1", [])
 exit_with_result(

@@ -35,6 +35,8 @@ use crate::shard::DurabilityReport;
 
 /// Attempts at a commit while the placement keeps changing under it.
 const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
+/// Bounds the archive reads that one begin with an archived base causes.
+const MAX_SEARCHED_HISTORY_COUNT: usize = 16;
 /// A repeated begin waits this long for a minority of replicas. A site whose commit has timed out on an unreachable
 /// replica thereby learns which chunks to upload again.
 const RESUME_CHECK_DURATION: std::time::Duration = std::time::Duration::from_millis(1500);
@@ -238,6 +240,19 @@ impl<'a> Submission<'a> {
         Ok(())
     }
 
+    /// A refusal for an archived base is recorded in the history of the version that was then the latest. The ledger finds
+    /// it there only until that history is archived too.
+    async fn is_late_refusal_archived(&self) -> bool {
+        let later_bases = self.base_version.0.saturating_add(1)..self.context.ledger.read(Ledger::get_min_base).0;
+        for base_version in later_bases.rev().take(MAX_SEARCHED_HISTORY_COUNT) {
+            let histories = self.context.ledger.read_histories(Version(base_version)).await.unwrap_or_default();
+            if histories.get(self.site).is_some_and(|history| history.find_receipt(self.id).is_some()) {
+                return true;
+            }
+        }
+        false
+    }
+
     async fn decide_stale_base(&self) -> Result<Receipt, ApiError> {
         let history = self.read_archived_history().await?;
         let receipt = history.decide_archived(self.site, self.id, self.base_version);
@@ -247,7 +262,7 @@ impl<'a> Submission<'a> {
             None => Operation::RecordStaleRefusal { site, id, base_version },
         };
         let is_supported = self.context.ledger.read(|ledger| ledger.check_feature_level(&operation).is_ok());
-        if is_supported && history.find_receipt(id).is_none() {
+        if is_supported && history.find_receipt(id).is_none() && !self.is_late_refusal_archived().await {
             self.credential.propose_operation(self.context, operation).await?;
             self.report_verdict(&receipt);
         }
