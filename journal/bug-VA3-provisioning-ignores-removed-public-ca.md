@@ -6,3 +6,5 @@
   command succeeds, and the kits fail with `UnknownIssuer`.
 - **Cause:** `update_public_authority` in crates/provision/src/credentials.rs returns unless `public_ca` is a PEM file.
 - **Script:** tests/known_bugs/operations/provisioning_ignores_removed_public_ca.py.
+- **Fix:** The second fix of UC10.
+- **Test:** Case VA3.
