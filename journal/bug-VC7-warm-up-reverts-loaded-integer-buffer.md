@@ -12,3 +12,10 @@ pass, a buffer of eight elements is reverted too.
 or after a compiled pass, it takes the client's own load for an ambiguous change, and `hide_changes` reverts it.
 
 **Script.** tests/known_bugs/privacy/warm_up_reverts_loaded_integer_buffer.py; `--control` omits the trigger.
+
+**Fix.** The client reports each tensor that it has loaded completely to `OutsidePasses.observe_load`, on every rank. The loaded
+value becomes the one that the private passes see, also if an earlier pass had replaced the buffer.
+
+**Test.** The script, and `test_load_of_an_integer_buffer_after_a_pass_is_visible` in python/tests/test_outside_passes.py.
+
+**Cost.** One more copy of such a buffer for each load.

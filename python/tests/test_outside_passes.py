@@ -387,3 +387,21 @@ def test_validation_is_hidden_in_buffers_that_are_not_compared(kind):
         with outside_passes.hide_changes(model):
             assert model.count is values[kind]
         assert model() == 3
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_load_of_an_integer_buffer_after_a_pass_is_visible(is_compiled, is_replaced):
+    class PassCounter(torch.nn.Module):
+        def forward(self):
+            self.count = self.count + 1 if is_replaced else self.count.add_(1)
+
+    (model := PassCounter()).register_buffer("count", torch.tensor(0))
+    with closing(OutsidePasses(model)) as outside_passes:
+        run_pass = torch.compile(model, backend="aot_eager") if is_compiled else model
+        run_pass()
+        outside_passes.observe_load(model.count.fill_(7))
+        run_pass()
+        with outside_passes.hide_changes(None):
+            assert model.count == 7
+        assert model.count == 8

@@ -92,6 +92,7 @@ class Site:
             self._patient_passes = PatientPasses(model, self._binding, self._counter, ranks)
             if is_differential:
                 self._patient_passes.outside_passes = cleanup.enter_context(closing(OutsidePasses(model)))
+                self._binding.tensors.load_observers.append(self._patient_passes.outside_passes.observe_load)
             self._site_counter: Any = (
                 DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
             )

@@ -141,6 +141,23 @@ class OutsidePasses:
         for observer in list(self._external_observers.values()):
             observer.close()
 
+    def observe_load(self, tensor: Tensor) -> None:
+        """The client has overwritten all of `tensor` with published values, which no earlier value may replace."""
+        if self._record is None or tensor.dtype in DTYPE_NAMES or id(tensor) in self._registered_tensors:
+            return
+        with self._lock:
+            for record in filter(None, (self._record, self._large_record)):
+                record.refresh_entries(tensor)
+            if self._has_wrappers and id(tensor) not in self._owner_ids:
+                # A pass may have replaced the buffer since the last comparison.
+                self._begin_call(is_pass=False)
+                self._depth -= 1
+            self._changes = {
+                key: it
+                for key, it in self._changes.items()
+                if it.accessor.owner is not tensor and not (it.new_value is tensor and key[0] in self._registry_ids)
+            }
+
     @contextmanager
     def hide_changes(self, callback: object) -> Iterator[None]:
         """Revert the outside passes' writes within this context."""

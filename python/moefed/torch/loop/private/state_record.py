@@ -45,6 +45,11 @@ class StateRecord:
         self._entries = [(it, it.read_entries()) for value in objects for it in _list_accessors(graph, value)]
         self.owner_ids = {id(accessor.owner) for accessor, _ in self._entries}
 
+    def refresh_entries(self, owner: object) -> None:
+        for accessor, entries in self._entries:
+            if accessor.owner is owner:
+                entries.update(accessor.read_entries())
+
     def find_changes(self) -> Iterator[Change]:
         for accessor, old_entries in self._entries:
             new_entries = accessor.read_entries()
