@@ -11,3 +11,6 @@ is `accepted`, and the encoder has 0 of 64 records. It is sent without packing, 
 only by their values, which several patients share. The `batch_sizes` and `sorted_indices` of the `PackedSequence` are not used.
 
 **Script.** tests/known_bugs/training/packed_visit_types_count_no_record.py; `--control` omits the trigger.
+
+**Open.** No fix was built. A locator from `batch_sizes` and `sorted_indices` would give the rows of the packed tensor, but no
+replay verifies that those have the batch's order. Without that, it could credit one patient's visits to others.

@@ -147,7 +147,7 @@ class Site:
         with self._cleanup:
             private_round, self._last_private_round = self._last_private_round, None
             if private_round is not None and private_round.has_report and sys.exc_info()[1] is None:
-                private_round.send_reports()
+                private_round.send_last_reports()
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[TrainingRound]:
         """Yield a round for each new version, `round_count` times or until the study ends.

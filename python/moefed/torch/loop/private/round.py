@@ -8,10 +8,11 @@ Invariants:
 import functools
 import json
 import math
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -43,6 +44,7 @@ from moefed.upload import Upload
 LOSSLESS_NOISE_FRACTION = 0.85
 MAX_PARAMETER_COUNT = 1 << 29
 """The experts of one step. Each parameter takes 20 bytes of host memory."""
+MIN_CLOSE_TIMEOUT_SECONDS = 15
 
 
 class PrivateRound:
@@ -410,6 +412,30 @@ class PrivateRound:
             if json.loads(self._client.send_charged_reports())["status"] != Status.ACCEPTED:
                 LOGGER.warning("the metrics of version %d are refused: it is too old", self._snapshot.version)
             self.has_report = False
+
+    def send_last_reports(self) -> None:
+        """Like `send_reports`, but close the client if the cluster does not answer within a round's duration."""
+        self._wait_for_release()
+        has_timed_out = threading.Event()
+
+        def cancel_request() -> None:
+            has_timed_out.set()
+            self._client.close()
+
+        timer = threading.Timer(max(self._round_info.duration_seconds, MIN_CLOSE_TIMEOUT_SECONDS), cancel_request)
+        with suppress(RuntimeError):  # No thread can start in an `atexit` handler.
+            timer.start()
+        try:
+            self.send_reports()
+        except Exception:
+            if not has_timed_out.is_set():
+                raise
+            message = "the cluster did not answer in %.0f s; the next iterate_rounds sends the metrics of version %d"
+            LOGGER.warning(message, timer.interval, self._snapshot.version)
+        finally:
+            timer.cancel()
+            if timer.is_alive():
+                timer.join()
 
     def start_upload(self) -> Upload:
         session, version = self._session, self._snapshot.version
