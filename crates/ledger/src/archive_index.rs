@@ -1,5 +1,5 @@
 //! Rebuilds from archive records what a backup, or a state below feature level 4, lacks: the executed requests, the
-//! reverts, and the scores of the retained versions.
+//! reverts, and the scores of the retained versions. A restore also rebuilds `archived_late_refusals`.
 //!
 //! A restore indexes the records as it imports them. After an upgrade, the leader reads them and proposes them.
 
@@ -11,7 +11,7 @@ use moefed_protocol::{FeatureLevel, Version};
 
 use crate::archive::{
     MetricRecord, decode_value, format_action_key, format_evaluation_key, format_round_key, is_action_key,
-    parse_evaluation_key, parse_round_key,
+    parse_evaluation_key, parse_history_key, parse_round_key,
 };
 use crate::{Ledger, Outcome, Response};
 
@@ -78,6 +78,10 @@ impl Ledger {
             {
                 self.evaluations.best_versions.reverts.insert(round, target);
             }
+        } else if let Some(version) = parse_history_key(key)
+            && let Ok(histories) = decode_value(value)
+        {
+            self.index_late_refusals(version, &histories);
         } else if parse_round_key(key).is_some_and(|round| self.restores.contains_key(&round))
             && let Ok(RoundRecord { round, reverted_to: Some(target), .. }) = decode_value(value)
         {

@@ -42,5 +42,6 @@ pub use nodes::{NodeRecord, NodeState};
 pub use participation::MAX_REFUSALS_PER_ROUND;
 pub use receipts::{BaseHistory, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, SubmissionLookup};
 pub use rounds::Round;
+pub use staleness::MAX_INDEXED_REFUSAL_COUNT;
 pub use state::Ledger;
 pub use submissions::SubmissionRecord;

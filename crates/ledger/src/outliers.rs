@@ -101,10 +101,17 @@ impl Ledger {
             let rate = self.settings.training_config.as_ref().and_then(find_learning_rate);
             self.site_sizes.initial_rates.retain(|round, _| self.min_base < *round && *round <= self.open_round);
             self.site_sizes.initial_rates.extend(rate.map(|rate| (self.open_round.get_next(), rate)));
-            // No close precedes the first round of a cluster or of a restore.
-            if let Some(rate) = self.get_round(self.open_round).and_then(|it| find_learning_rate(&it.training_config)) {
-                self.site_sizes.initial_rates.entry(self.open_round).or_insert(rate);
-            }
+            self.record_open_round_rate();
+        }
+    }
+
+    /// Precedes a change of the open round's `training_config`, and its close. No earlier close has recorded the initial
+    /// rate of the first round of a cluster, of a restore or of feature level 4.
+    pub(crate) fn record_open_round_rate(&mut self) {
+        if self.feature_level >= FeatureLevel::V4
+            && let Some(rate) = self.get_round(self.open_round).and_then(|it| find_learning_rate(&it.training_config))
+        {
+            self.site_sizes.initial_rates.entry(self.open_round).or_insert(rate);
         }
     }
 

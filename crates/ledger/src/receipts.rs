@@ -33,7 +33,8 @@ pub struct BaseHistory {
     /// A commit whose chunks were checked under an earlier placement epoch may rest on those of a forgotten submission.
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub min_commit_epoch: u64,
-    /// The time of the latest derivable refusal that the rate limit admitted.
+    /// The time of the latest derivable refusal that the rate limit admitted since the latest publication.
+    /// It is `None` below feature level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rate_limited_at_ms: Option<u64>,
 }
@@ -168,6 +169,12 @@ impl Ledger {
         }
     }
 
+    /// Lets each history take one more derivable refusal, so that a site that waits for one can use a new version.
+    pub(crate) fn reset_refusal_intervals(&mut self) {
+        let histories = self.histories.values_mut().flat_map(BTreeMap::values_mut);
+        histories.for_each(|history| history.rate_limited_at_ms = None);
+    }
+
     pub(crate) fn refuse_pending_submissions(&mut self, min_base: Version, reason: RefusalReason) {
         for (site, histories) in &mut self.histories {
             for (base_version, history) in histories.range_mut(..min_base) {
@@ -195,6 +202,7 @@ impl Ledger {
         }
         self.histories.retain(|_, histories| !histories.is_empty());
         for (base_version, histories) in stale_histories {
+            self.index_late_refusals(base_version, &histories);
             archive.push((format_history_key(base_version), encode_value(&histories)));
         }
     }

@@ -167,6 +167,7 @@ impl Ledger {
     pub(crate) fn restart_period(&mut self, time_ms: u64) {
         if self.feature_level >= FeatureLevel::V3 && self.get_acknowledged_count() == 0 {
             self.record_former_reservations();
+            self.record_open_round_rate();
             self.copy_settings_to_round();
         }
         if self.feature_level >= FeatureLevel::V4 && self.get_acknowledged_count() > 0 {
@@ -310,6 +311,7 @@ impl Ledger {
         }
         self.latest_version = round;
         self.versions.insert(round, hashes);
+        self.reset_refusal_intervals();
         self.archive_evaluations(archive);
         let record = self.build_round_record(round).expect("the round being published is retained");
         archive.push((format_round_key(round), encode_value(&RoundRecord { reverted_to, ..record })));

@@ -6,9 +6,12 @@
 use moefed_protocol::limits::MAX_STALENESS;
 use moefed_protocol::{ApiError, FeatureLevel, Receipt, RefusalReason, SubmissionId, Version};
 
-use crate::archive::ArchiveRecords;
+use crate::archive::{ArchiveRecords, SiteHistories};
 use crate::receipts::create_refusal;
 use crate::{Ledger, Outcome, Response};
+
+/// The limit on one site's entries in `archived_late_refusals`.
+pub const MAX_INDEXED_REFUSAL_COUNT: usize = 128;
 
 impl Ledger {
     /// Returns the oldest base that is within `max_staleness` and not archived.
@@ -59,11 +62,28 @@ impl Ledger {
         Ok(refusal)
     }
 
+    /// Indexes the refusals of earlier bases in the archived `histories` of `version`.
+    pub(crate) fn index_late_refusals(&mut self, version: Version, histories: &SiteHistories) {
+        if self.feature_level < FeatureLevel::V4 {
+            return;
+        }
+        for (site, history) in histories {
+            for refusal in history.refusals.iter().filter(|refusal| refusal.base_version < version) {
+                let entries = self.archived_late_refusals.entry(site.clone()).or_default();
+                entries.insert((version, refusal.submission_id));
+                if entries.len() > MAX_INDEXED_REFUSAL_COUNT {
+                    entries.pop_first();
+                }
+            }
+        }
+    }
+
     /// Lists a refusal for an archived base among the receipts of the latest version.
     pub(crate) fn record_late_refusal(&mut self, refusal: Receipt, time_ms: u64) -> Response {
         let (site, id, base_version) = (&refusal.site.clone(), refusal.submission_id, refusal.base_version);
         self.accounts.get_account(site)?;
-        let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some());
+        let is_recorded = self.iterate_histories(site).any(|(_, history)| history.find_receipt(id).is_some())
+            || self.archived_late_refusals.get(site).into_iter().flatten().any(|(_, other_id)| *other_id == id);
         if base_version < self.min_base && !is_recorded {
             let feature_level = self.feature_level;
             let history = self.get_history_mut(site, self.latest_version.max(self.min_base));

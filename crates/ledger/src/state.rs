@@ -47,6 +47,9 @@ pub struct Ledger {
     pub(crate) submissions: BTreeMap<SubmissionId, SubmissionRecord>,
     /// By site, then by base version from `min_base` on.
     pub(crate) histories: BTreeMap<String, BTreeMap<Version, BaseHistory>>,
+    /// By site, the latest refusals of archived bases whose own history is archived, each with that history's version.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) archived_late_refusals: BTreeMap<String, BTreeSet<(Version, SubmissionId)>>,
     /// The oldest base that is not archived. It never decreases, so the histories of older bases are immutable.
     pub(crate) min_base: Version,
     /// The open round, the closing round, and the published rounds whose chunks are retained.

@@ -6,6 +6,7 @@ mod eviction;
 mod feature_levels;
 mod harness;
 mod instructions;
+mod late_refusals;
 mod outliers;
 mod participation;
 mod placement;

@@ -498,15 +498,34 @@ fn configured_rise_applies_to_figures_of_feature_level_3_only_after_the_upgrade(
     assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); 4]), NONE);
 }
 
+/// The empty open round begins another period at 100 times the rate, and its sites commit at the previous rate.
+fn assert_rise_in_empty_round_refuses_no_site(mut harness: Harness, site_count: usize) {
+    set_rate_factor(&mut harness, 100.0);
+    harness.time_ms += crate::harness::PERIOD_MS;
+    harness.apply(Operation::CheckDeadline { round: harness.ledger.get_open_round() }).unwrap();
+    assert_eq!(run_round(&mut harness, &vec![USUAL; site_count]), NONE);
+    assert_eq!(run_round(&mut harness, &vec![USUAL.scale_deltas(100.0); site_count]), NONE);
+    assert_eq!(submit_sized(&mut harness, 0, USUAL.scale_deltas(5000.0)), Verdict::Refused);
+}
+
 #[test]
-#[should_panic(expected = "bug UJ1")]
 fn configured_rise_in_an_empty_first_round_refuses_no_site() {
     let mut genesis = create_federation_genesis();
     genesis.settings.training_config = Some(create_rate_config(1.0));
-    let mut harness = Harness::from_genesis(genesis);
-    set_rate_factor(&mut harness, 100.0);
-    harness.time_ms += crate::harness::PERIOD_MS;
-    harness.apply(Operation::CheckDeadline { round: Version(1) }).unwrap();
-    assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
-    assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); SITE_COUNT]), NONE, "bug UJ1");
+    assert_rise_in_empty_round_refuses_no_site(Harness::from_genesis(genesis), SITE_COUNT);
+}
+
+#[test]
+fn configured_rise_in_an_empty_round_after_a_restore_refuses_no_site() {
+    let harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+    assert_rise_in_empty_round_refuses_no_site(restore_backup(&harness), SITE_COUNT);
+}
+
+#[test]
+fn configured_rise_in_an_empty_round_after_an_upgrade_refuses_no_site() {
+    let mut harness = Harness::with_feature_level(FeatureLevel::V3);
+    set_rate_factor(&mut harness, 1.0);
+    assert_eq!(run_round(&mut harness, &[USUAL; 4]), NONE);
+    harness.upgrade_ledger();
+    assert_rise_in_empty_round_refuses_no_site(harness, 4);
 }
