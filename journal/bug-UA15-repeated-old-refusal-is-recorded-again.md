@@ -2,19 +2,17 @@
 
 **Found by.** A model, as tester.
 
-**Promise.** CORE-02, CORE-20: a decided id gets its original receipt.
+**Symptom.** A site repeats 40 begins that were refused as `stale_base` five rounds earlier. Some get 429 instead of their receipt (CORE-02),
+and the open round lists others as new refusals.
 
-**Symptom.** A site gets 20 `stale_base` refusals for an archived base in each of two rounds. Five rounds later it repeats the begins: 7 get
-429, and the open round's record lists 8 as new refusals. One round later, none does.
+**Cause.** Such a refusal is recorded in the history of the latest version. Once that history was archived, nothing searched it.
 
-**Cause.** `record_late_refusal` in `crates/ledger/src/staleness.rs` finds an earlier record only in the histories that are not archived,
-and `decide_stale_base` in `crates/server/src/api/submissions.rs` reads only the history of the base.
+**Fix.** `decide_stale_base` also searches the 16 newest archived histories. UA15b is the remainder.
 
-**Script.** `tests/known_bugs/recovery/repeated_old_refusal_is_recorded_again.py`.
+**Test.** `tests/known_bugs/recovery/repeated_old_refusal_is_recorded_again.py`.
 
-**Fix.** From feature level 4 on, the ledger indexes the ids of each site's latest 128 such refusals when their histories are archived. A
-restore rebuilds the index from the records that it imports. Older refusals are UA15b.
+**Cost.** Up to 16 more archive reads for a begin with an archived base.
 
-**Cost.** Up to 128 ids in the state for a site that has such refusals. A restore decodes each history record once more.
-
-**Tests.** The script, and crates/ledger/tests/ledger/late_refusals.rs.
+**Second fix.** From feature level 4 on, the ledger also indexes the ids of each site's latest 128 such refusals, of any age, when their
+histories are archived. A restore rebuilds the index. Cost: up to 128 ids in the state for each site, and one more decoding of each history
+record in a restore. Tests: crates/ledger/tests/ledger/late_refusals.rs.
