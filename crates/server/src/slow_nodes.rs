@@ -14,16 +14,23 @@ const MIN_REPORT_COUNT: usize = 2;
 /// in which it is reported keeps it slow for 6 s longer, up to two minutes.
 const EXTENSION_TICK_COUNT: u32 = 40;
 const MAX_TICK_COUNT: u32 = 800;
+/// One delay of a few messages causes reports for several seconds. Only a report at least 6 s after the first confirms it.
+const CONFIRMATION_TICK_COUNT: u32 = 40;
+/// Without a confirmation, a node is slow for at most 30 s.
+const MAX_UNCONFIRMED_TICK_COUNT: u32 = 200;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SlowNodes {
     /// Each reported node, with the ticks after which it is forgotten. The highest count in a replica set is slow.
     tick_counts: BTreeMap<NodeId, u32>,
     pub nodes: BTreeSet<NodeId>,
+    /// The ticks since the first report of each node that has no confirmation. Releases up to 0.3.0 send none.
+    #[serde(default)]
+    unconfirmed_ages: BTreeMap<NodeId, u32>,
 }
 
 impl SlowNodes {
-    /// Yields the slow nodes, and those that would be slow if their replica set had no slower one.
+    /// Yields the slow nodes, and those that lack a confirmation or whose replica set has a slower one.
     pub fn iterate_reported(&self) -> impl Iterator<Item = NodeId> {
         self.tick_counts.keys().copied()
     }
@@ -37,12 +44,23 @@ impl SlowNodes {
             *tick_count -= 1;
             *tick_count > 0
         });
+        let mut unconfirmed_ages = self.unconfirmed_ages.clone();
+        unconfirmed_ages.retain(|node, age| {
+            *age += 1;
+            tick_counts.contains_key(node)
+        });
         for (node, _) in report_counts.into_iter().filter(|(_, count)| *count >= MIN_REPORT_COUNT) {
+            if !tick_counts.contains_key(&node) {
+                unconfirmed_ages.insert(node, 0);
+            } else if unconfirmed_ages.get(&node).is_some_and(|age| *age >= CONFIRMATION_TICK_COUNT) {
+                unconfirmed_ages.remove(&node);
+            }
             let tick_count = tick_counts.entry(node).or_default();
             *tick_count = MAX_TICK_COUNT.min(*tick_count + EXTENSION_TICK_COUNT);
         }
 
         let mut candidates: Vec<_> = tick_counts.keys().copied().collect();
+        candidates.retain(|node| unconfirmed_ages.get(node).is_none_or(|age| *age < MAX_UNCONFIRMED_TICK_COUNT));
         candidates.sort_by_key(|node| Reverse(tick_counts[node]));
         let (mut nodes, mut excluded_nodes) = (BTreeSet::new(), BTreeSet::new());
         for node in candidates {
@@ -52,7 +70,7 @@ impl SlowNodes {
                 excluded_nodes.extend(held_stripes.flat_map(StripePlacement::iterate_holders));
             }
         }
-        Self { tick_counts, nodes }
+        Self { tick_counts, nodes, unconfirmed_ages }
     }
 }
 
@@ -77,6 +95,36 @@ mod tests {
             assert_eq!(advance_tick(&mut slow_nodes, &[]), [4]);
         }
         assert!(advance_tick(&mut slow_nodes, &[]).is_empty());
+    }
+
+    /// Advances `slow_nodes` by `tick_count` ticks, and returns the number of those in which a node is slow.
+    fn count_slow_ticks(slow_nodes: &mut SlowNodes, late_replicas: &[u32], tick_count: u32) -> usize {
+        (0..tick_count).filter(|_| !advance_tick(slow_nodes, late_replicas).is_empty()).count()
+    }
+
+    #[test]
+    fn reports_for_three_seconds_make_a_node_slow_for_30_seconds() {
+        let mut slow_nodes = SlowNodes::default();
+        for _ in 0..2 {
+            assert_eq!(count_slow_ticks(&mut slow_nodes, &[4, 4], 20), 20);
+            assert_eq!(count_slow_ticks(&mut slow_nodes, &[], MAX_TICK_COUNT), 180);
+        }
+    }
+
+    #[test]
+    fn later_report_confirms_the_earlier_reports() {
+        let mut slow_nodes = SlowNodes::default();
+        count_slow_ticks(&mut slow_nodes, &[4, 4], 20);
+        assert_eq!(count_slow_ticks(&mut slow_nodes, &[], 300), 180);
+        assert_eq!(advance_tick(&mut slow_nodes, &[4, 4]), [4]);
+        assert_eq!(count_slow_ticks(&mut slow_nodes, &[], 500), 500);
+    }
+
+    #[test]
+    fn reports_for_more_than_six_seconds_make_a_node_slow_for_two_minutes() {
+        let mut slow_nodes = SlowNodes::default();
+        count_slow_ticks(&mut slow_nodes, &[4, 4], 41);
+        assert_eq!(count_slow_ticks(&mut slow_nodes, &[], MAX_TICK_COUNT), 799);
     }
 
     #[test]
