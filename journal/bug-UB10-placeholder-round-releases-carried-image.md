@@ -16,7 +16,7 @@ the placeholders, and `Withholding._count_records` in loop/withholding.py adds t
 **Fix.** A branch's carried progress has an empty record set `has_data` unless its input was constant. A round of only
 placeholders adds no record to such progress.
 
-**Costs and limits.** One more member in those carry files. Progress that an earlier release carried lacks it. By reading, carried
-placeholders still count when a later round has data.
+**Costs and limits.** One more member in those carry files. Progress that an earlier release carried lacks it. VC10 is the
+opposite order of rounds.
 
 **Test.** Case UB10.

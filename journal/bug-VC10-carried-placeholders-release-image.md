@@ -12,3 +12,10 @@ withheld.
 records that lack it. The fix of UB10 covers only the opposite order.
 
 **Script.** tests/known_bugs/training/carried_placeholders_release_image.py; `--control` omits the trigger.
+
+**Fix.** Progress of only placeholders has an empty record set `has_placeholders`. The first round that trains the branch on data
+clears the records of such progress, and keeps its deltas.
+
+**Test.** The script.
+
+**Cost.** That count restarts once. Placeholders that an earlier release carried have no marker, and still count.

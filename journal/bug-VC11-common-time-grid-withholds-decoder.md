@@ -11,3 +11,8 @@ uses its final state. The GRU is withheld with 32 of 64 records. It was sent bef
 series alone, without the initial state. Likewise it judges an attention's memory by `value`, without `key`.
 
 **Script.** tests/known_bugs/training/common_time_grid_withholds_decoder.py; `--control` omits the trigger.
+
+**Open.** The fix of UB1 is kept, because its leak is worse. A common time grid with a few exceptions cannot be told from a
+normalized blank series with a few real ones. Distinct initial states do not hide those: in a GRU with 1,024 random states, the
+gradient of `weight_ih_l0` gave the span of the only real series with cosine 1.000. A fix needs a separate count for each tensor
+of the layer, which was not built.

@@ -113,6 +113,12 @@ class CarryStore:
             migrated_entries[key] = self._write_file(progress), progress.token_count
         return migrated_entries
 
+    def clear_records(self, key: Key) -> None:
+        """Keep the carried deltas of `key`, and restart its count of records."""
+        progress = replace(self.read_progress(key), record_sets={})
+        entries = self._entries | {key: (self._write_file(progress), progress.token_count)}
+        self._write_index(entries, self._previous_entries, self.pending_base_version)
+
     def move_deltas(self, source: str, targets: Mapping[str, str]) -> None:
         """Move each delta of `source` that `targets` names to the key that it gives, atomically.
 
