@@ -1,0 +1,13 @@
+# VC12: constant class codes count as rare words
+
+**Found by.** A model, as tester.
+
+**Broken promise.** CORE-08, and docs/floors.md: shared tensors are sent once 64 records have trained them.
+
+**Symptom.** A linear layer reads `cat([prototypes, eye(6)])`, and its output reaches all 1,024 patients. In a round of 32
+steps, its six one-hot columns are discarded as rare words.
+
+**Cause.** `WordObserver` in python/moefed/torch/observe/words.py takes the constant for data of unknown records, and counts one
+record for each token.
+
+**Script.** tests/known_bugs/training/constant_class_codes_are_discarded.py; `--control` omits the trigger.
