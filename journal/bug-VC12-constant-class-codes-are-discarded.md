@@ -11,3 +11,10 @@ steps, its six one-hot columns are discarded as rare words.
 record for each token.
 
 **Script.** tests/known_bugs/training/constant_class_codes_are_discarded.py; `--control` omits the trigger.
+
+**Fix.** The fix of UB3 no longer applies to a layer whose order is `broadcast`. Such a layer has no words, as before that fix.
+
+**Test.** The script.
+
+**Cost.** The first step of a process precedes the verification of that order, so a first round of one step still discards those
+columns.
