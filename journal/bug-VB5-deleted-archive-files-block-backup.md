@@ -12,3 +12,10 @@ which only 8 records have counted as lost. Release 0.3.0 completes that backup i
 fails at the first unavailable one, so each 20 s resolve only four.
 
 **Script.** `tests/known_bugs/nodes/deleted_archive_files_block_backup.py`.
+
+**Fix.** After a read fails with `NotFound`, the repair task lists the directory and reads every record whose file is absent, so their
+delays run concurrently.
+
+**Test.** Case VB5.
+
+**Cost.** The backup still waits for `DELETION_DELAY`. A node fetches all records of temporarily absent files from its peers.

@@ -173,9 +173,11 @@ impl<M: StateMachine> ArchiveRepairer<M> {
 
     pub async fn repair_archive(&self) {
         let mut page_timeout = MIN_PAGE_TIMEOUT;
+        let archive = &self.local.storage.archive;
         loop {
-            let (archive, fetch, started_at) =
-                (&self.local.storage.archive, self.begin_fetch(page_timeout), Instant::now());
+            // This starts the deletion delay of all absent files together.
+            self.verify_records(&archive.find_records_without_files().await, drop).await;
+            let (fetch, started_at) = (self.begin_fetch(page_timeout), Instant::now());
             let batches: Vec<_> = archive.list_missing().chunks(BATCH_RECORD_COUNT).map(<[_]>::to_vec).collect();
             let repairs = stream::iter(batches).map(|hashes| self.repair_batch(hashes, &fetch));
             let absent_hashes = repairs.buffer_unordered(CONCURRENT_BATCH_COUNT).concat().await;

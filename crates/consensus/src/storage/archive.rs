@@ -2,6 +2,7 @@
 //!
 //! The replicated state maps keys to hashes, so a lost or corrupt file is noticed and never reads as an absent key.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -198,6 +199,21 @@ impl Archive {
         process::run_blocking(move || {
             let mut records = inventory.lock().list_stored();
             records.sort_unstable();
+            records.into_iter().map(|(_, hash)| hash).collect()
+        })
+        .await
+    }
+
+    /// Returns the records whose files the directory lacks, if a read has newly failed with `NotFound` since the last call.
+    pub async fn find_records_without_files(&self) -> Vec<RecordHash> {
+        if !std::mem::take(&mut self.inventory.lock().needs_listing) {
+            return Vec::new();
+        }
+        let archive = self.clone();
+        process::run_blocking(move || {
+            let mut records = archive.inventory.lock().list_stored();
+            let names = BTreeSet::from_iter(archive.directory.list_names().unwrap_or_default());
+            records.retain(|(location, _)| !names.contains(&*location.file_name));
             records.into_iter().map(|(_, hash)| hash).collect()
         })
         .await

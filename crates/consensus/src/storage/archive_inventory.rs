@@ -51,6 +51,8 @@ pub(super) struct ArchiveInventory {
     pub required_count: u64,
     /// The stored records that the first scrub of this process has yet to read.
     pub unchecked_count: u64,
+    /// Set when a record becomes [`Damage::NotFound`], until the directory is listed.
+    pub needs_listing: bool,
 }
 
 impl ArchiveInventory {
@@ -113,6 +115,7 @@ impl ArchiveInventory {
                 let file = &*location.file_name;
                 tracing::warn!(file, ?damage, "an archive record is unreadable; asking the peers for it");
             }
+            self.needs_listing |= matches!(damage, Some(Damage::NotFound(_)));
             self.update_entry(hash, |entry| entry.damage = damage);
         }
         is_current
