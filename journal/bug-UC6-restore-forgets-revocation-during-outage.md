@@ -12,4 +12,4 @@
   responds. Any later copy of a log resolves the entry. `cluster init` and `study start` ignore it, because the action was never sent.
 - **Test:** Case UC6. Case UL2 checks that the entry neither outlasts a later command nor blocks `study start`.
 - **Cost and limits:** Each such command writes two more files. The entry has the operator's time. If that clock is behind the last
-  confirmed action on the same account, the restore names the action as not repeated.
+  confirmed action on the same account, and no copy of a log has that action, the restore names the action as not repeated.

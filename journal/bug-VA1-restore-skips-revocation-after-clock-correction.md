@@ -8,3 +8,7 @@
   `select_effective_actions` in history.rs, which orders by `time_ms`, the answering node's wall clock. The earlier rotation therefore
   supersedes the revocation. The entry does not record the length of the action log at its sending, which would order them.
 - **Script:** tests/known_bugs/operations/restore_skips_revocation_after_clock_correction.py.
+- **Fix:** The entry records that length as `min_action_index`, and no action before that index supersedes it. No copied action supersedes
+  one that was never sent.
+- **Test:** Case VA1.
+- **Cost and limits:** Each command reads the log's copy once more. Timestamps still order the actions that the copy lacked at the sending.

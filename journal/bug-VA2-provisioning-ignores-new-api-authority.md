@@ -8,3 +8,6 @@
 - **Cause:** `update_public_authority` in crates/provision/src/credentials.rs handles only a PEM file of `public_ca`. `prepare_connection`
   runs only for admin.toml, new accounts and retired addresses.
 - **Script:** tests/known_bugs/operations/provisioning_ignores_new_api_authority.py.
+- **Fix:** Provisioning copies a PEM file of `api_certificate.ca` over each `ca.pem` to which `public_ca` does not apply.
+- **Test:** Case VA2.
+- **Limits:** By reading, a change of `ca` to or from `"system"`, or the removal of the section, still leaves existing kits unchanged.

@@ -8,3 +8,6 @@
 - **Cause:** `is_finished_at` in crates/client/src/admin/restore.rs requires that the version of `FinishStudy` equals the backup's. A later
   revert raises the backup's version, as does, by reading, a later restore.
 - **Script:** tests/known_bugs/operations/backup_by_second_release_reopens_reverted_study.py.
+- **Fix:** `FinishStudy` counts at any version from the backup's latest restore up to the backup's version.
+- **Test:** Case VA4.
+- **Limits:** A `FinishStudy` before that restore does not count, because an earlier release's restore may have reopened the study.

@@ -185,12 +185,18 @@ impl LockedDeployment {
         Ok(updated_names)
     }
 
-    /// Copies a PEM file of `public_ca` over each `ca.pem` that is used for the public address.
+    /// Copies a PEM file of `public_ca` over each `ca.pem` that is used for the public address, and one of
+    /// `api_certificate.ca` over the others.
     pub(crate) fn update_public_authority(&self) -> Result<()> {
-        let Some(TrustAnchor::File(source_path)) = &self.inventory.description.public_ca else { return Ok(()) };
+        let description = &self.inventory.description;
+        let api_anchor = description.api_certificate.as_ref().map(|certificate| &certificate.ca);
         for role in [Role::Site, Role::Operator] {
             let path = self.get_credentials_path("", role).with_file_name(CA_FILE);
-            if self.get_public_address(role).is_some() && path.exists() && source_path.exists() {
+            let public_anchor = self.get_public_address(role).and(description.public_ca.as_ref());
+            if let Some(TrustAnchor::File(source_path)) = public_anchor.or(api_anchor)
+                && path.exists()
+                && source_path.exists()
+            {
                 write_private_file(&path, read_input(source_path)?)?;
             }
         }

@@ -68,6 +68,9 @@ pub struct SentAction {
     pub first_version: Version,
     /// Set until the cluster's response arrives: the operator's Unix time at which the command stops waiting for it.
     pub deadline_ms: Option<u64>,
+    /// The log of `incarnation` had at least this length before the action was sent.
+    #[serde(default)]
+    pub min_action_index: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -115,9 +118,21 @@ pub(super) struct KnownAction<'a> {
     pub first_version: Version,
     incarnation: Version,
     position: LogPosition,
+    /// See [`SentAction::min_action_index`]. It is 0 for other actions.
+    min_action_index: u64,
 }
 
 impl KnownAction<'_> {
+    /// Returns whether this action is known to precede `unconfirmed`, whatever their timestamps are.
+    fn precedes_action(&self, unconfirmed: &Self) -> bool {
+        let min_position = LogPosition::Copied { action_index: unconfirmed.min_action_index };
+        match unconfirmed.incarnation {
+            // A complete copy after the attempt would have resolved it.
+            UNKNOWN_INCARNATION => matches!(self.position, LogPosition::Copied { .. }),
+            incarnation => (self.incarnation, self.position) < (incarnation, min_position),
+        }
+    }
+
     /// An unpositioned action that is older than `backup` may be one of an earlier cluster of the same directory.
     pub fn may_precede(&self, backup: &Backup) -> bool {
         matches!(self.position, LogPosition::Preceding { .. }) && self.record.time_ms < backup.created_at_ms
@@ -197,7 +212,14 @@ impl OperatorHistory {
         for (&incarnation, log) in &self.logs {
             for (&action_index, record) in &log.records {
                 let (first_version, position) = (log.first_version, LogPosition::Copied { action_index });
-                actions.push(KnownAction { record, is_confirmed: true, first_version, incarnation, position });
+                actions.push(KnownAction {
+                    record,
+                    is_confirmed: true,
+                    first_version,
+                    incarnation,
+                    position,
+                    min_action_index: 0,
+                });
                 copied_ids.insert((incarnation, record.request_id));
             }
         }
@@ -212,13 +234,21 @@ impl OperatorHistory {
                     first_version: sent.first_version,
                     incarnation: sent.incarnation,
                     position: LogPosition::Following { time_ms: sent.record.time_ms },
+                    min_action_index: sent.min_action_index,
                 },
                 HistoryEntry::Unpositioned(record) => {
                     let copies = self.logs.iter().map(|(incarnation, log)| (log.entry_count, *incarnation));
                     let bounds = copies.chain(restores.iter().copied()).filter(|(count, _)| *count > entry_index);
                     let incarnation = bounds.map(|(_, incarnation)| incarnation).min().unwrap_or(Version(u64::MAX));
                     let position = LogPosition::Preceding { entry_index };
-                    KnownAction { record, is_confirmed: true, first_version, incarnation, position }
+                    KnownAction {
+                        record,
+                        is_confirmed: true,
+                        first_version,
+                        incarnation,
+                        position,
+                        min_action_index: 0,
+                    }
                 }
                 HistoryEntry::Restore(version) => {
                     // The releases that wrote unpositioned actions began every study at this version.
@@ -344,6 +374,7 @@ pub(super) fn select_effective_actions<'a>(actions: &[KnownAction<'a>]) -> Vec<K
     let is_effective = |action: &&KnownAction<'a>| {
         let supersedes_action = |other: &KnownAction<'a>| {
             other.is_confirmed
+                && !other.precedes_action(action)
                 && other.record.time_ms > action.record.time_ms
                 && get_account(other) == get_account(action)
         };

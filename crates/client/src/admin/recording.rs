@@ -131,6 +131,7 @@ impl Admin {
             first_version: Version(0),
             // The action is not in flight, so any later copy of a log resolves it.
             deadline_ms: Some(time_ms),
+            min_action_index: 0,
         };
         self.write_action(attempt).await?;
         let result = response.await;
@@ -156,9 +157,12 @@ impl Admin {
         // The action may invalidate this client's token.
         self.try_update_history(timeout / 4).await;
         let (operator, time_ms) = (UNCONFIRMED_OPERATOR.into(), round.server_time_ms);
+        let incarnation = get_incarnation(&round.restores);
+        let log = self.access_history(move |store| store.read_log(incarnation)).await.ok().flatten();
         let mut sent = SentAction {
             record: ActionRecord { request_id, operator, time_ms, action, version: None },
-            incarnation: get_incarnation(&round.restores),
+            incarnation,
+            min_action_index: log.map_or(0, |log| log.action_count),
             first_version: round.first_version,
             deadline_ms: Some(get_unix_millis().saturating_add(timeout.as_millis() as u64)),
         };

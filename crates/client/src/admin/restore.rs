@@ -14,7 +14,7 @@ use moefed_protocol::evaluation::MAX_REPORT_AGE;
 use moefed_protocol::{NodeSpec, Version};
 
 use super::backup::compute_action_hash;
-use super::history::{KnownAction, get_action_id, get_added_node, select_effective_actions};
+use super::history::{KnownAction, get_action_id, get_added_node, get_incarnation, select_effective_actions};
 use super::{Admin, BackupDamage, BackupDirectory, OperatorHistory};
 use crate::connection::Request;
 use crate::{ClientError, Result};
@@ -103,12 +103,13 @@ fn has_unpublished_final_version(saved_actions: &[ActionRecord], backup_version:
     false
 }
 
-/// Returns whether `saved_actions` finished the study at `backup_version`. Release 0.2.0 omits `is_finished` from its
-/// backup of a later release's cluster.
-fn is_finished_at(saved_actions: &[ActionRecord], backup_version: Version) -> bool {
+/// Returns whether `saved_actions` finished the study in the incarnation of `backup`. Release 0.2.0 omits `is_finished`
+/// from its backup of a later release's cluster.
+fn is_finished_at(saved_actions: &[ActionRecord], backup: &Backup) -> bool {
+    let versions = Some(get_incarnation(&backup.restores))..=Some(backup.version);
     let mut records =
         saved_actions.iter().rev().take_while(|record| !matches!(record.action, AdminAction::ResumeRounds));
-    records.any(|record| matches!(record.action, AdminAction::FinishStudy) && record.version == Some(backup_version))
+    records.any(|record| matches!(record.action, AdminAction::FinishStudy) && versions.contains(&record.version))
 }
 
 /// Returns the version before `backup_version` that the reverts published after it lead back to, if there is one.
@@ -151,7 +152,7 @@ impl Admin {
         let actions: Vec<_> = saved_actions.iter().chain(study_actions.iter().map(|action| action.record)).collect();
         let is_finished = ledger.is_finished
             || has_unpublished_final_version(&saved_actions, ledger.version)
-            || (has_all_actions && is_finished_at(&saved_actions, ledger.version));
+            || (has_all_actions && is_finished_at(&saved_actions, ledger));
         let search_first_versions = backup.find_search_first_versions(&saved_actions).await;
         let ledger = &Backup { is_finished, search_first_versions, ..ledger.clone() };
         let mut restore = Restore {
