@@ -186,6 +186,20 @@ impl Planner {
         count_conflicts(replica_move.incoming) - count_conflicts(replica_move.outgoing)
     }
 
+    /// Returns how many zone conflicts the drain of `outgoing` may add. It waits for a node in a suitable zone that lacks
+    /// disk space, or is down but has not failed. There is no limit if `outgoing` has failed, or is a blocking replica.
+    fn get_max_zone_conflicts(&self, stripe: &StripePlacement, outgoing: NodeId) -> Option<isize> {
+        let is_urgent = self.nodes[&outgoing].is_failed || self.list_blocking_replicas(stripe).contains(&outgoing);
+        let is_candidate = |node: &NodeId| {
+            self.nodes[node].is_eligible()
+                && !stripe.is_held_by(*node)
+                && !(self.is_up(*node) && self.is_unreachable_from(stripe, *node))
+        };
+        let count_conflicts =
+            |incoming| self.count_added_zone_conflicts(stripe, ReplicaMove { outgoing, incoming }).max(0);
+        self.nodes.keys().copied().filter(is_candidate).map(count_conflicts).min().filter(|_| !is_urgent)
+    }
+
     /// Compares the node's relative load with the mean of its zone, weighted by capacity. A node that holds every stripe
     /// can take no more, so it does not lower that mean.
     fn compare_with_zone(&self, node: NodeId, loads: &Loads) -> Ordering {
@@ -231,17 +245,20 @@ impl Planner {
         {
             return Some(ReplicaMove { outgoing: incoming, incoming });
         }
-        let ineligible_replicas = stripe.replicas.iter().copied().filter(|node| !self.nodes[node].is_eligible());
-        if let Some(outgoing) = ineligible_replicas.min_by_key(|node| self.is_up(*node)) {
-            // A replica that is up waits for disk space in a suitable zone.
-            let count_conflicts = |replica_move| self.count_added_zone_conflicts(stripe, replica_move).max(0);
-            let max_conflicts = create_moves(outgoing).map(count_conflicts).min().filter(|_| self.is_up(outgoing));
-            let moves = create_moves(outgoing).filter(|it| max_conflicts.is_none_or(|max| count_conflicts(*it) <= max));
-            let replica_move = moves.filter(|it| has_space(it.incoming, false)).min_by_key(get_rank);
-            if replica_move.is_none() && self.nodes[&outgoing].is_failed {
-                space.record_blocked_replacement(index, targets);
+        let mut ineligible_replicas =
+            Vec::from_iter(stripe.replicas.iter().copied().filter(|node| !self.nodes[node].is_eligible()));
+        ineligible_replicas.sort_by_key(|node| (self.is_up(*node), !self.nodes[node].is_failed));
+        for &outgoing in &ineligible_replicas {
+            let max_conflicts = self.get_max_zone_conflicts(stripe, outgoing);
+            let moves = create_moves(outgoing)
+                .filter(|it| max_conflicts.is_none_or(|max| self.count_added_zone_conflicts(stripe, *it) <= max));
+            if let Some(replica_move) = moves.filter(|it| has_space(it.incoming, false)).min_by_key(get_rank) {
+                return Some(replica_move);
             }
-            return replica_move;
+            if self.nodes[&outgoing].is_failed {
+                space.record_blocked_replacement(index, targets);
+                return None;
+            }
         }
         let keeps_zones = |it: &ReplicaMove| self.count_added_zone_conflicts(stripe, *it) <= 0;
         let mut choose_replacement = |outgoing_nodes: Vec<NodeId>, is_optional| {
@@ -260,6 +277,9 @@ impl Planner {
                 );
             }
             return replica_move;
+        }
+        if !ineligible_replicas.is_empty() {
+            return None;
         }
         // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
         // and evens every prefix of the groups, which spreads the moves over all experts.

@@ -306,3 +306,22 @@ fn replaceable_nodes_lose_only_the_stripes_with_one_live_replica_and_zones_stay_
         }
     }
 }
+
+#[test]
+fn waiting_drain_keeps_its_zone_during_restarts_and_blocks_no_other_drain() {
+    let mut harness = create_harness(6, 3);
+    for name in ["node-0", "node-1"] {
+        harness.execute(AdminAction::RemoveNode { name: name.into() }).unwrap();
+    }
+    let placement = harness.ledger.get_placement();
+    let expected_counts = BTreeMap::from([(1, count_loads(&placement.stripes)[&1])]);
+    for down_node in [None, Some(0), Some(3)] {
+        // Node 3, the other node in the zone of node 0, has no space.
+        let nodes = [(NodeId(3), NodeSpace::default())].into();
+        let mut space = DiskSpace::new(placement, &nodes, vec![1000; placement.stripes.len()], 0);
+        let capacities = (0..6).filter(|id| Some(*id) != down_node).map(|id| (NodeId(id), Default::default()));
+        let plan = Planner::new(&harness.ledger, capacities.collect()).unwrap().plan_moves_within(&mut space);
+        let outgoing_nodes = plan.changes.iter().map(|(_, replica_move)| replica_move.unwrap().outgoing);
+        assert_eq!(count_by_node(outgoing_nodes), expected_counts, "down_node is {down_node:?}");
+    }
+}
