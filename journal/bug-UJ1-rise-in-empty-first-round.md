@@ -12,3 +12,5 @@ an upgrade behaves alike.
 all three cases. A rate that was replaced before the upgrade is not in the state of level 3. There is no cost.
 
 **Tests.** In crates/ledger/tests/ledger/outliers.rs, `configured_rise_in_an_empty_first_round_refuses_no_site` and the two tests after it.
+
+The fix of VA5 reopened the case of a cluster's first round as UJ1b.

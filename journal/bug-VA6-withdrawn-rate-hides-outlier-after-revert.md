@@ -1,10 +1,10 @@
-# VA6: a withdrawn rate hides an outlier after a revert
+# VA6: A withdrawn rate hid an outlier after a revert
 
-- **Found by:** A model, as tester.
-- **Promise:** CORE-28 and CORE-29; docs/merge.md: a revert lowers the figures and their rates.
-- **Symptom:** After a round at 100 times the usual rate, the operator pauses, reverts, corrects the rate and resumes. A site that keeps the
-  harmful rate sends 100 times the RMS of all nine peers. It is accepted, and the status reports nothing. If the correction precedes the
-  revert, it is refused.
-- **Cause:** A regression of UA1. `revert_sizes` in crates/ledger/src/outliers.rs records the harmful rate in `initial_rates`, and
-  `scale_peers` scales every peer to it, although `round resume` replaced it before the round's first period.
-- **Script:** tests/known_bugs/recovery/withdrawn_rate_hides_outlier_after_revert.py.
+- **Found by** a model, as tester. A regression of the fix of UA1.
+- **Symptom.** The operator pauses, reverts a round at 100 times the usual `learning_rate`, corrects the rate and resumes. A site that keeps
+  the harmful rate is merged without a report.
+- **Cause.** `scale_peers` also counted the rate with which the round had opened, although the round had replaced it.
+- **Fix.** It counts only the current rates of the retained rounds. The initial rates still serve to infer a figure's rate.
+- **Cost.** A site that trained at a withdrawn rate, or at that of a released round whose successors have a lower one, gets no higher limit.
+- **Tests.** `tests/known_bugs/recovery/withdrawn_rate_hides_outlier_after_revert.py`, and
+  `rate_that_an_empty_round_replaced_hides_no_outlier` in crates/ledger/tests/ledger/outliers.rs.

@@ -28,13 +28,29 @@ impl Peers {
     /// Selects the sites of the open round and the one before it, or else the most recent ones.
     pub fn select(sizes: &SiteSizes, excluded_site: &str, is_comparable: impl Fn(&SubmissionSize) -> bool) -> Self {
         let others = sizes.sites.iter().filter(|(site, peer)| *site != excluded_site && is_comparable(&peer.latest));
-        let (mut peers, mut older): (Vec<&SiteSize>, _) = others.map(|(_, peer)| peer).partition(|peer| peer.age <= 1);
+        let mut peers = Vec::from_iter(others.map(|(_, peer)| *peer).filter(|peer| peer.age <= 1));
         if peers.len() < MIN_PEER_COUNT {
-            older.retain(|peer| peer.is_acknowledged);
-            older.sort_by_key(|peer| peer.age);
-            peers.extend(older.into_iter().take(MIN_PEER_COUNT - peers.len()));
+            peers.extend(Self::select_absent(sizes, excluded_site, is_comparable).0);
+            peers.truncate(MIN_PEER_COUNT);
         }
-        Self(peers.into_iter().copied().collect())
+        Self(peers)
+    }
+
+    /// Selects the most recent acknowledged sites that committed neither in the open round nor in the one before it.
+    pub fn select_absent(
+        sizes: &SiteSizes,
+        excluded_site: &str,
+        is_comparable: impl Fn(&SubmissionSize) -> bool,
+    ) -> Self {
+        let others = sizes.sites.iter().filter(|(site, peer)| *site != excluded_site && is_comparable(&peer.latest));
+        let mut peers = Vec::from_iter(others.map(|(_, peer)| *peer).filter(|it| it.age > 1 && it.is_acknowledged));
+        peers.sort_by_key(|peer| peer.age);
+        peers.truncate(MIN_PEER_COUNT);
+        Self(peers)
+    }
+
+    pub fn has_min_count(&self) -> bool {
+        self.0.len() >= MIN_PEER_COUNT
     }
 
     pub fn is_empty(&self) -> bool {
@@ -78,7 +94,7 @@ impl Peers {
         }
     }
 
-    fn find_rms_references(&self) -> [f64; 2] {
+    pub fn find_rms_references(&self) -> [f64; 2] {
         [0, 1].map(|index| self.find_reference(|size| list_rms_values(size)[index]))
     }
 

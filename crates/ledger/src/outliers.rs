@@ -4,6 +4,7 @@
 //! reports it if the rest of its round shows it to be an outlier.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use moefed_protocol::instructions::TrainingConfig;
 use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
@@ -45,21 +46,45 @@ impl Ledger {
 
     /// Returns the reason to refuse a submission that is being committed, if there is one.
     pub(crate) fn find_outlier(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<Outlier> {
-        let peers = Peers::select(&self.site_sizes, site, |other| other.has_noise() == size.has_noise());
-        if peers.can_justify_refusal() {
-            let usual = self.site_sizes.find_usual_size(site, size);
-            return self.compare_with_peers(&self.scale_peers(peers, base_version, size), size, usual, 0.0);
+        let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
+        let usual = self.site_sizes.find_usual_size(site, size);
+        let compare_size =
+            |peers| self.compare_with_peers(&self.scale_peers(peers, base_version, size), size, usual, 0.0);
+        if let Break(outlier) = self.judge_submission(site, is_same_kind, compare_size) {
+            return outlier;
         }
         if let Some(max_noise) = self.find_max_credited_noise() {
-            let peers = Peers::select(&self.site_sizes, site, |_| true);
-            if peers.can_justify_refusal() {
-                // The two kinds of training take steps of unrelated sizes.
-                return self.compare_with_peers(&peers, size, None, max_noise.into());
+            // The two kinds of training take steps of unrelated sizes.
+            let compare_size = |peers| self.compare_with_peers(&peers, size, None, max_noise.into());
+            if let Break(outlier) = self.judge_submission(site, |_| true, compare_size) {
+                return outlier;
             }
         }
         // The figures of feature level 2 also protect the round in which the level rises.
         let has_earlier_rule = self.site_sizes.references.is_empty() && !size.has_noise();
         self.outlier_window.find_outlier(self.open_round, size, &self.settings).filter(|_| has_earlier_rule)
+    }
+
+    /// Breaks with the result of `compare_size`, or continues if the comparable peers of `site` are too few to decide.
+    fn judge_submission(
+        &self,
+        site: &str,
+        is_comparable: impl Fn(&SubmissionSize) -> bool,
+        compare_size: impl Fn(Peers) -> Option<Outlier>,
+    ) -> ControlFlow<Option<Outlier>> {
+        let peers = Peers::select(&self.site_sizes, site, &is_comparable);
+        if peers.can_justify_refusal() {
+            return Break(compare_size(peers));
+        }
+        // Two peers in their first round suffice if the sites of earlier rounds also find an outlier.
+        if self.feature_level >= FeatureLevel::V4
+            && peers.has_min_count()
+            && let Some(outlier) = compare_size(peers)
+            && compare_size(Peers::select_absent(&self.site_sizes, site, is_comparable)).is_some()
+        {
+            return Break(Some(outlier));
+        }
+        Continue(())
     }
 
     /// Yields each configured `learning_rate` with which a site can have trained on `base_version`, the earliest first.
@@ -75,21 +100,35 @@ impl Ledger {
 
     /// Returns the configured `learning_rate` of a submission without noise. A manifest does not declare it, so if it has
     /// changed since `base_version`, the growth of the site's RMS selects a value between the lowest and the highest.
+    /// A new site's RMS is compared with its peers'. Without peers it gets the highest rate, which raises no limit.
     fn estimate_learning_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<f64> {
-        let rates = Vec::from_iter(self.iterate_learning_rates(base_version));
-        let first_rate = *rates.first().filter(|_| !size.has_noise())?;
-        let previous = self.site_sizes.sites.get(site).filter(|previous| previous.latest.rms > 0.0);
-        let estimate = previous.and_then(|it| Some(it.learning_rate? * f64::from(size.rms / it.latest.rms)));
-        let [min_rate, max_rate] = [f64::min, f64::max].map(|select| rates.iter().copied().fold(first_rate, select));
-        Some(estimate.unwrap_or(first_rate).clamp(min_rate, max_rate))
+        let oldest_rate = self.find_oldest_rate().filter(|_| !size.has_noise())?;
+        let min_rate = self.iterate_learning_rates(base_version).reduce(f64::min)?;
+        let max_rate = self.iterate_learning_rates(base_version).reduce(f64::max)?;
+        let (reference_rate, reference_rms) = match self.site_sizes.sites.get(site) {
+            Some(previous) if previous.latest.rms > 0.0 && !previous.latest.has_noise() => {
+                (previous.learning_rate.unwrap_or(oldest_rate), previous.latest.rms.into())
+            }
+            _ => {
+                let peers = Peers::select(&self.site_sizes, site, |other| !other.has_noise());
+                (max_rate, peers.scale_to_rate(max_rate, oldest_rate).find_rms_references()[0])
+            }
+        };
+        let estimate = (reference_rms > 0.0).then(|| reference_rate * (f64::from(size.rms) / reference_rms));
+        Some(estimate.unwrap_or(max_rate).clamp(min_rate, max_rate))
     }
 
-    /// Scales the peers of a submission without noise to the highest `learning_rate` since its `base_version`.
+    /// Returns the `learning_rate` that applies to figures without one, such as those from feature level 3.
+    fn find_oldest_rate(&self) -> Option<f64> {
+        self.iterate_learning_rates(Version(0)).next()
+    }
+
+    /// Scales the peers of a submission without noise to the highest `learning_rate` of a retained round since its
+    /// `base_version`. `initial_rates` does not count, because the operator may have withdrawn such a rate as harmful.
     fn scale_peers(&self, peers: Peers, base_version: Version, size: &SubmissionSize) -> Peers {
-        let max_rate = self.iterate_learning_rates(base_version).reduce(f64::max);
-        // Figures from feature level 3 have no rate.
-        let oldest_rate = self.iterate_learning_rates(Version(0)).next();
-        match max_rate.zip(oldest_rate) {
+        let rounds = self.rounds.range(base_version.get_next()..);
+        let max_rate = rounds.filter_map(|(_, round)| find_learning_rate(&round.training_config)).reduce(f64::max);
+        match max_rate.zip(self.find_oldest_rate()) {
             Some((max_rate, oldest_rate)) if !size.has_noise() => peers.scale_to_rate(max_rate, oldest_rate),
             _ => peers,
         }

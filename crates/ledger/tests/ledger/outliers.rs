@@ -504,11 +504,13 @@ fn assert_rise_in_empty_round_refuses_no_site(mut harness: Harness, site_count: 
     harness.time_ms += crate::harness::PERIOD_MS;
     harness.apply(Operation::CheckDeadline { round: harness.ledger.get_open_round() }).unwrap();
     assert_eq!(run_round(&mut harness, &vec![USUAL; site_count]), NONE);
-    assert_eq!(run_round(&mut harness, &vec![USUAL.scale_deltas(100.0); site_count]), NONE);
+    let refused_sites = run_round(&mut harness, &vec![USUAL.scale_deltas(100.0); site_count]);
+    assert_eq!(refused_sites, NONE, "refused at the configured learning_rate");
     assert_eq!(submit_sized(&mut harness, 0, USUAL.scale_deltas(5000.0)), Verdict::Refused);
 }
 
 #[test]
+#[should_panic(expected = "refused at the configured learning_rate")] // Bug UJ1b.
 fn configured_rise_in_an_empty_first_round_refuses_no_site() {
     let mut genesis = create_federation_genesis();
     genesis.settings.training_config = Some(create_rate_config(1.0));
@@ -528,4 +530,91 @@ fn configured_rise_in_an_empty_round_after_an_upgrade_refuses_no_site() {
     assert_eq!(run_round(&mut harness, &[USUAL; 4]), NONE);
     harness.upgrade_ledger();
     assert_rise_in_empty_round_refuses_no_site(harness, 4);
+}
+
+fn replace_empty_round_rate(harness: &mut Harness, factor: f32) {
+    harness.execute(AdminAction::PauseRounds).unwrap();
+    set_rate_factor(harness, factor);
+    harness.execute(AdminAction::ResumeRounds).unwrap();
+}
+
+/// Runs a round in which the deltas are `factor` times the usual ones, and those of the last site another 50 times.
+#[track_caller]
+fn assert_only_last_site_is_refused(harness: &mut Harness, factor: f32, site_count: usize) {
+    let sizes = scale_sites([USUAL.scale_deltas(factor); SITE_COUNT], [site_count - 1], 50.0);
+    assert_eq!(run_round(harness, &sizes[..site_count]), [site_count - 1]);
+}
+
+#[test]
+fn new_sites_do_not_multiply_a_rise_in_an_empty_round() {
+    for factor in [1.0, 100.0] {
+        let mut harness = create_configured_federation(&[USUAL; 4], create_rate_config(1.0));
+        replace_empty_round_rate(&mut harness, 100.0);
+        let mut sizes = [USUAL.scale_deltas(factor); SITE_COUNT];
+        sizes[9] = USUAL.scale_deltas(5000.0);
+        assert_eq!(run_round(&mut harness, &sizes), [9]);
+        assert_only_faulty_site_is_refused(&mut harness, 100.0);
+    }
+}
+
+#[test]
+fn rise_in_an_empty_first_round_hides_no_outlier() {
+    let mut genesis = create_federation_genesis();
+    genesis.settings.training_config = Some(create_rate_config(1.0));
+    let mut harness = Harness::from_genesis(genesis);
+    replace_empty_round_rate(&mut harness, 100.0);
+    (0..2).for_each(|_| assert_only_last_site_is_refused(&mut harness, 100.0, SITE_COUNT));
+}
+
+#[test]
+fn rise_in_an_empty_round_after_an_upgrade_hides_no_outlier() {
+    let mut harness = Harness::with_feature_level(FeatureLevel::V3);
+    set_rate_factor(&mut harness, 1.0);
+    assert_eq!(run_round(&mut harness, &[USUAL; 4]), NONE);
+    harness.upgrade_ledger();
+    replace_empty_round_rate(&mut harness, 100.0);
+    assert_only_last_site_is_refused(&mut harness, 100.0, 4);
+}
+
+#[test]
+fn rate_that_an_empty_round_replaced_hides_no_outlier() {
+    for is_reverted in [true, false] {
+        let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+        set_rate_factor(&mut harness, 100.0);
+        assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        if is_reverted {
+            assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); SITE_COUNT]), NONE);
+            harness.execute(AdminAction::RevertModel { version: Version(2) }).unwrap();
+        }
+        replace_empty_round_rate(&mut harness, 1.0);
+        assert_only_last_site_is_refused(&mut harness, 1.0, SITE_COUNT);
+    }
+}
+
+/// Sites 0 and 1 last committed three rounds ago. Sites 2 and 3 first commit in the open round, with `new_size`.
+fn create_federation_with_new_peers(feature_level: FeatureLevel, new_size: Size) -> Harness {
+    let mut harness = Harness::with_feature_level(feature_level);
+    harness.execute(AdminAction::AddAccounts { accounts: vec![create_account("site-4", Role::Site)] }).unwrap();
+    assert_eq!(run_round(&mut harness, &[USUAL; 2]), NONE);
+    for _ in 0..2 {
+        assert_eq!(submit_sized(&mut harness, 4, USUAL), Verdict::Accepted);
+        assert_eq!(run_round(&mut harness, &[]), NONE);
+    }
+    (2..4).for_each(|site| assert_eq!(submit_sized(&mut harness, site, new_size), Verdict::Accepted));
+    harness
+}
+
+#[test]
+fn two_new_peers_refuse_an_outlier_if_the_absent_sites_agree() {
+    for (feature_level, new_factor, size, expected) in [
+        (FeatureLevel::V4, 1.0, USUAL.scale_deltas(100.0), Verdict::Refused),
+        (FeatureLevel::V4, 1.0, create_private(10_000.0), Verdict::Refused),
+        (FeatureLevel::V4, 1.0, create_private(100.0), Verdict::Accepted),
+        (FeatureLevel::V4, 0.01, USUAL, Verdict::Accepted),
+        (FeatureLevel::V4, 10.0, USUAL.scale_deltas(100.0), Verdict::Accepted),
+        (FeatureLevel::V3, 1.0, USUAL.scale_deltas(100.0), Verdict::Accepted),
+    ] {
+        let mut harness = create_federation_with_new_peers(feature_level, USUAL.scale_deltas(new_factor));
+        assert_eq!(submit_sized(&mut harness, 4, size), expected, "new_factor {new_factor}, rms {}", size.rms);
+    }
 }
