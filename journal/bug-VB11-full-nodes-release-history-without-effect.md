@@ -13,3 +13,8 @@ versions are released although no move can help.
 counts the stripe as unblocked. It never checks that each stripe ends with a majority that has space.
 
 **Script.** `tests/known_bugs/nodes/full_nodes_release_history_without_effect.py`.
+
+**Fix.** `choose_move` prefers a full replica that has a target in a suitable zone. If the full replicas without a target leave some stripe
+without a majority, the plan reports no deficit, so no history is released, unless the replacement of a failed node is blocked too.
+
+**Cost.** None.

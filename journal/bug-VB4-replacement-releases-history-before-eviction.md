@@ -11,3 +11,7 @@ nothing. Without those uploads it releases nothing.
 Stored chunks prevent the move from beginning, and `free_space_for_replacements` in `placement_space.rs` considers only history.
 
 **Script.** `tests/known_bugs/nodes/replacement_releases_history_before_eviction.py`.
+
+**Attempts.** The leader evicted stalled submissions whenever its plan had a replacement deficit. The script then showed one eviction, but
+the same versions were released, probably because nodes delete chunks every 5 s and the release follows after 3 s. With the release delayed
+to 8 s after an eviction, one run showed no eviction at all, for an unknown reason. Neither change was kept.

@@ -217,7 +217,8 @@ impl Planner {
 
     fn choose_move(&self, index: StripeIndex, context: &GroupContext, space: &mut DiskSpace) -> Option<ReplicaMove> {
         let stripe = self.placement.get_stripe(index);
-        let full_replica = stripe.replicas.iter().copied().find(|node| space.should_unload_node(*node));
+        let full_replicas =
+            Vec::from_iter(stripe.replicas.iter().copied().filter(|node| space.should_unload_node(*node)));
         let is_refusing_submissions = !stripe.has_majority(|node| !space.has_refused_demand(node));
         let mut has_space = |node: NodeId, is_optional| {
             let can_hold = space.can_hold_stripe(node, index, is_optional);
@@ -257,6 +258,7 @@ impl Planner {
             }
             if self.nodes[&outgoing].is_failed {
                 space.record_blocked_replacement(index, targets);
+                space.has_blocked_repair = true;
                 return None;
             }
         }
@@ -268,8 +270,11 @@ impl Planner {
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
             return choose_replacement(self.list_blocking_replicas(stripe), true);
         }
-        if let Some(outgoing) = full_replica {
+        let has_target = |node: NodeId| create_moves(node).any(|it| keeps_zones(&it));
+        if let Some(outgoing) = full_replicas.into_iter().min_by_key(|node| !has_target(*node)) {
             let replica_move = choose_replacement(vec![outgoing], !is_refusing_submissions);
+            space.has_immovable_shortage |=
+                !stripe.has_majority(|node| !space.has_refused_demand(node) || has_target(node));
             if replica_move.is_none() && is_refusing_submissions {
                 space.record_blocked_replacement(
                     index,

@@ -42,6 +42,10 @@ pub struct DiskSpace {
     growth_bytes: i64,
     /// The plan would differ with more space.
     pub has_limited_plan: bool,
+    /// Some stripe refuses submissions because of full replicas that have no target in a suitable zone.
+    pub(super) has_immovable_shortage: bool,
+    /// No target has space for some stripe of a failed node.
+    pub(super) has_blocked_repair: bool,
     /// The incoming nodes of the moves that the plan aborts for lack of space.
     pub overcommitted_nodes: BTreeSet<NodeId>,
 }
@@ -117,8 +121,12 @@ impl DiskSpace {
         }
     }
 
-    /// Returns the space that each node lacks for all blocked replacements.
+    /// Returns the space that each node lacks for all blocked replacements, unless they would neither replace a failed
+    /// node nor end the refusal of submissions.
     pub fn list_replacement_deficits(&self) -> BTreeMap<NodeId, u64> {
+        if self.has_immovable_shortage && !self.has_blocked_repair {
+            return BTreeMap::new();
+        }
         let deficits = self.budgets.iter().filter(|(_, budget)| budget.blocked_bytes > 0).map(|(node, budget)| {
             (*node, budget.blocked_bytes + budget.stripe_count * self.growth_bytes - budget.space.spare_bytes)
         });
