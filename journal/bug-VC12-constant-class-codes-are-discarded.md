@@ -12,9 +12,5 @@ record for each token.
 
 **Script.** tests/known_bugs/training/constant_class_codes_are_discarded.py; `--control` omits the trigger.
 
-**Fix.** The fix of UB3 no longer applies to a layer whose order is `broadcast`. Such a layer has no words, as before that fix.
-
-**Test.** The script.
-
-**Cost.** The first step of a process precedes the verification of that order, so a first round of one step still discards those
-columns.
+**Open.** Exempting a layer whose order is `broadcast` was tried, and undone: that order belongs to the module, not to the call, so it
+published a rare code (WA1). Case VC12 is expected to fail.

@@ -7,3 +7,4 @@
 - **Cause:** `WordObserver._is_broadcast` in python/moefed/torch/observe/words.py reads `token_orders`, which has one entry for each
   module. The call with the constant makes it `broadcast`, so `_observe_linear` finds no words in the call with the patients' codes either.
 - **Script:** tests/known_bugs/training/label_descriptions_publish_rare_code.py.
+- **Fix:** The fix of VC12 is undone, because this leak is worse than its discarded columns.

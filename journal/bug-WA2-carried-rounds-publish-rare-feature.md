@@ -9,3 +9,4 @@
   `record_counts[-1] >= min_records`. That also exempts a small round whose records are known. The remaining rule passes a matrix whose
   rows all have a gradient in every step.
 - **Script:** tests/known_bugs/training/carried_rounds_publish_rare_feature.py.
+- **Fix:** The counts apply whenever any record is known.

@@ -409,7 +409,7 @@ class RoundUsage:
             record_counts = totals[tokenizer].count_records()
             # A gradient in every step does not make a word common, since one record may be in every step. Sorted or
             # selected rows have no known records, so their counts cannot override that rule.
-            if record_counts[-1] >= min_records:
+            if record_counts[-1] > 0:
                 rare_words[replace(tokenizer, kind="parameter")] |= rare_words[tokenizer]
             rare_words[tokenizer] = record_counts[:-1] < min_records
         return rare_words

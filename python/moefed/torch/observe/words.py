@@ -106,14 +106,12 @@ class WordObserver(_TableObserver):
         self._has_words |= has_data and not is_replaying
         if has_data and features.ndim > 1 and self.needs_records():
             features = features.to_padded_tensor(0) if features.is_nested else features
-            counts_unknown_tokens = isinstance(self._module, SEQUENCE_LAYERS) or (
-                not (is_compiled or is_replaying) and depends_on_parameter(features)
-            )
-            if counts_unknown_tokens and self._is_broadcast():
-                is_data[:] = False  # The input serves every row, so the floors of its branch apply.
             has_word = _mark_words(features)
             if not is_data.all():
                 has_word[..., np.flatnonzero(~is_data)] = True  # A column that every token has is no word.
+            counts_unknown_tokens = isinstance(self._module, SEQUENCE_LAYERS) or (
+                not (is_compiled or is_replaying) and depends_on_parameter(features)
+            )
             self._add_words(has_word.flatten(0, -2), features, features.shape, None, counts_unknown_tokens)
 
     def _observe_embedding(self, is_compiled: bool, words: Tensor, offsets: Tensor | None = None, *_: Tensor) -> None:
@@ -165,16 +163,12 @@ class WordObserver(_TableObserver):
         if self._prepare_pass(layout, forward_pass):
             self._add_pass(forward_pass, selection.device)
 
-    def _is_broadcast(self) -> bool:
-        orders = self._observed.verifier.token_orders
-        return any(orders.get(path) == "broadcast" for path in (*list_ancestors(self.path), self.path))
-
     def _serves_all_rows(self, layout: TokenLayout, selection: Tensor) -> bool:
         """Return whether the embeddings reach every row, and their indexes are a range or recur for other records."""
-        keys = layout.batch.record_keys
+        keys, orders = layout.batch.record_keys, self._observed.verifier.token_orders
         if layout.batch.is_replay or isinstance(keys, str) or selection.dtype not in INDEX_DTYPES:
             return False
-        if not self._is_broadcast():
+        if all(orders.get(path) != "broadcast" for path in (*list_ancestors(self.path), self.path)):
             return False
         indexes, records_hash = selection.numpy()[:, 0], hash(np.unique(keys).tobytes())
         if len(self._first_records) == MAX_CONSTANT_COUNT:
