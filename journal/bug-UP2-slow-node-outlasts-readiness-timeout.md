@@ -12,5 +12,5 @@
   | 7008216 | It was listed for 54 s. The last status has two nodes that "have not caught up" |
 
   By reading, a stalled message explains the second text: a probe's read barrier has 700 ms, and a stall lasts up to 3 s. That was not traced.
-- **Fix.** None. The scenario and its checks are unchanged, so such seeds can recur. They end before the checks of old disks and receipts.
+- **Fix.** That of UQ1, which has the same cause. The scenario and its checks are unchanged, so such seeds can recur. They end before the checks of old disks and receipts.
 - **Replay.** At that commit, `moefed-determinism --restores --first-seed 7001596 --log moefed=info`.
