@@ -1,6 +1,6 @@
 //! Sends the contents of a backup to a cluster that is being restored, or that has lost archive records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,30 +10,11 @@ use moefed_platform::OpenMode;
 use moefed_platform::process::run_blocking;
 use moefed_protocol::ErrorCode;
 use moefed_protocol::backup::{LOST_RECORD, format_version_key};
-use moefed_protocol::evaluation::MAX_REPORT_AGE;
-use moefed_protocol::limits::MAX_STALENESS;
-use moefed_protocol::round::RoundRecord;
-use moefed_record::{decode_record, encode_message};
+use moefed_record::encode_message;
 
-use super::{
-    ARCHIVE_FILE, BACKUP_FORMAT, BackupDamage, BackupDirectory, BackupIndex, CONCURRENT_PAGE_COUNT, ROUND_KEY_PREFIX,
-    list_pages,
-};
+use super::{ARCHIVE_FILE, BackupDamage, BackupDirectory, BackupIndex, CONCURRENT_PAGE_COUNT, list_pages};
 use crate::connection::Request;
 use crate::{Admin, Result};
-
-/// Returns the key of a later round at whose publication the record `key` is final. A backup that shares that round with
-/// the cluster has the cluster's record. Actions have no such round, because their keys recur after a restore.
-fn format_finalizing_round_key(key: &str) -> Option<String> {
-    let (kind, version) = key.split_once('-')?;
-    let round_count = match kind {
-        "round" => 1,
-        "metrics" => MAX_REPORT_AGE + 1,
-        "receipts" => MAX_STALENESS + 2,
-        _ => return None,
-    };
-    Some(format!("{ROUND_KEY_PREFIX}{}", version.parse::<u64>().ok()?.checked_add(round_count)?))
-}
 
 impl Admin {
     /// Uploads `backup` to the cluster that is being restored from it. A damaged record is imported as a lost one.
@@ -78,30 +59,13 @@ impl Admin {
         Ok(keys)
     }
 
-    /// Returns whether the cluster has published the round of `encoded_record` at the same time, with the same weights.
-    async fn has_same_round(&self, encoded_record: &[u8]) -> Result<bool> {
-        let Ok(saved) = decode_record::<RoundRecord>(BACKUP_FORMAT, encoded_record) else { return Ok(false) };
-        let get_identity = |record: &RoundRecord| record.published_at_ms.zip(record.version_hash);
-        match self.get_round_record(saved.round).await {
-            Err(error) if matches!(error.get_api_code(), Some(ErrorCode::NotFound | ErrorCode::Released)) => Ok(false),
-            result => Ok(get_identity(&result?).is_some_and(|identity| Some(identity) == get_identity(&saved))),
-        }
-    }
-
     /// Sends the cluster the records with `keys` from `backup`. It ignores one that differs from the record it lost.
     pub async fn repair_records(&self, backup: &BackupDirectory, keys: &BTreeSet<String>) -> Result<()> {
         let connection = self.get_operator()?;
-        let final_keys = BTreeSet::from_iter(keys.iter().filter_map(|key| format_finalizing_round_key(key)));
-        let rounds = BTreeMap::from_iter(backup.read_intact_records(|key| final_keys.contains(key)).await);
         for (key, value) in backup.read_intact_records(|key| keys.contains(key)).await {
-            let is_verified = match format_finalizing_round_key(key).and_then(|key| rounds.get(key.as_str())) {
-                Some(round) => self.has_same_round(round).await?,
-                None => false,
-            };
             connection.send_request(&Request::put("/v1/lost-records".into(), value.clone())).await?;
             // A record that a restore skipped is imported instead. A cluster that was never restored has none.
-            let path = format!("/v1/archive/{key}?is_verified={is_verified}");
-            match connection.send_request(&Request::put(path, value)).await {
+            match connection.send_request(&Request::put(format!("/v1/archive/{key}"), value)).await {
                 Err(error) if error.get_api_code() != Some(ErrorCode::Conflict) => return Err(error),
                 _ => {}
             }
