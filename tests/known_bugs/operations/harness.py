@@ -230,6 +230,16 @@ def start_next_study(cluster, backup="backups/first-study"):
     return cluster.request_json("study", "start", "--after", backup, "--model", "model.safetensors")["version"]
 
 
+def has_sent_action(sent_directory):
+    """Ignores the entry that a command writes before its first read, whose incarnation is unknown."""
+    unknown_incarnation = 2**64 - 1
+    for path in sent_directory.glob("*.json"):
+        with contextlib.suppress(FileNotFoundError):
+            if json.loads(path.read_text())["incarnation"] != unknown_incarnation:
+                return True
+    return False
+
+
 def start_proxy(is_link_down):
     """Starts a CONNECT proxy to loopback ports, and returns the environment that selects it.
 

@@ -5,12 +5,12 @@ With --control the response arrives.
 
 import time
 
-from harness import IS_CONTROL, Cluster, report_result, start_proxy
+from harness import IS_CONTROL, Cluster, has_sent_action, report_result, start_proxy
 
 cluster = Cluster()
 cluster.run_command("backup", "create", "backup", check=True)
 sent_directory = cluster.directory / "authority/history/sent"
-environment = start_proxy(lambda: not IS_CONTROL and any(sent_directory.glob("*.json")))
+environment = start_proxy(lambda: not IS_CONTROL and has_sent_action(sent_directory))
 cluster.print_command("account", "rotate-token", "operator", "--timeout", "3s", environment=environment)
 assert cluster.run_command("account", "list").returncode == (0 if IS_CONTROL else 3)
 time.sleep(1)

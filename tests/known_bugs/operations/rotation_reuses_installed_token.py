@@ -6,12 +6,12 @@ With --control the operator repeats the interrupted command instead.
 
 import tomllib
 
-from harness import IS_CONTROL, Cluster, report_result, start_proxy
+from harness import IS_CONTROL, Cluster, has_sent_action, report_result, start_proxy
 
 cluster = Cluster()
 config_path = cluster.directory / "admin.toml"
 sent_directory = cluster.directory / "authority/history/sent"
-environment = start_proxy(lambda: any(sent_directory.glob("*.json")))
+environment = start_proxy(lambda: has_sent_action(sent_directory))
 rotation = cluster.print_command("account", "rotate-token", "operator", "--timeout", "3s", environment=environment)
 assert "authority/rotations/operator" in rotation.text
 assert cluster.run_command("account", "list").returncode == 3, "the rotation did not take effect"
