@@ -4,6 +4,8 @@
 
 **Symptom and cause.** As in UN3, with the file of `--records`.
 
-**Not fixed.** No change was tried. The command needs the same filter after `read_record_file`.
+**Fix.** `read_record_file` omits a count of 0 for an expert without tokens.
 
-**Test.** The case `cli` of python/tests/test_unused_expert_records.py, expected to fail.
+**Test.** The case `cli` of python/tests/test_unused_expert_records.py.
+
+**Cost.** `withheld` no longer lists those experts.

@@ -11,10 +11,7 @@ from private_sites import ClinicModel
 from test_floors import run_site_command
 
 
-@pytest.mark.parametrize(
-    "interface",
-    ["numpy", pytest.param("cli", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="UN3b"))],
-)
+@pytest.mark.parametrize("interface", ["numpy", "cli"])
 def test_record_count_of_zero_does_not_center_the_router_rows(start_cluster, tmp_path, interface):
     cluster = start_cluster(ClinicModel(), "--backbone=shared", has_floors=True)
     tokens, records = {0: 900, 1: 900}, {0: 900, 1: 900, 2: 0, 3: 0}

@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use moefed_client::{RecordCount, RecordCounts};
-use moefed_protocol::quote_excerpt;
+use moefed_protocol::{TokenCounts, quote_excerpt};
 use serde_json::{Value, json};
 
 use super::token_file::{parse_entries, parse_expert, read_count_file};
 
-pub fn read_record_file(path: &Path) -> Result<RecordCounts, String> {
+pub fn read_record_file(path: &Path, tokens: &TokenCounts) -> Result<RecordCounts, String> {
     let mut counts = RecordCounts::default();
     for (key, value) in parse_entries(&read_count_file(path)?)? {
         let count = parse_count(value).map_err(|error| format!("the count of {}: {error}", quote_excerpt(&key)))?;
@@ -20,6 +20,8 @@ pub fn read_record_file(path: &Path) -> Result<RecordCounts, String> {
             return Err(format!("key {} appears twice", quote_excerpt(&key)));
         }
     }
+    // An unused expert is not a withheld one, for which the router's sent rows would be centered.
+    counts.experts.retain(|expert, count| count.records > 0 || tokens.0.contains_key(expert));
     Ok(counts)
 }
 

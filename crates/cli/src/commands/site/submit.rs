@@ -51,7 +51,7 @@ impl SubmitCommand {
             |cause: String| create_error(ExitStatus::BadInput, format!("{}: {cause}", self.tokens.display()));
         let tokens = read_token_file(&self.tokens).map_err(create_token_error)?;
         let read_records = |path: &PathBuf| {
-            read_record_file(path)
+            read_record_file(path, &tokens)
                 .map_err(|cause| create_error(ExitStatus::BadInput, format!("{}: {cause}", path.display())))
         };
         let records = self.records.as_ref().map(read_records).transpose()?;
