@@ -1,5 +1,6 @@
 """The training loop: resume, wait for a version, load it, and yield a round."""
 
+import atexit
 import itertools
 import os
 import sys
@@ -20,6 +21,7 @@ from moefed.layout import Layout
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
+from moefed.torch.loop.private.exits import is_normal_exit
 from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.round import Bounds, PrivateRound
@@ -115,10 +117,12 @@ class Site:
             cleanup.callback(self._session.detector.stop_observing)
 
         self._last_private_round: PrivateRound | None = None
+        self._process_id, self._outer_exception = os.getpid(), sys.exception()
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
             check_same_kit(ranks, config_path)
             ranks.run_call("Site", open_session)
+            cleanup.callback(atexit.unregister, atexit.register(self._send_reports_at_exit))
             self._cleanup = cleanup.pop_all()
 
     @property
@@ -142,12 +146,23 @@ class Site:
     def close(self) -> None:
         """Remove the hooks and close the client. A running upload stops, and the next `iterate_rounds` resumes it.
 
-        Unless an exception is being handled, it first sends charged metrics, which waits for their release time.
+        Unless an error or a signal ends the script, it first sends charged metrics, which waits for their release time.
         """
         with self._cleanup:
-            private_round, self._last_private_round = self._last_private_round, None
-            if private_round is not None and private_round.has_report and sys.exc_info()[1] is None:
-                private_round.send_last_reports()
+            self._send_last_reports(None if sys.exception() is self._outer_exception else sys.exception())
+
+    def _send_reports_at_exit(self) -> None:
+        self._send_last_reports(getattr(sys, "last_value", None))
+
+    def _send_last_reports(self, exception: BaseException | None) -> None:
+        private_round, self._last_private_round = self._last_private_round, None
+        if private_round is None or not private_round.has_report or os.getpid() != self._process_id:
+            return
+        if is_normal_exit(exception):
+            private_round.send_last_reports()
+        else:
+            message = "the last metrics are charged but not sent, because of %s; the next iterate_rounds sends them"
+            LOGGER.warning(message, type(exception).__name__)
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[TrainingRound]:
         """Yield a round for each new version, `round_count` times or until the study ends.
