@@ -354,6 +354,14 @@ impl Site {
         self.start_call(|site| async move { site.resume_submissions().await })?.wait(py).map(encode_json)
     }
 
+    fn discard_submissions_below_floors(&self, py: Python<'_>, base_version: u64) -> PyResult<()> {
+        let call = self.start_call(|site| async move {
+            site.discard_submissions_below_floors(Version(base_version)).await;
+            Ok(())
+        });
+        call?.wait(py)
+    }
+
     fn report_metrics(
         &self,
         py: Python<'_>,

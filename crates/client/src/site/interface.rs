@@ -170,6 +170,18 @@ impl Site {
         self.submitter.resume_submissions().await
     }
 
+    /// Removes the spools for `base_version` that [`Self::resume_submissions`] has skipped for their lower floors.
+    pub async fn discard_submissions_below_floors(&self, base_version: Version) {
+        for submission in self.submitter.spool.list_submissions() {
+            if submission.entry.key.base_version == base_version
+                && submission.entry.has_lower_floors(self.config.privacy.get_floors())
+                && submission.receipt.lock().is_none()
+            {
+                self.submitter.remove_spooled(&submission).await;
+            }
+        }
+    }
+
     /// Sends the chunks that the cluster has lost, and removes the spools of published and expired submissions.
     pub async fn maintain_spool(&self) -> Result<()> {
         self.submitter.maintain_spool().await

@@ -86,12 +86,24 @@ class ClusterSession:
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
         acknowledged_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged]
-        is_acknowledged = self.carry.pending_base_version in acknowledged_bases
-        is_outlier = any(it.outlier and it.base_version == self.carry.pending_base_version for it in receipts)
-        self.carry.settle_submission(is_acknowledged, is_outlier=is_outlier and not is_acknowledged)
+        self._settle_carry(resumed_receipts + receipts)
         duplicate_bases = [receipt.base_version for receipt in receipts if receipt.original]
         self._min_version = max(acknowledged_bases + duplicate_bases, default=-1) + 1
         return resumed_receipts
+
+    def _get_pending_base_version(self) -> int | None:
+        """Differential mode neither resumes an exact submission nor uses the carry store, so that stays unsettled."""
+        return None if self.client.privacy_mode == "differential" else self.carry.pending_base_version
+
+    def _settle_carry(self, receipts: Iterable[Receipt]) -> None:
+        receipts = [it for it in receipts if it.base_version == self.carry.pending_base_version]
+        # A private step, whose receipt has an epsilon, includes no carried progress.
+        if any(it.is_acknowledged and it.max_epsilon is None for it in receipts):
+            self.carry.settle_submission(True)
+        elif (base_version := self._get_pending_base_version()) is not None:
+            # A spool that raised floors keep unsent would be resumed if they were lowered again.
+            self.client._native_site.discard_submissions_below_floors(base_version)
+            self.carry.settle_submission(False, is_outlier=any(it.outlier for it in receipts))
 
     def _resume_reports(self) -> None:
         """Send the metrics that were charged and may still have waited for their release time."""
@@ -262,7 +274,8 @@ class ClusterSession:
         """Wait for the receipt of the undecided submission, if there is one, and settle the carry store with it."""
         if self._upload is not None:
             receipt = self._upload.wait()
-            self.carry.settle_submission(receipt.is_acknowledged, is_outlier=receipt.outlier is not None)
+            if self._get_pending_base_version() is not None:
+                self.carry.settle_submission(receipt.is_acknowledged, is_outlier=receipt.outlier is not None)
             self._upload = None
             if receipt.status == Status.SKIPPED:
                 # As after a withheld round, unless the site has loaded a later version during the upload.
@@ -271,7 +284,7 @@ class ClusterSession:
             elif not receipt.is_acknowledged:
                 message = "submission %s was refused (%s). %s"
                 LOGGER.warning(message, receipt.submission_id, receipt.reason, receipt.next_step)
-        elif self.carry.pending_base_version is not None:
+        elif self._get_pending_base_version() is not None:
             # `start_upload` was interrupted, before or after it completed the spool.
             min_version = self._min_version
             self.resume_submissions()
