@@ -7,7 +7,9 @@ with 4 records is published.
 
 **Cause.** The router and all of its experts share one meter.
 
-**Open.** The fix of SA5b would count every pass's words once for each expert, and keep as many snapshots. That was not built.
+**Earlier.** The fix of SA5b would count every pass's words once for each expert, and keep as many snapshots. That was not built.
 Resetting the shared meter is what caused SA5.
 
-**Test.** `test_router_that_trains_again_from_the_base_has_only_its_later_words`, expected to fail.
+**Fix.** The router has one meter and its experts another, so their words are counted twice. SA5d remains.
+
+**Test.** `test_router_that_trains_again_from_the_base_has_only_its_later_words`.

@@ -10,4 +10,8 @@ recurrent layer's output. All 22 records count, instead of one.
 **Tried.** Only the fix of UB18. Giving each position its whole series has the same majority. A fix needs a map from the output's
 tokens to the input's rows in `PlaceholderFilter.wrap_locator`.
 
-**Test.** `test_packed_output_counts_no_short_placeholder_beside_a_long_series` in python/tests/test_branch_inputs.py, expected to fail.
+**Fix.** A second filter compares the whole series of a packed output. A series is padded with its last position, so blank series
+of distinct lengths are equal. That also corrects the count of a final state, which took them for data.
+
+**Test.** `test_packed_output_counts_no_short_placeholder_beside_a_long_series` and
+`test_final_state_counts_no_normalized_placeholders_of_distinct_lengths`.

@@ -12,5 +12,11 @@ record for each token.
 
 **Script.** tests/known_bugs/training/constant_class_codes_are_discarded.py; `--control` omits the trigger.
 
-**Open.** Exempting a layer whose order is `broadcast` was tried, and undone: that order belongs to the module, not to the call, so it
-published a rare code (WA1). Case VC12 is expected to fail.
+**Earlier.** Exempting a layer whose order is `broadcast` was tried, and undone: that order belongs to the module, not to the call, so it
+published a rare code (WA1).
+
+**Fix.** The words count for all records if the layer's order is `broadcast` and all of its calls have had the same words. A call
+with other words discards those records, so WA1 stays fixed. It applies only to the layers that already sent a constant's words
+after 64 steps.
+
+**Test.** `test_constant_codes_count_all_records_unless_the_layer_also_reads_data`, and the script.

@@ -14,6 +14,10 @@ trained activation only through an enclosing encoder's input. A module after the
 
 **Script.** tests/known_bugs/training/single_row_cross_attention_publishes_image.py; `--control` omits the trigger.
 
-**Open.** No fix was built. A trained activation differs in every step, so its value would have to be traced to the data in each
+**Earlier.** No fix was built. A trained activation differs in every step, so its value would have to be traced to the data in each
 pass. `_trace_source_rows` finds only the inputs of branches that still lack records, and a partial value would withhold modules
 that many patients have trained.
+
+**Fix.** That of SA4c, which also passes on the value of a single row. SA4d remains.
+
+**Test.** `test_memory_of_most_single_row_batches_is_a_placeholder`, and the script.

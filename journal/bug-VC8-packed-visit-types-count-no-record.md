@@ -12,5 +12,12 @@ only by their values, which several patients share. The `batch_sizes` and `sorte
 
 **Script.** tests/known_bugs/training/packed_visit_types_count_no_record.py; `--control` omits the trigger.
 
-**Open.** No fix was built. A locator from `batch_sizes` and `sorted_indices` would give the rows of the packed tensor, but no
+**Earlier.** No fix was built. A locator from `batch_sizes` and `sorted_indices` would give the rows of the packed tensor, but no
 replay verifies that those have the batch's order. Without that, it could credit one patient's visits to others.
+
+**Fix.** If the values leave packed positions ambiguous, a replay traces each to the row that it reaches. The fix of UB3b
+withholds the rare codes of such a layer.
+
+**Cost.** One replay for each batch, until the layer meets the floors.
+
+**Test.** `test_equal_packed_positions_credit_the_rows_that_they_reach`, and the script.

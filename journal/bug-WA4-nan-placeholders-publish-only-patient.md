@@ -7,3 +7,7 @@
 - **Cause:** By reading: `_find_placeholders` in python/moefed/torch/observe/row_contents.py compares rows with `==`, under which no
   row with a NaN equals another.
 - **Script:** tests/known_bugs/training/nan_placeholders_publish_only_patient.py.
+
+**Fix.** `PlaceholderFilter` reads NaN as zero. It costs one copy of each examined input, until the branch meets the floors.
+
+**Test.** `test_row_of_nan_is_a_placeholder_after_dropout`, and the script.

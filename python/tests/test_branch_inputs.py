@@ -79,18 +79,39 @@ class NormalizedHead(nn.Sequential):
         return super().forward(hidden)
 
 
-UB9B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="UB9b: the BatchNorm does not follow directly")
+class ResidualNorm(nn.BatchNorm1d):
+    def forward(self, hidden):
+        return hidden + super().forward(hidden.tanh())
 
 
-@pytest.mark.parametrize(
-    ("activation", "label_count", "expected_count"),
-    [(nn.Identity, 1, 1), (nn.Identity, ROW_COUNT, 22), pytest.param(nn.Tanh, 1, 1, marks=UB9B)],
-)
-def test_layer_before_a_batch_norm_counts_only_labelled_rows(observe_model, activation, label_count, expected_count):
-    head = NormalizedHead(nn.Linear(WIDTH, WIDTH), activation(), nn.BatchNorm1d(WIDTH))
+HEAD_LAYERS = {
+    "direct": list,
+    "activation": lambda: [nn.Tanh()],
+    "in place": lambda: [nn.LeakyReLU(inplace=True), nn.Dropout(0.1)],
+    "two blocks": lambda: [nn.BatchNorm1d(WIDTH), nn.GELU(), nn.Linear(WIDTH, WIDTH), nn.LayerNorm(WIDTH)],
+    "residual": lambda: [ResidualNorm(WIDTH)],
+    "convolution": lambda: [nn.Unflatten(1, (2, -1)), nn.Conv1d(2, 2, 1), nn.Flatten()],
+}
+
+
+@pytest.mark.parametrize("name", HEAD_LAYERS)
+@pytest.mark.parametrize(("label_count", "expected_count"), [(1, 1), (ROW_COUNT, 22)])
+def test_layer_before_a_batch_norm_counts_only_labelled_rows(observe_model, name, label_count, expected_count):
+    torch.manual_seed(0)
+    head = NormalizedHead(nn.Linear(WIDTH, WIDTH), *HEAD_LAYERS[name](), nn.BatchNorm1d(WIDTH))
     model = Network(lambda model, it: model.head(model.route(it)), head=head)
     counts = train_steps(model, observe_model(model, 99), create_rows, run_model=lambda it: model(it)[:label_count])
     assert counts["head.0"] == expected_count
+
+
+@pytest.mark.parametrize(("auxiliary_count", "expected_count"), [(2, 4), (ROW_COUNT, 22)])
+def test_layer_before_a_batch_norm_counts_the_rows_of_an_auxiliary_loss(observe_model, auxiliary_count, expected_count):
+    def compute_outputs(model, features):
+        hidden = model.neck(model.route(features)).tanh()
+        return torch.cat([model.head(hidden)[:1], hidden[:auxiliary_count]])
+
+    model = Network(compute_outputs, neck=nn.Linear(WIDTH, WIDTH), head=nn.Sequential(nn.BatchNorm1d(WIDTH), nn.Tanh()))
+    assert train_steps(model, observe_model(model, 99), create_rows)["neck"] == expected_count
 
 
 def count_packed_records(observe_model, lengths, data_count):
@@ -110,7 +131,6 @@ def test_packed_output_counts_no_placeholder_of_few_features(observe_model, data
     assert count_packed_records(observe_model, lengths, data_count) == expected_count
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="UB18b: the majority is that of the packed positions")
 def test_packed_output_counts_no_short_placeholder_beside_a_long_series(observe_model):
     assert count_packed_records(observe_model, torch.where(ROWS == 0, 2 * ROW_COUNT, 1), 1) == 1
 
@@ -146,3 +166,104 @@ def test_common_codes_are_placeholders_only_with_common_values(
     assert (
         count_branch_records(observe_model, encode, PanelEncoder(), ROW_COUNT, create_codes)["stem"] == expected_count
     )
+
+
+class CodeEncoder(nn.Sequential):
+    def forward(self, codes):
+        return self[1](nn.functional.dropout(self[0](codes).sum(1) + 1, 0.1))
+
+
+@each_data_count
+def test_short_list_of_declared_padding_is_a_placeholder_after_dropout(observe_model, data_count, expected_count):
+    stem = CodeEncoder(nn.Embedding(60, WIDTH, padding_idx=0), nn.Linear(WIDTH, WIDTH))
+    codes = torch.ones(ROW_COUNT, 2, dtype=torch.long).index_fill(0, ROWS[0], 2)  # A common short list is data.
+    counts = count_branch_records(observe_model, lambda stem, _, it: stem(it), stem, data_count, lambda: codes)
+    assert counts["stem.1"] == expected_count
+
+
+class ImputingEncoder(nn.Sequential):
+    def forward(self, values):
+        return self[0](nn.functional.dropout(values.nan_to_num(0.5), 0.1))
+
+
+@each_data_count
+def test_row_of_nan_is_a_placeholder_after_dropout(observe_model, data_count, expected_count):
+    def encode(stem, features, series):
+        return stem(series.masked_fill(series == 0, torch.nan)).mean(1)
+
+    stem = ImputingEncoder(nn.Linear(WIDTH, WIDTH))
+    assert count_branch_records(observe_model, encode, stem, data_count)["stem.0"] == expected_count
+
+
+def test_final_state_counts_no_normalized_placeholders_of_distinct_lengths(observe_model):
+    def encode(stem, features, series):
+        return stem(pack_padded_sequence(series - 1, 1 + ROWS % 3, True, enforce_sorted=False))[1][0]
+
+    assert count_branch_records(observe_model, encode, nn.GRU(WIDTH, WIDTH), 1)["stem"] == 1
+
+
+@pytest.mark.parametrize(("label_count", "expected_count"), [(1, 1), (ROW_COUNT, 22)])
+def test_equal_packed_positions_credit_the_rows_that_they_reach(observe_model, label_count, expected_count):
+    def encode(stem, features, visits):
+        output = stem(pack_padded_sequence(visits, lengths, True, enforce_sorted=False))[0]
+        return pad_packed_sequence(output, True)[0][ROWS, lengths - 1] * (label_count > ROWS)[:, None]
+
+    def create_visits():
+        return torch.eye(4)[(ROWS[:, None] + torch.arange(6)) % 4]
+
+    lengths = 4 + ROWS % 3
+    assert (
+        count_branch_records(observe_model, encode, nn.GRU(4, WIDTH), ROW_COUNT, create_visits)["stem"]
+        == expected_count
+    )
+
+
+SA4D = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA4d: an added constant may be data")
+
+
+@pytest.mark.parametrize(
+    ("combine", "expected_count"),
+    [
+        (lambda hidden, features: hidden, 1),
+        (lambda hidden, features: 0.5 * hidden.tanh(), 1),
+        (lambda hidden, features: hidden + features, 22),
+        (lambda hidden, features: hidden * features, 22),
+        (lambda hidden, features: hidden * (features > -1), 22),
+        (lambda hidden, features: torch.cat([hidden, features], 1), 22),
+        pytest.param(lambda hidden, features: hidden + 1, 1, marks=SA4D),
+    ],
+)
+def test_later_branch_inherits_placeholders_unless_other_data_reaches_it(observe_model, combine, expected_count):
+    def encode(stem, features, images):
+        return stem[1](nn.functional.dropout(combine(stem[0](images), features[:, None]))).mean(1)
+
+    stem = nn.ModuleList([nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH)])
+    assert count_branch_records(observe_model, encode, stem, 1)["stem.1"] == expected_count
+
+
+class ReversingLayer(nn.Linear):
+    def forward(self, images):
+        return super().forward(images).flip(0)
+
+
+def test_placeholders_of_reordered_rows_do_not_make_an_input_constant(observe_model):
+    def encode(stem, features, images):
+        return stem[1](stem[0](images)).flip(0).mean(1)
+
+    stem = nn.ModuleList([ReversingLayer(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH)])
+    assert count_branch_records(observe_model, encode, stem, 1)["stem.1"] <= 1
+
+
+@pytest.mark.parametrize(("image_steps", "expected_count"), [([], 12), ([9], 1), (range(12), 12)])
+def test_memory_of_most_single_row_batches_is_a_placeholder(observe_model, image_steps, expected_count):
+    def attend_to_images(model, features, images):
+        memory = model.stem(images)
+        return model.route(features + model.attention(features[:, None], memory, memory)[0][:, 0])
+
+    attention = nn.MultiheadAttention(WIDTH, 2, batch_first=True)
+    counter = observe_model(model := Network(attend_to_images, stem=nn.Linear(WIDTH, WIDTH), attention=attention), 99)
+    for step in range(12):
+        counter.add_records([step])
+        model(torch.randn(1, WIDTH), torch.randn(1, 2, WIDTH) * (step in image_steps) - 2).sum().backward()
+        take_step(model)
+    assert read_record_counts(counter)["attention"] == expected_count

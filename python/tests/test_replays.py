@@ -348,15 +348,13 @@ OTHER_INPUTS = {
     "constant": torch.ones_like,
     "features": torch.randn_like,
 }
-SA4C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA4c: the other input has data in every row")
 
 
 @pytest.mark.parametrize(
     ("name", "image_count", "expected_count"),
     [
-        *((name, 1, 1) for name in OTHER_INPUTS if name != "features"),
+        *((name, 1, 1) for name in OTHER_INPUTS),
         *((name, image_count, 22) for name in OTHER_INPUTS for image_count in (0, ROW_COUNT)),
-        pytest.param("features", 1, 1, marks=SA4C),
     ],
 )
 def test_placeholders_stay_placeholders_in_an_encoder_with_two_inputs(observe_model, name, image_count, expected_count):

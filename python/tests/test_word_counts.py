@@ -23,10 +23,10 @@ def mark_open_bug(bug_id, *values):
     return pytest.param(*values, id=bug_id, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug_id))
 
 
-def train_encoder(observe_model, encode, create_input, **modules):
+def train_encoder(observe_model, encode, create_input, step_count=STEP_COUNT, **modules):
     model = Network(lambda model, it, inputs: model.route(it + encode(model, inputs)), **modules)
     counter = observe_model(model, 9)
-    train_steps(model, counter, lambda: (torch.randn(ROW_COUNT, WIDTH), create_input()), STEP_COUNT)
+    train_steps(model, counter, lambda: (torch.randn(ROW_COUNT, WIDTH), create_input()), step_count)
     return counter
 
 
@@ -78,10 +78,11 @@ class FeatureScale(nn.Module):
 
 
 @pytest.mark.parametrize("create_scale", [nn.Identity, FeatureScale, lambda: nn.RMSNorm(WORD_COUNT)])
-def test_codes_beside_a_sparse_activation_are_words(observe_model, create_scale):
+@pytest.mark.parametrize("activation", [nn.Identity(), nn.ReLU(inplace=True), nn.GELU(), torch.tanh])
+def test_codes_beside_a_sparse_activation_are_words(observe_model, create_scale, activation):
     def encode(model, codes):
         activations = model.side(codes) * (ROWS[:, None] == 0)
-        return model.stem(torch.cat([activations, model.scale(codes)], 1))
+        return model.stem(activation(torch.cat([activations, model.scale(codes)], 1)))
 
     modules = {"stem": nn.Linear(2 + WORD_COUNT, WIDTH), "side": nn.Linear(WORD_COUNT, 2), "scale": create_scale()}
     counter = train_encoder(observe_model, encode, create_codes, **modules)
@@ -97,13 +98,57 @@ def encode_packed_codes(model, codes):
     [
         (lambda model, codes: model.stem(codes.expand(3, -1, -1))[1][0], "weight_ih_l0"),
         (lambda model, codes: model.stem(codes[..., None].expand(-1, -1, 3))[..., 0], "weight"),
-        mark_open_bug("UB3b", encode_packed_codes, "weight_ih_l0"),
+        (encode_packed_codes, "weight_ih_l0"),
     ],
 )
 def test_codes_of_a_recurrent_or_convolutional_layer_are_words(observe_model, encode, name):
     stem = nn.Conv1d(WORD_COUNT, WIDTH, 3) if name == "weight" else nn.GRU(WORD_COUNT, WIDTH)
     counter = train_encoder(observe_model, encode, create_codes, stem=stem)
     assert list_common_words(counter, f"stem.{name}", 1) == [1, 2, 3, 4]
+
+
+def test_code_in_every_visit_of_one_packed_series_is_rare(observe_model):
+    def encode(model, codes):
+        lengths = 9 + torch.randperm(ROW_COUNT)
+        return model.stem(pack_padded_sequence(codes.expand(20, -1, -1), lengths, enforce_sorted=False))[1][0]
+
+    counter = train_encoder(observe_model, encode, create_codes, stem=nn.GRU(WORD_COUNT, WIDTH))
+    assert list_common_words(counter, "stem.weight_ih_l0", 1) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_channels_beside_an_activation_are_words(observe_model, is_transposed):
+    def encode(model, codes):
+        visits = [it[:, None].expand(-1, 3, -1) for it in (model.side(codes) * (ROWS[:, None] == 0), codes)]
+        channels = torch.cat(visits, 2).permute(0, 2, 1) if is_transposed else torch.cat([it.mT for it in visits], 1)
+        return model.stem(channels)[..., 0]
+
+    modules = {"stem": nn.Conv1d(2 + WORD_COUNT, WIDTH, 3), "side": nn.Linear(WORD_COUNT, 2)}
+    counter = train_encoder(observe_model, encode, create_codes, **modules)
+    assert list_common_words(counter, "stem.weight", 1) == [0, 1, 3, 4, 5, 6]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="UB3d: a compiled pass hides the graph")
+def test_compiled_codes_beside_an_activation_are_words(observe_model):
+    def route_codes(model, codes):
+        return model.route(model.stem(torch.cat([model.side(codes), codes], 1)))
+
+    torch.compiler.reset()
+    model = Network(route_codes, stem=nn.Linear(2 + WORD_COUNT, WIDTH), side=nn.Linear(WORD_COUNT, 2))
+    counter = observe_model(model, 9)
+    train_steps(model, counter, lambda: (create_codes(),), STEP_COUNT, torch.compile(model, backend="eager"))
+    assert list_common_words(counter, "stem.weight", 1) == [0, 1, 3, 4, 5, 6]
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_constant_codes_count_all_records_unless_the_layer_also_reads_data(observe_model, is_shared):
+    def encode(model, codes):
+        return (model.stem(codes) if is_shared else 0) + model.stem(model.scale(torch.eye(WORD_COUNT))).sum(0)
+
+    counter = train_encoder(
+        observe_model, encode, create_codes, 4, stem=nn.Linear(WORD_COUNT, WIDTH), scale=FeatureScale()
+    )
+    assert (0 in list_common_words(counter, "stem.weight", 1)) != is_shared
 
 
 @pytest.mark.parametrize("rows", [ROWS.flip(0), ROWS[:-1]])
@@ -132,7 +177,9 @@ class Tokenizer(nn.Module):
         (lambda codes, weight: (codes[..., None] * weight).sum(1), [1, 2, 3]),
         (lambda codes, weight: (weight[None] * codes.unsqueeze(2)).sum(1), [1, 2, 3]),
         (lambda codes, weight: (codes.roll(1, 1)[..., None] * weight).sum(1), []),
-        mark_open_bug("UB7b", torch.matmul, [1, 2, 3]),
+        (torch.matmul, [1, 2, 3]),
+        (lambda codes, weight: codes.log1p() @ weight, [1, 2, 3]),
+        mark_open_bug("UB7c", lambda codes, weight: codes.roll(1, 1) @ weight, [2, 3, 4]),
     ],
 )
 def test_feature_tokenizer_counts_the_records_of_each_row(observe_model, compute, expected_words):
@@ -144,7 +191,12 @@ def test_feature_tokenizer_counts_the_records_of_each_row(observe_model, compute
 
 
 @pytest.mark.parametrize(
-    "compute", [lambda codes, weight: (codes[..., None] * weight).sum(1), mark_open_bug("UK1b", torch.matmul)]
+    "compute",
+    [
+        lambda codes, weight: (codes[..., None] * weight).sum(1),
+        torch.matmul,
+        mark_open_bug("UK1c", lambda codes, weight: torch.einsum("rw,wf->rf", codes, weight)),
+    ],
 )
 def test_feature_of_one_patient_in_every_step_is_rare(observe_model, compute):
     stem = Tokenizer(compute)

@@ -172,10 +172,10 @@ def get_indexed_shape(node: Any) -> list[int]:
     return list(node._saved_self_sym_sizes)
 
 
-def get_result_width(node: Any) -> int | None:
-    """Return the last length in `get_result_shape`, or None for a scalar or a nested tensor."""
+def get_result_width(node: Any, axis: int) -> int | None:
+    """Return the length of the negative `axis` in `get_result_shape`, or None if it is absent or nested."""
     shape = [] if node._input_metadata[0].is_nested_tensor else get_result_shape(node)
-    return shape[-1] if shape else None
+    return shape[axis] if len(shape) >= -axis else None
 
 
 def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:

@@ -28,6 +28,7 @@ from moefed.torch.observe.dependencies import DependencyMode
 from moefed.torch.observe.description import ModelDescription, format_remedy
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, copy_to_host, select_call, select_nothing
 from moefed.torch.observe.move_scopes import MoveScope
+from moefed.torch.observe.row_graph import StatisticGradients
 from moefed.torch.observe.row_moves import MoveRecorder, activate_recorder
 from moefed.torch.observe.sampling import PassSampler
 from moefed.torch.observe.shadow import SavedCall, get_address
@@ -84,8 +85,7 @@ class Batch:
     """The counted outputs of each branch."""
     gradient_flags: dict[tuple[str, int], Tensor | None] = field(default_factory=dict)
     """The tokens that have a gradient, by the path of a branch and the index of its call."""
-    normalized_gradients: tuple[Tensor, Tensor] | None = None
-    """The gradients of the input and the output of the last BatchNorm that the backward pass has reached."""
+    statistic_gradients: StatisticGradients = field(default_factory=StatisticGradients)
     has_gradient: bool = False
     replay_mode: DependencyMode | None = None
     """Set if this is the verification's replay of a batch."""
@@ -107,19 +107,6 @@ class Batch:
     def has_mixed_rows(self) -> bool:
         keys = self.record_keys
         return not isinstance(keys, str) and bool((keys != keys[..., :1]).any())
-
-    def record_normalized_gradients(
-        self, inputs: tuple[Tensor | None, ...], outputs: tuple[Tensor | None, ...]
-    ) -> None:
-        if inputs[0] is not None and outputs[0] is not None and inputs[0].shape == outputs[0].shape:
-            self.normalized_gradients = inputs[0], outputs[0]
-
-    def exclude_batch_statistics(self, gradient: Tensor) -> Tensor:
-        """If `gradient` comes from a BatchNorm alone, which spreads it over all rows, return that of its output."""
-        if (gradients := self.normalized_gradients) is None or gradients[0] is not gradient:
-            return gradient
-        self.normalized_gradients = None
-        return gradients[1]
 
     def may_have_gradient(self, path: str, index: Hashable) -> bool:
         return not self.has_gradient or index in self.reached_outputs.get(path, ())

@@ -25,7 +25,13 @@ TRANSPOSING_NODE = re.compile("(T|Transpose|Permute)Backward")
 REPEATING_NODE = re.compile("(Expand|Repeat|View|Unsqueeze|Transpose|Permute|Clone|ToCopy)Backward")
 ELEMENTWISE_NODE = re.compile("(ToCopy|Clone|Mul|Div|Expand|ClampMin|LinalgVectorNorm|WeightNormInterface)Backward")
 ORDER_PRESERVING_NODE = re.compile("(View|UnsafeView|ReshapeAlias|Unsqueeze|Squeeze|Clone|ToCopy)Backward")
-ZERO_PRESERVING_NODE = re.compile("(ToCopy|Clone|Mul|Div|NativeDropout|FusedRmsNorm|View|Unsqueeze|Squeeze)Backward")
+ACTIVATION_NAMES = (
+    "Relu|LeakyRelu|Elu|Celu|Gelu|Silu|Mish|Hardswish|Tanh|Hardtanh|Clamp|ClampMin|ClampMax|Abs|Neg|Sqrt|Pow|Log1P"
+)
+"""Elementwise functions that can map zero to zero."""
+ZERO_PRESERVING_NODE = re.compile(
+    f"({ACTIVATION_NAMES}|PreluKernel|ToCopy|Clone|Mul|Div|NativeDropout|FusedRmsNorm|View|Unsqueeze|Squeeze)Backward"
+)
 
 
 class RowSelection(NamedTuple):
@@ -58,37 +64,42 @@ def depends_on_node(tensor: Tensor, node: Any) -> bool:
     return node in _iterate_nodes(tensor.grad_fn)
 
 
-def find_data_columns(features: Tensor) -> Flags:
-    """Return flags for the last axis of `features`. A column that is data times a parameter is data too."""
+def find_data_columns(features: Tensor, axis: int) -> Flags:
+    """Return flags for the negative `axis` of `features`. A column that is data times a parameter is data too."""
     if features.grad_fn is None or features.is_nested:
-        return np.full(features.size(-1), not depends_on_parameter(features))
-    is_data = np.ones(features.size(-1), bool)
-    queue: deque[tuple[Any, Indexes]] = deque([(features.grad_fn, np.arange(len(is_data)))])
-    visited_operands: set[tuple[Any, bytes]] = set()
+        return np.full(features.size(axis), not depends_on_parameter(features))
+    is_data = np.ones(features.size(axis), bool)
+    queue: deque[tuple[Any, int, Indexes]] = deque([(features.grad_fn, axis, np.arange(len(is_data)))])
+    visited_operands: set[tuple[Any, int, bytes]] = set()
     while queue:
-        node, columns = queue.popleft()
-        if (key := (node, columns.tobytes())) in visited_operands or not is_data[columns].any():
+        node, axis, columns = queue.popleft()
+        if (key := (node, axis, columns.tobytes())) in visited_operands or not is_data[columns].any():
             continue
         visited_operands.add(key)
         if _has_parameter(node):
-            if not (operands := _list_column_operands(node, columns)):
+            if not (operands := _list_column_operands(node, axis, columns)):
                 is_data[columns] = False
             queue.extend(operands)
     return is_data
 
 
-def _list_column_operands(node: Any, columns: Indexes) -> list[tuple[Any, Indexes]]:
-    """Return the operands whose zeros `node` preserves, each with its part of the result's `columns`."""
-    is_concatenation, children = node.name().startswith("CatBackward"), [it for it, _ in node.next_functions]
-    if not (is_concatenation or ZERO_PRESERVING_NODE.match(node.name())) or get_result_width(node) != len(columns):
+def _list_column_operands(node: Any, axis: int, columns: Indexes) -> list[tuple[Any, int, Indexes]]:
+    """Return the operands whose zeros `node` preserves, each with its axis and its part of the result's `columns`."""
+    name, children = node.name(), [it for it, _ in node.next_functions]
+    is_move = name.startswith("CatBackward") or TRANSPOSING_NODE.match(name)
+    if not (is_move or ZERO_PRESERVING_NODE.match(name)) or get_result_width(node, axis) != len(columns):
         return []
-    if not is_concatenation:
-        return [(child, columns) for child in children if not _repeats_parameter(child)]
-    # The backward function splits its argument, which gives the column indexes of each differentiable operand.
-    slices = node(torch.arange(len(columns), device="cpu").expand(get_result_shape(node)))
+    if not is_move:
+        return [(child, axis, columns) for child in children if not _repeats_parameter(child)]
+    # The backward function splits or transposes its argument, which gives the column indexes of each operand.
+    indexes = torch.arange(len(columns), device="cpu").view(len(columns), *[1] * (-1 - axis))
+    slices = node(indexes.expand(get_result_shape(node)))
+    if TRANSPOSING_NODE.match(name):
+        axes = [it for it in range(-slices.ndim, 0) if slices.size(it) > 1 and slices.stride(it)]
+        return [(children[0], it, columns) for it in axes]
     return [
-        (child, columns[indexes[(0,) * (indexes.ndim - 1)].numpy()] if indexes.numel() else columns[:0])
-        for child, indexes in zip(children, slices if isinstance(slices, tuple) else [slices], strict=True)
+        (child, axis, columns[it.movedim(axis, -1)[(0,) * (it.ndim - 1)].numpy()] if it.numel() else columns[:0])
+        for child, it in zip(children, slices if isinstance(slices, tuple) else [slices], strict=True)
         if child is not None
     ]
 
@@ -132,6 +143,21 @@ def scales_matrix_rows(output: Tensor, features: Tensor, matrix: Tensor) -> bool
             factors = (it for it in read_saved_tensors(node, factor_name) if it is not None)
             if get_result_shape(edge[0])[-2:] == list(matrix.shape):
                 return any((it.data_ptr(), it.shape, it.stride()[:-1]) == expected_view for it in factors)
+    return False
+
+
+def sums_matrix_rows(output: Tensor, features: Tensor, matrix: Tensor) -> bool:
+    """Return whether `output` depends on `data @ matrix`, where `data` is non-zero exactly where `features` is."""
+    for node in (it for it in _iterate_nodes(output.grad_fn) if PRODUCT_NODE.match(it.name())):
+        if getattr(_skip_reshapes(*node.next_functions[-1])[0], "variable", None) is not matrix:
+            continue
+        rows = features.flatten(0, -2)
+        for data in read_saved_tensors(node, "self" if node.name().startswith("Mm") else "mat1"):
+            if data is None or data.requires_grad or data.layout != torch.strided or data.shape != rows.shape:
+                continue
+            is_same_view = (data.data_ptr(), data.stride()) == (rows.data_ptr(), rows.stride())
+            if is_same_view or torch.equal(data != 0, rows.to(data.device) != 0):
+                return True
     return False
 
 

@@ -15,6 +15,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import Module
+from torch.nn.utils.rnn import PackedSequence
 
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch._compat import Convolution
@@ -294,15 +295,19 @@ class BranchObserver(SubsetObserver):
         self._filters = self._placeholders, PlaceholderFilter(observed.updates, meter, is_second_input=True)
         self._other_inputs: list[Any] = []
         """Those of the call that is being observed."""
+        self._has_one_input = False
         for ancestor in (it for it in self._ancestors if not observed.batches.encloses_experts(it)):
             reader = InputReader(observed.model.get_submodule(ancestor), ancestor)
             observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor, reader))
 
     def _observe_enclosing_call(self, path: str, reader: InputReader, tensors: dict[str, Tensor]) -> None:
         if not self._observed.batches.is_replaying and self.needs_records():
+            padded_name = None
             if tensors and "mask" not in (name := next(iter(tensors))):
-                tensors = tensors | {name: reader.convert_words(tensors[name], list(tensors.values()))}
-            self._placeholders.observe_enclosing_call(self._observed.batches.get_batch(), path, tensors)
+                words = reader.convert_words(tensors[name], list(tensors.values()))
+                padded_name = name if words is not tensors[name] and reader.has_declared_padding else None
+                tensors = tensors | {name: words}
+            self._placeholders.observe_enclosing_call(self._observed.batches.get_batch(), path, tensors, padded_name)
 
     def needs_records(self) -> bool:
         if self._library_parent in self._observed.batches.called_paths:
@@ -315,9 +320,9 @@ class BranchObserver(SubsetObserver):
         self._observed.hooks.observe_each_output(module, self._reader.select_inputs, self._observe_output)
 
     def _observe_output(
-        self, tokens: Tensor | None, others: list[Any], index: int, output: Tensor | None
+        self, tokens: Tensor | None, others: list[Any], has_one_input: bool, index: int, output: Tensor | None
     ) -> GradientReceiver | None:
-        self._other_inputs = others
+        self._other_inputs, self._has_one_input = others, has_one_input
         try:
             return self._observe_call(tokens, index, output)
         finally:
@@ -337,14 +342,13 @@ class BranchObserver(SubsetObserver):
         (layout, forward_pass), call_index = self._describe_call(tokens, index, output), batch.call_counts[self.path]
         if (receiver := self._watch_pass(layout, forward_pass)) is None:
             return None
-        if output.grad_fn is not None and "BatchNorm" in output.grad_fn.name():
-            output.grad_fn.register_hook(batch.record_normalized_gradients)
+        batch.statistic_gradients.watch_graph(output)
 
         def receive_gradient(gradient: Tensor) -> None:
             indexes = batch.reached_outputs.setdefault(self.path, {index})
             if index == 0 or index in indexes:
                 indexes.add(index)
-                receiver(batch.exclude_batch_statistics(gradient))
+                receiver(batch.statistic_gradients.exclude_statistics(gradient))
                 batch.gradient_flags[self.path, call_index] = forward_pass.gradient_flags
 
         return receive_gradient
@@ -354,6 +358,7 @@ class BranchObserver(SubsetObserver):
     ) -> TokenLocator:
         shape, projection = output.shape, layout.batch.project_tensor(output)
         find_match = sources.create_matcher(layout, None if layout.is_whole_batch(shape, count) else inputs, count)
+        is_packed = any(isinstance(it, PackedSequence) for it in self._other_inputs)
 
         def locate_tokens(tokens: Indexes) -> Credits | None:
             match = find_match(tokens)
@@ -361,7 +366,9 @@ class BranchObserver(SubsetObserver):
             if match and layout.is_divisible(match.token_count):
                 credits = match.locate_tokens(layout, Origin("branch input", sources.path))
             origin = Origin("branch", self.path, index)
-            credits = credits or layout.locate_tokens(origin, count, shape, projection, tokens)
+            if credits is None or (is_packed and len(credits.keys) < len(tokens)):  # Equal positions are ambiguous.
+                candidates = credits, layout.locate_tokens(origin, count, shape, projection, tokens)
+                credits = max(filter(None, candidates), key=lambda it: len(it.keys), default=None)
             if credits is None and is_called_alone:
                 self._meter.mark_uncountable()
             return credits
@@ -373,7 +380,7 @@ class BranchObserver(SubsetObserver):
         branch_inputs = self._reader.list_inputs(inputs, self._other_inputs, index)
         locator: TokenLocator = locate_tokens
         for placeholders, branch_input in zip(self._filters, branch_inputs, strict=False):
-            locator = placeholders.wrap_locator(locator, branch_input, output, count, batch)
+            locator = placeholders.wrap_locator(locator, branch_input, output, count, batch, self._has_one_input)
         return locator
 
 

@@ -339,10 +339,11 @@ class TokenCounter:
                 self._observers.append(WordObserver(observed, vocabulary.path, meters, vocabulary.kind == "linear"))
 
     def _split_vocabulary(self, vocabulary: Vocabulary) -> list[Vocabulary]:
-        """Each tensor may be restored alone. A router's words are not split, since every expert would count them."""
+        """Each tensor may be restored alone. A router's experts share one count, since each would repeat it."""
         axes_by_tensor: dict[int, list[tuple[str, int]]] = defaultdict(list)
+        gate_names = {part.name for part in self._binding.layout.gate.parts}
         for name, axis in vocabulary.axes:
-            key = 0 if vocabulary.kind == "linear" else id(self._binding.locations[name].get_tensor())
+            key = name in gate_names if vocabulary.kind == "linear" else id(self._binding.locations[name].get_tensor())
             axes_by_tensor[key].append((name, axis))
         return [replace(vocabulary, axes=tuple(axes)) for axes in axes_by_tensor.values()]
 

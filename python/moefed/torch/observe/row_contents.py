@@ -14,7 +14,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from moefed.torch._compat import is_transformed
 from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch
 from moefed.torch.observe.branch_inputs import BranchInput
@@ -22,6 +21,7 @@ from moefed.torch.observe.forward_pass import TokenLocator
 from moefed.torch.observe.graph_uses import is_repeated_parameter, list_node_metadata
 from moefed.torch.observe.hooks import copy_to_host
 from moefed.torch.observe.layouts import Credits
+from moefed.torch.observe.row_graph import is_plain, list_row_sources
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.usage import Indexes, Keys
 
@@ -33,6 +33,8 @@ MIN_PLACEHOLDER_LENGTH = 8
 PIXEL_DTYPES = (torch.uint8, torch.int16, torch.uint16)
 SOURCE_ROW_KEY = "moefed.source_row"
 """In the metadata of a branch's output node, the first row of its input, if that input needs no gradient."""
+PLACEHOLDERS_KEY = "moefed.placeholders"
+"""In the metadata of the output node of a branch with one input, the `_EnclosingInputs` that later branches inherit."""
 
 
 class RowOwners:
@@ -50,12 +52,7 @@ class RowOwners:
             return
         for name, tensor in tensors.items():
             length = tensor.numel() // len(keys)
-            if (
-                _is_plain(tensor)
-                and len(tensor) == len(keys)
-                and length > MIN_VALUE_CHANGE_COUNT
-                and "mask" not in name
-            ):
+            if is_plain(tensor) and len(tensor) == len(keys) and length > MIN_VALUE_CHANGE_COUNT and "mask" not in name:
                 sample = tensor.detach().flatten(1)[:, :: length // MAX_SAMPLE_LENGTH | 1].float()
                 self._updates.queue.add_task(
                     partial(self._add_owners, batch, keys, copy_to_host(sample)), tensor.device
@@ -110,28 +107,38 @@ class PlaceholderFilter:
         self._enclosing_inputs: WeakKeyDictionary[Batch, dict[str, _EnclosingInputs]] = WeakKeyDictionary()
         """By the path of an enclosing module."""
 
-    def observe_enclosing_call(self, batch: Batch, path: str, tensors: Mapping[str, Tensor]) -> None:
-        """A placeholder in all inputs of an encoder is one for all of its layers, even if dropout makes rows differ."""
+    def observe_enclosing_call(
+        self, batch: Batch, path: str, tensors: Mapping[str, Tensor], padded_name: str | None
+    ) -> None:
+        """A placeholder in all inputs of an encoder is one for all of its layers, even if dropout makes rows differ.
+
+        In the input `padded_name`, a row of zeros is a placeholder at any length.
+        """
         (inputs_by_path := self._enclosing_inputs.setdefault(batch, {})).pop(path, None)
         row_count, input_rows, data_flags = len(batch.record_keys), [], []
+        has_long_rows = False
         if batch.row_axes != (0,) or (len(tensors) > 1 and path in batch.opaque_input_paths):
             return
         for name, inputs in tensors.items():
-            if not (_is_plain(inputs) and inputs.numel() and inputs.shape[:1] == (row_count,)):
+            if not (is_plain(inputs) and inputs.numel() and inputs.shape[:1] == (row_count,)):
                 return
             inputs = inputs.float() if inputs.dtype in PIXEL_DTYPES else inputs
             if inputs.requires_grad:
                 return
-            input_rows.append(rows := inputs.reshape(row_count, -1))
+            input_rows.append(rows := inputs.reshape(row_count, -1).nan_to_num())
             if rows.is_floating_point() and rows.shape[1] >= MIN_PLACEHOLDER_LENGTH:
                 # Most rows of a mask are equal, whatever the data that accompanies it.
                 is_mask = ((rows == 0) | (rows == 1)).all() & ("mask" in name)
                 data_flags.append(~(is_mask & rows.any(1)).to(input_rows[0].device))
+                has_long_rows = True
+            elif name == padded_name:
+                data_flags.append(~rows.any(1).to(input_rows[0].device))
         if data_flags:
             flags = [torch.stack(data_flags).any(0), *map(_find_placeholders, input_rows)]
             is_uniform = _intersect_flags([(rows == rows[:1]).all() for rows in input_rows])
             is_needed = (row_count == 1 or not self._has_data) and path not in batch.opaque_input_paths
-            first_row = copy_to_host(input_rows[0][0].float()) if is_needed and len(tensors) == 1 else None
+            has_value = is_needed and has_long_rows and len(tensors) == 1
+            first_row = copy_to_host(input_rows[0][0].float()) if has_value else None
             inputs_by_path[path] = _EnclosingInputs(_intersect_flags(flags), is_uniform, first_row)
 
     @property
@@ -140,49 +147,67 @@ class PlaceholderFilter:
         return has_one_value or (self._has_placeholder and not (self._has_data or self._sole_owners))
 
     def wrap_locator(
-        self, locate_tokens: TokenLocator, branch_input: BranchInput, output: Tensor, token_count: int, batch: Batch
+        self,
+        locate_tokens: TokenLocator,
+        branch_input: BranchInput,
+        output: Tensor,
+        token_count: int,
+        batch: Batch,
+        has_one_input: bool,
     ) -> TokenLocator:
-        if not (_has_rows(inputs := branch_input.tensor) and all(map(_is_plain, branch_input.other_inputs))):
+        if not (_has_rows(inputs := branch_input.tensor) and all(map(is_plain, branch_input.other_inputs))):
             return locate_tokens
         axis = int(inputs.ndim == 3 and inputs.shape[1] == len(batch.record_keys) != len(inputs))
         grid = inputs.shape[: axis + 1]
         if branch_input.row_axes is not None:
             axis, output_axis = branch_input.row_axes
             grid = torch.Size([*output.shape[:output_axis], inputs.shape[axis]])
-        if output.shape[: len(grid)] != grid or token_count % grid.numel():
+        token_rows = branch_input.token_rows
+        if token_rows is not None and len(token_rows) != token_count:
             return locate_tokens
-        rows = inputs.detach().movedim(axis, 0).flatten(1)
+        if token_rows is None and (output.shape[: len(grid)] != grid or token_count % grid.numel()):
+            return locate_tokens
+        rows = inputs.detach().movedim(axis, 0).flatten(1).nan_to_num()
         if (is_short := rows.shape[1] < MIN_PLACEHOLDER_LENGTH) and not branch_input.has_declared_padding:
             return locate_tokens
         inherited = [it for it in self._enclosing_inputs.get(batch, {}).values() if len(it.is_placeholder) == len(rows)]
+        sources = [] if branch_input.other_inputs else _inherit_placeholders(inputs, len(rows))
+        inherited = sources + inherited
         own_flags = ~rows.any(1) if is_short else _find_placeholders(rows) | self._is_parameter(inputs, rows)
         for other in branch_input.other_inputs:
-            other_rows = other.detach().movedim(axis, 0).reshape(len(rows), -1).to(rows)
+            other_rows = other.detach().movedim(axis, 0).reshape(len(rows), -1).to(rows).nan_to_num()
             own_flags, rows = own_flags & _find_placeholders(other_rows), torch.cat([rows, other_rows], 1)
-        is_placeholder = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
+        device_flags = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
+        is_uniform = _unite_flags((rows == rows[:1]).all(), *(it.is_uniform for it in inherited))
+        is_placeholder, single_row = copy_to_host(device_flags), None
         is_new_value = torch.zeros((), dtype=torch.bool, device="cpu")
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
-            is_uniform = _unite_flags((rows == rows[:1]).all(), *(it.is_uniform for it in inherited))
-            observe_value = partial(self._observe_value, batch, is_uniform, source_rows, is_new_value)
+            observe_value = partial(self._observe_value, batch, copy_to_host(is_uniform), source_rows, is_new_value)
             self._updates.queue.add_task(observe_value, inputs.device)
         elif inputs.is_leaf and inherited and (first_row := inherited[-1].first_row) is not None:
             uniform_flags = map(copy_to_host, ((rows == rows[:1]).all(), inherited[-1].is_uniform))
             observe_value = partial(self._observe_enclosing_value, batch, first_row, is_new_value, *uniform_flags)
             self._updates.queue.add_task(observe_value, inputs.device)
         if len(rows) == len(batch.record_keys) == 1 and not (self._has_several_rows or is_short):
-            enclosing_row = inherited[-1].first_row if inherited else None
-            if (row := enclosing_row if inputs.requires_grad else copy_to_host(rows[0].float())) is not None:
+            enclosing_row = next((it.first_row for it in inherited[-1:] + sources if it.first_row is not None), None)
+            if (single_row := enclosing_row if inputs.requires_grad else copy_to_host(rows[0].float())) is not None:
                 self._updates.queue.add_task(
-                    partial(self._observe_single_row, batch, row, is_placeholder), inputs.device
+                    partial(self._observe_single_row, batch, single_row, is_placeholder), inputs.device
                 )
-        has_distinct_rows = copy_to_host((is_nonzero := rows.any(1)).any() & ~is_nonzero.all())
+        if has_one_input and output.grad_fn is not None:
+            metadata = cast(dict[str, _EnclosingInputs], output.grad_fn.metadata)
+            metadata[PLACEHOLDERS_KEY] = _EnclosingInputs(device_flags, is_uniform, single_row)
+        # If the model has reordered the rows, the own and the inherited flags together may cover a row with data.
+        has_inherited_data = (_is_mixed(it.is_placeholder).to(rows.device) & ~own_flags.all() for it in inherited)
+        has_distinct_rows = copy_to_host(_unite_flags(_is_mixed(rows.any(1)), *has_inherited_data))
         self._updates.queue.add_task(partial(self._observe_rows, is_placeholder, has_distinct_rows), inputs.device)
 
         def locate_data_tokens(tokens: Indexes) -> Credits | None:
             if not ((self._has_data or self._sole_owners) and (flags := is_placeholder.numpy()).any()):
                 return locate_tokens(tokens)
             flags = np.append(False, flags[1:]) if is_new_value else flags  # Each distinct value is one record.
-            indexes = np.flatnonzero(~flags[tokens // (token_count // grid.numel()) % len(flags)])
+            row_indexes = tokens // (token_count // grid.numel()) if token_rows is None else token_rows[tokens]
+            indexes = np.flatnonzero(~flags[row_indexes % len(flags)])
             credits = locate_tokens(tokens[indexes]) if len(indexes) else None
             return credits and credits._replace(selection=indexes[credits.selection])
 
@@ -250,6 +275,16 @@ class PlaceholderFilter:
             self._meter.mark_placeholders(self.has_only_placeholders)
 
 
+def _inherit_placeholders(inputs: Tensor, row_count: int) -> list[_EnclosingInputs]:
+    """Return one entry if earlier branches alone computed `inputs`, with the rows that are placeholders in all."""
+    sources: list[_EnclosingInputs] = list_row_sources(inputs, PLACEHOLDERS_KEY)
+    if not sources or any(len(it.is_placeholder) != row_count for it in sources):
+        return []
+    is_placeholder = _intersect_flags([it.is_placeholder for it in sources])
+    first_row = sources[0].first_row if all(it.first_row is sources[0].first_row for it in sources) else None
+    return [_EnclosingInputs(is_placeholder, _intersect_flags([it.is_uniform for it in sources]), first_row)]
+
+
 def _trace_source_rows(inputs: Tensor, first_row: Tensor, output: Tensor) -> list[Tensor]:
     """Return host copies of the untrained rows that determine `first_row`, and record them for later branches."""
     if inputs.requires_grad:
@@ -267,8 +302,12 @@ def _find_placeholders(rows: Tensor) -> Tensor:
     return ~rows.any(1) | (is_median & (is_median.sum() > max(1, half_count)))
 
 
+def _is_mixed(flags: Tensor) -> Tensor:
+    return flags.any() & ~flags.all()
+
+
 def _unite_flags(*flags: Tensor) -> Tensor:
-    return copy_to_host(torch.stack([it.to(flags[0].device) for it in flags]).any(0))
+    return torch.stack([it.to(flags[0].device) for it in flags]).any(0)
 
 
 def _intersect_flags(flags: list[Tensor]) -> Tensor:
@@ -276,9 +315,4 @@ def _intersect_flags(flags: list[Tensor]) -> Tensor:
 
 
 def _has_rows(tensor: Tensor) -> bool:
-    return _is_plain(tensor) and tensor.is_floating_point() and tensor.ndim > 1 and tensor.numel() > 0
-
-
-def _is_plain(tensor: Tensor) -> bool:
-    is_dense = type(tensor) is Tensor and tensor.layout == torch.strided and not tensor.is_nested
-    return is_dense and not (tensor.is_complex() or is_transformed(tensor))
+    return is_plain(tensor) and tensor.is_floating_point() and tensor.ndim > 1 and tensor.numel() > 0

@@ -2,6 +2,7 @@
 
 import math
 import secrets
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
@@ -9,10 +10,12 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
+from torch.nn.utils.rnn import PackedSequence
 from torch.utils.hooks import RemovableHandle
 
 from moefed.torch import _compat
 from moefed.torch.observe.batches import Batch, list_ancestors
+from moefed.torch.observe.branch_inputs import list_packed_rows
 from moefed.torch.observe.calls import Arguments, Keywords, find_tensor, list_tensors
 from moefed.torch.observe.forward_pass import ForwardPass
 from moefed.torch.observe.graph_uses import (
@@ -21,6 +24,7 @@ from moefed.torch.observe.graph_uses import (
     find_data_columns,
     iterate_matrix_uses,
     scales_matrix_rows,
+    sums_matrix_rows,
 )
 from moefed.torch.observe.hooks import GradientReceiver, copy_to_host
 from moefed.torch.observe.inference import SEQUENCE_LAYERS
@@ -68,13 +72,18 @@ class WordObserver(_TableObserver):
         self._first_records: dict[int, int] = {}
         """A hash of the records that first had a tensor of indexes, by the hash of that tensor."""
         self._matcher = None if is_linear else WordMatcher(observed.batches)
-        observe_call = self._observe_linear if is_linear else self._observe_embedding
-        observed.hooks.observe_inputs(self._module, _select_inputs, observe_call)
+        self._call_counts: Counter[int] = Counter()
+        """By the hash of a linear layer's words, until two calls differ."""
+        self._has_credited_constant = False
+        if is_linear:
+            observed.hooks.observe_inputs(self._module, _select_features, self._observe_linear)
+        else:
+            observed.hooks.observe_inputs(self._module, _select_inputs, self._observe_embedding)
 
     def needs_records(self) -> bool:
         return self._has_words and super().needs_records()
 
-    def _find_data_columns(self, features: Tensor, is_compiled: bool) -> Flags:
+    def _find_data_columns(self, features: Tensor, axis: int, is_compiled: bool) -> Flags:
         """Data is differentiable for a gradient penalty. A compiled or a recomputed pass hides a tensor's graph."""
         if self._observed.batches.is_replaying or not features.requires_grad:
             is_data = True
@@ -83,25 +92,27 @@ class WordObserver(_TableObserver):
         elif is_compiled or _compat.is_in_backward():
             is_data = get_address(features) in self._observed.batches.get_batch().input_addresses
         else:
-            return find_data_columns(features)
-        return np.full(features.size(-1), is_data)
+            return find_data_columns(features, axis)
+        return np.full(features.size(axis), is_data)
 
-    def _has_word_axis(self, features: Tensor) -> bool:
-        """A subclass may take another layout, and the rows of a `PackedSequence` are in no order of records."""
+    def _has_word_axis(self, features: Tensor, is_packed: bool) -> bool:
+        """A subclass may take another layout."""
         module = self._module
         if isinstance(module, torch.nn.Conv1d):
             return features.ndim == 3 and features.size(1) == module.in_channels
         if isinstance(module, torch.nn.RNNBase | torch.nn.RNNCellBase):
-            axis_count = 3 if isinstance(module, torch.nn.RNNBase) else 2
+            axis_count = 3 if isinstance(module, torch.nn.RNNBase) and not is_packed else 2
             return features.ndim == axis_count and features.size(-1) == module.input_size
         return True
 
-    def _observe_linear(self, is_compiled: bool, features: Tensor | None = None, *_: Tensor) -> None:
-        if features is None or not self._has_word_axis(features):
+    def _observe_linear(
+        self, is_compiled: bool, features: Tensor | None, batch_sizes: Tensor | None = None, order: Tensor | None = None
+    ) -> None:
+        if features is None or not self._has_word_axis(features, batch_sizes is not None):
             return
-        is_replaying, is_data = self._observed.batches.is_replaying, self._find_data_columns(features, is_compiled)
-        if isinstance(self._module, torch.nn.Conv1d):
-            features, is_data = features.detach().mT, np.full(features.size(-2), is_data.all())
+        is_replaying, axis = self._observed.batches.is_replaying, -1 - isinstance(self._module, torch.nn.Conv1d)
+        is_data = self._find_data_columns(features, axis, is_compiled)
+        features = features if axis == -1 else features.detach().mT
         has_data = bool(is_data.any())
         self._has_words |= has_data and not is_replaying
         if has_data and features.ndim > 1 and self.needs_records():
@@ -109,12 +120,31 @@ class WordObserver(_TableObserver):
             has_word = _mark_words(features)
             if not is_data.all():
                 has_word[..., np.flatnonzero(~is_data)] = True  # A column that every token has is no word.
+            if batch_sizes is not None:
+                self._add_packed_words(has_word, batch_sizes, order)
+                return
             counts_unknown_tokens = isinstance(self._module, SEQUENCE_LAYERS) or (
                 not (is_compiled or is_replaying) and depends_on_parameter(features)
             )
             self._add_words(has_word.flatten(0, -2), features, features.shape, None, counts_unknown_tokens)
 
-    def _observe_embedding(self, is_compiled: bool, words: Tensor, offsets: Tensor | None = None, *_: Tensor) -> None:
+    def _add_packed_words(self, has_word: Tensor, batch_sizes: Tensor, order: Tensor | None) -> None:
+        """Each series is one record. No replay verifies that the series have the order of the batch's rows."""
+        layout, sorted_rows = self._get_layout(), list_packed_rows(batch_sizes)
+        host_order = None if order is None else copy_to_host(order)
+
+        def locate_words(tokens: Indexes) -> Credits:
+            keys = layout.batch.record_keys
+            rows = sorted_rows[tokens] if host_order is None else host_order.numpy()[sorted_rows[tokens]]
+            if isinstance(keys, str) or keys.shape[:-1] != (int(batch_sizes[0]),):
+                return _credit_unknown_records(rows)
+            return Credits(slice(None), keys[rows], None)
+
+        forward_pass = ForwardPass(len(has_word), copy_to_host(has_word), None, locate_words)
+        if self._prepare_pass(layout, forward_pass):
+            self._add_pass(forward_pass, has_word.device)
+
+    def _observe_embedding(self, words: Tensor, offsets: Tensor | None = None, *_: Tensor) -> None:
         if words.dtype not in INDEX_DTYPES or not self._observed.tracks_records:
             return
         if isinstance(self._module, torch.nn.EmbeddingBag) and words.ndim == 1 and offsets is not None:
@@ -156,19 +186,45 @@ class WordObserver(_TableObserver):
             if credits is None and locate_subset is not None:
                 return locate_subset(words)
             if credits is None and counts_unknown_tokens:
-                return Credits(slice(None), (secrets.randbits(KEY_BITS) + words[:, None]) & KEY_MASK, None)
+                return _credit_unknown_records(words)
             return credits and credits._replace(positions=None)
 
         forward_pass = ForwardPass(len(selection), host_selection, None, locate_words)
         if self._prepare_pass(layout, forward_pass):
+            if selection.dtype == torch.bool:
+                observe_constant = partial(self._observe_constant, layout.batch, forward_pass, counts_unknown_tokens)
+                self._observed.updates.queue.add_task(observe_constant, selection.device)
             self._add_pass(forward_pass, selection.device)
+
+    def _observe_constant(self, batch: Batch, forward_pass: ForwardPass, counts_unknown_tokens: bool) -> None:
+        """Give every record the words of a layer whose output reaches all rows, and whose calls have equal words.
+
+        A constant may hold the codes of reference patients, so this applies only with `counts_unknown_tokens`.
+        """
+        if len(self._call_counts) > 1 or (has_word := forward_pass.selection) is None:
+            return
+        keys = batch.record_keys
+        self._call_counts[hash(has_word.numpy().tobytes())] += 1
+        is_constant = counts_unknown_tokens and self._call_counts.total() > 1 and self._is_broadcast()
+        if len(self._call_counts) > 1:
+            for meter in self._meters if self._has_credited_constant else ():
+                meter.discard_records()
+        elif is_constant and not isinstance(keys, str) and keys.size:
+            members, self._has_credited_constant = np.unique(keys.reshape(-1, keys.shape[-1]), axis=0), True
+            forward_pass.token_count, forward_pass.selection = len(members), has_word.any(0).repeat(len(members), 1)
+            forward_pass.locate_tokens = lambda tokens: Credits(slice(None), members[tokens], None)
+
+    def _is_broadcast(self) -> bool:
+        """The order is that of a module's last traced call, so another call may still receive data."""
+        orders = self._observed.verifier.token_orders
+        return any(orders.get(path) == "broadcast" for path in (*list_ancestors(self.path), self.path))
 
     def _serves_all_rows(self, layout: TokenLayout, selection: Tensor) -> bool:
         """Return whether the embeddings reach every row, and their indexes are a range or recur for other records."""
-        keys, orders = layout.batch.record_keys, self._observed.verifier.token_orders
+        keys = layout.batch.record_keys
         if layout.batch.is_replay or isinstance(keys, str) or selection.dtype not in INDEX_DTYPES:
             return False
-        if all(orders.get(path) != "broadcast" for path in (*list_ancestors(self.path), self.path)):
+        if not self._is_broadcast():
             return False
         indexes, records_hash = selection.numpy()[:, 0], hash(np.unique(keys).tobytes())
         if len(self._first_records) == MAX_CONSTANT_COUNT:
@@ -178,7 +234,7 @@ class WordObserver(_TableObserver):
 
 
 class TokenizerObserver(_TableObserver):
-    """The module of a bare matrix. It counts the calls that compute `features[..., None] * matrix` from data."""
+    """The module of a bare matrix. It counts `features[..., None] * matrix` and `features @ matrix` of data."""
 
     def __init__(self, observed: ObservedModel, matrix_path: str, meters: Sequence[UsageMeter]) -> None:
         super().__init__(observed, matrix_path.rpartition(".")[0], meters)
@@ -195,7 +251,9 @@ class TokenizerObserver(_TableObserver):
         if not is_hashable(features) or features.shape[-1] != len(self._matrix):
             return
         if not self._observed.batches.is_replaying:
-            if features.requires_grad or not scales_matrix_rows(output, features, self._matrix):
+            if features.requires_grad or (self._has_words and not self.needs_records()):
+                return
+            if not any(is_use(output, features, self._matrix) for is_use in (scales_matrix_rows, sums_matrix_rows)):
                 return
             self._has_words = True
         if not self.needs_records():
@@ -277,6 +335,11 @@ class MatrixObserver:
         meter.add_pass(ForwardPass(len(gradient), copy_to_host(has_gradient.long()), None, None), gradient.device)
 
 
+def _credit_unknown_records(indexes: Indexes) -> Credits:
+    """Return a new random record for each distinct value of `indexes`."""
+    return Credits(slice(None), (secrets.randbits(KEY_BITS) + indexes[:, None]) & KEY_MASK, None)
+
+
 def _mark_words(features: Tensor) -> Tensor:
     """Return flags for the non-zero `features`. A last flag counts every token, which gives the others' density."""
     return torch.nn.functional.pad(features.to_dense() != 0, (0, 1), value=True)
@@ -298,7 +361,13 @@ def _find_labels(gradient: Tensor) -> Tensor:
 
 
 def _select_inputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
-    return [torch.compiler.is_compiling(), *list_tensors([arguments, keywords])]
+    return list_tensors([arguments, keywords])
+
+
+def _select_features(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
+    first = arguments[0] if arguments else keywords.get("input")
+    packing = [first.batch_sizes, first.sorted_indices] if isinstance(first, PackedSequence) else []
+    return [torch.compiler.is_compiling(), find_tensor([arguments, keywords]), *packing]
 
 
 def _select_first_tensors(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
