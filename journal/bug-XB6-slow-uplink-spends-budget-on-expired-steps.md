@@ -1,0 +1,11 @@
+# XB6: an upload that exceeds its window is delayed until it expires
+
+- **Found by:** A model, as tester.
+- **Promise:** PRIV-12; docs/private-training.md: a late pass is deferred, and one that no round would accept is withheld and not charged.
+- **Symptom:** The gate and one expert take 1.2 rounds to upload, and the passes under a tenth of a round. Four of four steps were charged
+  and refused as `expired`; sent at once, they would have been deferred. A site whose upload takes half a round loses its first step
+  likewise if it starts with 44% of a round left.
+- **Cause:** `_plan_upload` in python/moefed/torch/loop/private/round.py reserves at most `(window + link) / 2`. If the link time exceeds
+  the window, the release time precedes the passes, and the reserve is shorter than the upload. The step waits for that time in the next
+  round, and ends after its deadline. `predicts_refusal` in release.py ignores the upload's duration.
+- **Script:** tests/known_bugs/privacy/slow_uplink_spends_budget_on_expired_steps.py.
