@@ -15,5 +15,4 @@ python/tests/test_private_evaluation.py.
 checkpoints or frozen statistics, so the routing stays. `report_metrics` now raises an error if every pass of the round was rerouted:
 `test_own_evaluation_that_was_routed_to_reserved_experts_is_refused`.
 
-**Still open.** Uncentred inputs let reserved experts capture other traffic (S18b). Under a gradient scaler, the site's own loop must
-call `set_router_loss_weight`, as documented; detecting the scale was not attempted.
+**Still open.** Uncentred inputs let reserved experts capture other traffic (S18b). S18c covers gradient scalers.

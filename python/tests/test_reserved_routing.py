@@ -92,3 +92,23 @@ def test_reservation_does_not_change_the_update_of_a_balancing_bias():
     ReservedRouting(model, ModelBinding(model, create_layout(model)), HookSet()).set_experts({2, 3})
     model.gate(torch.randn(32, WIDTH))
     assert model.gate.balancing_bias.tolist() == [1] * EXPERT_COUNT
+
+
+@pytest.mark.parametrize("variant", ["eager", "compiled", "explicit_weight"])
+def test_router_loss_follows_a_gradient_scaler(variant):
+    model, tokens, gradients = SparseModel(None), torch.randn(32, WIDTH), []
+    model.gate = nn.Linear(WIDTH, EXPERT_COUNT)
+    (routing := ReservedRouting(model, ModelBinding(model, create_layout(model)), HookSet())).set_experts({2, 3})
+    optimizer, router = torch.optim.SGD(model.gate.parameters()), nn.Sequential(model.gate)
+    router = torch.compile(router, backend="aot_eager") if variant == "compiled" else router
+    for is_enabled in False, True, False:
+        scaler = torch.amp.GradScaler("cpu", enabled=is_enabled)
+        if variant == "explicit_weight":
+            routing.set_loss_weight(scaler.get_scale())
+        optimizer.zero_grad()
+        loss = router(tokens)[:, 2].mean()
+        (scaler.scale(loss) if is_enabled else loss).backward()
+        scaler.unscale_(optimizer)
+        scaler.update()
+        gradients.append(model.gate.weight.grad)
+    torch.testing.assert_close(gradients[1:], [gradients[0]] * 2)

@@ -15,6 +15,7 @@ from torch.overrides import TorchFunctionMode
 
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch import _compat
+from moefed.torch.loop.loss_scale import LossScale
 from moefed.torch.model.binding import Location, ModelBinding
 from moefed.torch.observe.hooks import HookSet
 
@@ -32,19 +33,22 @@ class _AddRouterLoss(torch.autograd.Function):
     """The identity, whose backward pass adds the gradient of `weight` times the mean cross-entropy with `target`."""
 
     @staticmethod
-    def forward(context: Any, logits: Tensor, target: Tensor, weight: Tensor) -> Tensor:
+    def forward(context: Any, logits: Tensor, target: Tensor, weight: Tensor, scale: Tensor) -> Tensor:
         error = (logits.float().softmax(-1) - target) * (weight * len(target) / max(1, logits.numel()))
-        context.save_for_backward(error)
+        context.save_for_backward(error, scale)
         return logits.clone()
 
     @staticmethod
-    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, None, None]:
-        return gradient + context.saved_tensors[0].to(gradient.dtype), None, None
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, None, None, None]:
+        error, scale = context.saved_tensors
+        # `scale` is written after the forward pass, into which a compiler could move `error * scale`.
+        unscaled_gradient = gradient.to(torch.promote_types(gradient.dtype, error.dtype)) / scale
+        return ((unscaled_gradient + error) * scale).to(gradient.dtype), None, None, None
 
 
 class _ReservedRouter(TorchFunctionMode):
-    def __init__(self, location: Location, experts: range, loss_weight: Tensor) -> None:
-        self.location, self.experts, self._loss_weight = location, experts, loss_weight
+    def __init__(self, location: Location, experts: range, loss_factors: tuple[Tensor, Tensor]) -> None:
+        self.location, self.experts, self._loss_factors = location, experts, loss_factors
         shape = tuple(location.get_tensor().shape)
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
@@ -119,7 +123,7 @@ class _ReservedRouter(TorchFunctionMode):
         self.was_rerouted.fill_(True)
         # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
         output = torch.where(target > 0, output, constant_output)
-        logits: Tensor = _AddRouterLoss.apply(output, target, self._loss_weight)
+        logits: Tensor = _AddRouterLoss.apply(output, target, *self._loss_factors)
         self.needs_all_gradients = self.needs_all_gradients or _waits_for_all_gradients(_compat.get_running_ddp())
         for module in self.bypassed_modules if self.needs_all_gradients else ():
             for parameter in module.parameters():
@@ -135,10 +139,20 @@ class ReservedRouting:
         self._needs_all_gradients = any(map(_waits_for_all_gradients, model.modules()))
         self._binding, self._hooks = binding, hooks
         self._routers: dict[str, _ReservedRouter] = {}
-        self.loss_weight = torch.ones((), device="cpu")
+        self._loss_weight, self._loss_scale = torch.ones((), device="cpu"), LossScale()
+        self._has_explicit_weight = False
         hooks.observe_wrappers(self._replace_module)
 
+    def set_loss_weight(self, weight: float) -> None:
+        """`weight` includes the factor of a gradient scaler."""
+        self._has_explicit_weight = True
+        self._loss_scale.stop_observing()
+        self._loss_weight.fill_(weight)
+
     def set_experts(self, reserved_experts: Collection[int]) -> None:
+        self._loss_scale.stop_observing()
+        if reserved_experts and not self._has_explicit_weight:
+            self._loss_scale.start_observing()
         modules = self._binding.model.modules() if reserved_experts else ()
         wrappers = {layer: it for it in modules if (layer := _compat.get_child(it, "base_layer")) is not None}
         for part in self._binding.layout.gate.parts:
@@ -147,7 +161,8 @@ class ReservedRouting:
             experts = range(part.first_expert or 0, (part.first_expert or 0) + part.shape[0])
             is_reserved = [expert in reserved_experts for expert in experts]
             if any(is_reserved) and part.name not in self._routers:
-                router = _ReservedRouter(self._binding.locations[part.name], experts, self.loss_weight)
+                loss_factors = self._loss_weight, self._loss_scale.factor
+                router = _ReservedRouter(self._binding.locations[part.name], experts, loss_factors)
                 self._hooks.enclose_calls(router.location.module, router.begin_call, router.end_call)
                 self._routers[part.name], router.needs_all_gradients = router, self._needs_all_gradients
             if part.name in self._routers:

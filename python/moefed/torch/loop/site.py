@@ -279,11 +279,11 @@ class Site:
     def set_router_loss_weight(self, weight: float) -> None:
         """Scale the loss that trains the routers to choose this site's reserved experts, as the model's loss is scaled.
 
-        The default of 1 suits an unscaled mean. With a gradient scaler, pass `scaler.get_scale()` before each step.
+        The default suits a mean, and follows a `GradScaler`. `weight` replaces it, so it must include that factor.
         A model that chooses its experts by task needs no such loss: pass 0.
         """
         check_positive("weight", weight or None)
-        self._reserved_routing.loss_weight.fill_(weight)
+        self._reserved_routing.set_loss_weight(weight)
 
     def record_routing(self, experts: torch.Tensor, *, is_training: bool, mask: torch.Tensor | None = None) -> None:
         """With routing="manual", count the tokens of the experts that are about to run, if `is_training`.
