@@ -7,3 +7,7 @@
 - **Cause:** `PrivateRound.__init__` in python/moefed/torch/loop/private/round.py replaces a window of 0 by a whole period from now, which
   is not aligned with any deadline. `OverrunTracker` starts only at that release time, so it predicts no refusal.
 - **Script:** tests/known_bugs/privacy/late_download_makes_step_stale.py.
+- **Fix:** After its deadline, a round takes its window from the open round. If that round would refuse the base, no pass runs and
+  nothing is charged.
+- **Test:** Case XB1, and `test_step_whose_base_became_stale_during_its_download_is_not_charged`.
+- **Cost:** One more query in such a round.

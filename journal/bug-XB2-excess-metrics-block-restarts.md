@@ -9,3 +9,8 @@
 - **Cause:** `charge_report` in crates/client/src/site/private_release.rs checks the limit for one call, and the ledger for the version.
   `_resume_reports` in python/moefed/torch/loop/session.py sends the stored reports at every start, and propagates the refusal.
 - **Script:** tests/known_bugs/privacy/excess_metrics_block_restarts.py.
+- **Fix:** The check before the charge counts all names of the version. A charged report that the cluster finds invalid, such as one
+  that an earlier release stored, is skipped with a warning.
+- **Test:** Case XB2, `test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged` and
+  `test_charged_report_that_the_cluster_refuses_does_not_end_the_loop`.
+- **Cost:** None.

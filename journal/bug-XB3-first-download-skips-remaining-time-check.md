@@ -8,3 +8,6 @@
 - **Cause:** `_load_next_version` in python/moefed/torch/loop/session.py tests `is_ending` once. If the round has already closed,
   `wait_for_deadline` returns at once, and the latest version is loaded without a test of its round.
 - **Script:** tests/known_bugs/privacy/first_download_skips_remaining_time_check.py.
+- **Fix:** After skipping a closed round, `_skip_ending_round` tests the open one too.
+- **Test:** Case XB3.
+- **Limit:** It tests twice at most, so that a site whose gate alone takes a round to download still takes part.

@@ -7,3 +7,6 @@
 - **Cause:** The upload's `begin_witness` in crates/client/src/privacy/budgets.rs sets `WitnessState::Unknown` until the response, and
   `commit_charge` refuses that state. `evaluate_version` in python/moefed/torch/loop/private/round.py does not wait for the witness.
 - **Script:** tests/known_bugs/privacy/evaluation_during_background_upload_fails.py.
+- **Fix:** The first charge after a step's upload has begun waits for the witness, before its passes. A lock orders the witness requests.
+- **Test:** Case XB4.
+- **Cost:** One more request for an evaluation after `submit`.

@@ -6,3 +6,8 @@
   process for each round moves 39% as far in a campaign, for the same budget.
 - **Cause:** `UpdateRule` in python/moefed/torch/loop/private/update.py keeps the velocities only in memory.
 - **Script:** tests/known_bugs/privacy/restart_discards_momentum.py.
+- **Fix:** Once a charged step's upload has begun, the site writes its momentum to `momentum-1.npz`. A later step of the same campaign
+  reads it after a restart.
+- **Test:** Case XB5, and `test_damaged_momentum_file_is_ignored`.
+- **Cost and limit:** One write of the step's tensors in each round, which `submit_in_background` waits for. After a crash between a
+  step and its upload, the next step uses the momentum of the step before.

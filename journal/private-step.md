@@ -13,7 +13,7 @@ met a cluster, with absent and late sites, reverts, quantized downloads and site
 
 **Momentum is the site's own.** The published change includes the steps of sites without noise, a revert's jump, and the rounding of a
 quantized download. The weighted mean of the sites' own velocities is the same momentum when the weights are steady, and has none of
-those inputs. It is in memory only, so a restart costs a few slow steps. A step that fails before its charge discards it: the first
+those inputs. It was in memory only until XB5. A step that fails before its charge discards it: the first
 version kept that uncharged gradient, and would have sent it with the next step.
 
 **The rate allows for absent sites.** A clinic of 150 beside a hospital of 10,000 would send 40 times `noise_step`, which is harmless

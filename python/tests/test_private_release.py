@@ -168,3 +168,42 @@ def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, model):
         patients = dict.fromkeys(range(2)) | create_patients(valid_count)
         with moefed.torch.Site(cluster.get_site_config(valid_count), model) as site:
             assert take_step(site, patients, model.compute_loss).status == "accepted"
+
+
+def test_step_whose_base_became_stale_during_its_download_is_not_charged(cluster, model, monkeypatch):
+    def load_slowly(*arguments):
+        load_snapshot(*arguments)
+        publish_round(cluster)
+        publish_round(cluster)
+
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        load_snapshot = site._session._load_snapshot
+        monkeypatch.setattr(site._session, "_load_snapshot", load_slowly)
+        assert "became too old" in take_step(site, create_patients(5), model.compute_loss).next_step
+        assert not (site.client.state_directory / "patient-budgets").exists()
+
+
+def test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged(cluster, model):
+    bounds = {f"class-{index}": (0, 1) for index in range(64)}
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        (training_round := next(site.iterate_rounds())).evaluate_patients(*EVALUATION)
+        budgets = (path := site.client.state_directory / "patient-budgets").read_bytes()
+        with pytest.raises(moefed.InvalidInputError, match="has 65 metrics"):
+            training_round.evaluate_patients(dict.fromkeys(range(1000)), lambda _: dict.fromkeys(bounds, 0.5), bounds)
+        assert path.read_bytes() == budgets
+
+
+def test_charged_report_that_the_cluster_refuses_does_not_end_the_loop(start_cluster, model, caplog):
+    with moefed.torch.Site(start_cluster(model, "--backbone=shared").get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.report_metrics({f"class-{index}": 0 for index in range(64)}, record_count=100)
+        training_round.evaluate_patients(*EVALUATION)
+    assert "has 65 metrics" in caplog.text and "too old" not in caplog.text
+
+
+def test_damaged_momentum_file_is_ignored(cluster, model, caplog):
+    publish_round(cluster)
+    (path,) = cluster.directory.rglob("momentum-1.npz")
+    path.write_bytes(path.read_bytes()[:1000])
+    publish_round(cluster)
+    assert "this step has no momentum" in caplog.text

@@ -121,6 +121,7 @@ impl Site {
             budgets: Arc::new(Mutex::new(budgets)),
             prepare_lock: Arc::default(),
             maintenance_lock: Arc::default(),
+            witness_lock: Arc::default(),
             privacy_file_lock: Arc::default(),
         };
         Ok(Self { config, connection, directory, rounds, downloader, submitter })

@@ -4,6 +4,8 @@
 //! crash after it leaves one whose same bytes are sent again. So no charge is refunded, repeated or wasted.
 //! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
 
+use std::collections::BTreeSet;
+
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
 use moefed_protocol::privacy::{DeclaredNoise, PrivacyConfig};
@@ -80,7 +82,10 @@ impl Site {
     /// Commits `charge` for `reports` of one version, which must follow from its noisy sums. It sends no request.
     pub async fn charge_report(&self, charge: Charge, reports: Vec<MetricReport>) -> Result<()> {
         reports.iter().try_for_each(MetricReport::validate)?;
-        check_metric_count(reports.iter().map(|report| report.metrics.len()).sum())?;
+        let mut earlier_reports = self.list_charged_reports();
+        earlier_reports.retain(|earlier| reports.iter().any(|report| report.version == earlier.version));
+        let names = earlier_reports.iter().chain(&reports).flat_map(|report| report.metrics.keys());
+        check_metric_count(BTreeSet::from_iter(names).len())?;
         self.commit_charge(charge, Release::Reports(reports.clone())).await?;
         self.log_charged_reports(&reports).await
     }
@@ -125,7 +130,13 @@ impl Site {
         }
         self.log_charged_reports(&reports).await?;
         for report in reports {
-            status = send_report(&self.connection, report).await?;
+            match send_report(&self.connection, report).await {
+                // The site can neither correct nor delete a charged report, so this error would recur at every start.
+                Err(error) if error.get_api_code() == Some(ErrorCode::InvalidInput) => {
+                    tracing::warn!(%error, "the cluster refuses a charged report");
+                }
+                result => status = result?,
+            }
         }
         Ok(status)
     }

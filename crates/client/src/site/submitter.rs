@@ -30,6 +30,8 @@ pub(super) struct Submitter {
     pub budgets: Arc<Mutex<PatientBudgets>>,
     pub prepare_lock: Arc<tokio::sync::Mutex<()>>,
     pub maintenance_lock: Arc<tokio::sync::Mutex<()>>,
+    /// A request that a later charge's has overtaken would be refused as a rollback.
+    pub witness_lock: Arc<tokio::sync::Mutex<()>>,
     /// Orders the writes of the privacy log and of the noise key.
     pub privacy_file_lock: Arc<Mutex<()>>,
 }
@@ -40,6 +42,7 @@ impl Submitter {
             let message = "private steps need a cluster at feature level 3; ask its operator to upgrade every node";
             return Err(ClientError::InvalidInput(message.into()));
         }
+        let _witness_guard = self.witness_lock.lock().await;
         let budgets = self.budgets.clone();
         let privacy = run_blocking(move || budgets.lock().begin_witness()).await?;
         match self.connection.request_json(Request::put_json("/v1/privacy".into(), &privacy)).await {

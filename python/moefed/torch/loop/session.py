@@ -21,6 +21,7 @@ from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
 from moefed.errors import InvalidInputError, VersionReleasedError
 from moefed.receipts import Receipt, Status
+from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.data_pass import PassHistory
@@ -132,13 +133,7 @@ class ClusterSession:
         missing_experts = self.client.list_missing_experts()
         self.client.weights_format = self._select_weights_format(missing_experts)
         snapshot = self.client._sync_experts(missing_experts, self._select_min_version(last_version))
-        round_info, round_number = self.client.get_round(), snapshot.version + 1
-        is_ending = round_info.get_remaining_seconds(round_number) < MIN_REMAINING_SHARE * round_info.duration_seconds
-        must_wait = is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)
-        if must_wait:
-            if wait_for_deadline(self.client, round_number, round_info):
-                snapshot = self.client._sync_experts([], round_number)
-            round_info = self.client.get_round()
+        snapshot, round_info = self._skip_ending_round(snapshot, last_version)
         check_is_running(round_info)
         if round_info.republished_version <= snapshot.version:
             self.carry.discard_stale_progress(round_info.republished_version)
@@ -154,6 +149,22 @@ class ClusterSession:
         self._load_snapshot(snapshot, working_set, self._get_trained_model())
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
+
+    def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
+        """Skip at most one closed round and one open one, so that a site that is always late still takes part."""
+        round_info = self.client.get_round()
+        for _ in range(2):
+            remaining_seconds = round_info.get_remaining_seconds(round_number := snapshot.version + 1)
+            is_ending = remaining_seconds < MIN_REMAINING_SHARE * round_info.duration_seconds
+            if not (is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)):
+                break
+            was_open = round_info.open_round <= round_number
+            if wait_for_deadline(self.client, round_number, round_info):
+                snapshot = self.client._sync_experts([], round_number)
+            round_info = self.client.get_round()
+            if was_open or snapshot.version >= last_version:
+                break
+        return snapshot, round_info
 
     def _list_acknowledged_receipts(self) -> list[Receipt]:
         return [receipt for receipt in self.client.list_receipts() if receipt.is_acknowledged]

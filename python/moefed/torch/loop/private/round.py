@@ -32,10 +32,11 @@ from moefed.torch.loop.private.evaluation import Bounds as Bounds
 from moefed.torch.loop.private.evaluation import EvaluationInputs, check_bounds, measure_means
 from moefed.torch.loop.private.failure_record import FailureRecord
 from moefed.torch.loop.private.gradient_space import GradientSpace
+from moefed.torch.loop.private.momentum import read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, GradientMeasurement, PatientPasses, SumSpec
 from moefed.torch.loop.private.release import OverrunTracker
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
-from moefed.torch.loop.session import ClusterSession
+from moefed.torch.loop.session import MIN_REMAINING_SHARE, ClusterSession
 from moefed.torch.loop.upload_planner import Selection
 from moefed.torch.model.binding import DTYPE_NAMES
 from moefed.torch.model.unsent_tensors import has_changed
@@ -48,7 +49,7 @@ MIN_CLOSE_TIMEOUT_SECONDS = 15
 
 
 class PrivateRound:
-    """`window_seconds` is the time from now to the round's deadline."""
+    """`window_seconds` is the time from now to the round's deadline, or 0 if that has passed."""
 
     def __init__(
         self,
@@ -60,6 +61,13 @@ class PrivateRound:
     ) -> None:
         self._session, self._passes, self._snapshot, self._round_info = session, passes, snapshot, round_info
         self._client = session.client._native_site
+        self._is_base_stale = False
+        if not window_seconds:
+            latest = session.client.get_round()
+            last_round = snapshot.version + 1 + latest.max_staleness
+            self._is_base_stale, window_seconds = latest.open_round > last_round, latest.remaining_seconds or 0
+            if window_seconds < MIN_REMAINING_SHARE * latest.duration_seconds and latest.open_round != last_round:
+                window_seconds += latest.duration_seconds
         self._started_at, self._window_seconds = time.monotonic(), window_seconds or round_info.duration_seconds
         self._merged_noise: dict[str, Any] | None = None
         self._release_at: float | None = None
@@ -138,6 +146,8 @@ class PrivateRound:
             raise InvalidInputError("train_patients takes one step in a round; pass all patients in one call")
         if self._session.planner.policy.privacy is not None:
             raise InvalidInputError("UploadPolicy.privacy does not apply to train_patients, which has its own noise")
+        if skip_cause is None and self._is_base_stale:
+            skip_cause = f"version {self._snapshot.version} became too old for a submission during its download"
         if skip_cause is not None:
             return self._skip_step(f"No step was taken: {skip_cause}.", None)
         ranks = self._passes.assign_ranks()
@@ -321,7 +331,9 @@ class PrivateRound:
             it: settings.compute_rate(deviation, noise["experts"].get(str(it)), norm) for it in sorted(plan.tokens)
         }
         shared_rate = settings.compute_rate(deviation, noise["shared"], norm)
-        series = settings.campaign, self._round_info.republished_version
+        series = self._round_info.first_version, settings.campaign, self._round_info.republished_version
+        if rule.momentum.series != series and charge.step_number > 1:
+            rule.momentum = read_momentum(session.client.state_directory, session.client.layout, series)
         deltas = rule.compute_deltas(gradient, deviation, rates, shared_rate, estimates, series)
         limit = self._round_info.max_abs_delta / 2
         tensors = [convert_delta(name, delta.clip(-limit, limit, out=delta)) for name, delta in deltas.items()]
@@ -409,7 +421,7 @@ class PrivateRound:
         """Wait for the release time of whatever the passes have computed, and send the metrics."""
         self._wait_for_release()
         if self.has_report:
-            if json.loads(self._client.send_charged_reports())["status"] != Status.ACCEPTED:
+            if json.loads(self._client.send_charged_reports())["status"] == Status.REFUSED:
                 LOGGER.warning("the metrics of version %d are refused: it is too old", self._snapshot.version)
             self.has_report = False
 
@@ -446,7 +458,11 @@ class PrivateRound:
         else:
             start_task = functools.partial(self._client.start_upload, self._submission)
             upload = Upload(start_task, self._submission.encoded_bytes, {})
+            # A later charge of this round must wait until the cluster has witnessed the step's.
+            self._merged_noise = None
         session.record_upload(upload if self._submission else None, version)
+        if self._submission is not None:
+            write_momentum(session.client.state_directory, session.update_rule.momentum)
         return upload
 
 

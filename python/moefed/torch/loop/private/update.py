@@ -13,6 +13,7 @@ from moefed.errors import InvalidInputError
 from moefed.layout import Group, Layout, TensorPart
 from moefed.torch.loop.private.estimates import SiteEstimates
 from moefed.torch.loop.private.gradient_space import Floats
+from moefed.torch.loop.private.momentum import Momentum
 
 MOMENTUM = 0.8
 ROUTER_RATE_FACTOR = 0.3
@@ -65,11 +66,9 @@ class UpdateRule:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
         self.routers = [part for part in layout.gate.parts if part.role == "router" and len(part.shape) == 2]
-        self._velocities: dict[str, Floats] = {}
-        self._variance = 0.0
+        self.momentum = Momentum((), {})
         self.deviation = 0.0
         """That of the noise in the last deltas, at the highest rate."""
-        self._series: object = None
 
     def estimate_gradient_norm(self, gradient: Mapping[str, Floats], variances: Mapping[str, float]) -> float:
         """Return an upper estimate of the norm without noise, over the gate and the steepest expert of each layer.
@@ -101,18 +100,18 @@ class UpdateRule:
         rates: Mapping[int, float],
         shared_rate: float,
         estimates: SiteEstimates,
-        series: object,
+        series: tuple[int, ...],
     ) -> dict[str, Floats]:
         """Return the deltas of the gate and of the experts in `rates`. Those of a part that cannot train are zero.
 
         It empties `gradient`, whose noise has `deviation`. The momentum starts again when `series` changes.
         """
-        previous, variance = (self._velocities, self._variance) if series == self._series else ({}, 0.0)
-        layout, self._velocities, deltas = self._layout, {}, {}
+        _, previous, variance = self.momentum if series == self.momentum.series else Momentum(series, {})
+        layout, velocities, deltas = self._layout, dict[str, Floats](), {}
         has_shared = any(part.role == "shared" and part.name in gradient for part in layout.gate.parts)
         deviation *= max(shared_rate * has_shared, *rates.values())
         self.deviation = math.sqrt(((1 + MOMENTUM) * deviation) ** 2 + MOMENTUM**4 * variance)
-        self._variance, self._series = deviation**2 + MOMENTUM**2 * variance, series
+        self.momentum = Momentum(series, velocities, deviation**2 + MOMENTUM**2 * variance)
         for group, rate in ((layout.gate, shared_rate), *((layout.experts[it], rates[it]) for it in rates)):
             for part in group.parts:
                 if part.name not in gradient:
@@ -123,8 +122,8 @@ class UpdateRule:
                     row_rates = [ROUTER_RATE_FACTOR * rates.get(expert, 0) for expert in list_router_experts(part)]
                     scale = np.array(row_rates, np.float32).reshape(-1, *[1] * (len(part.shape) - 1))
                 step = -scale * gradient.pop(part.name)
-                self._velocities[part.name] = step + MOMENTUM * previous.pop(part.name, 0)
-                deltas[part.name] = np.asarray(step + MOMENTUM * self._velocities[part.name])
+                velocities[part.name] = step + MOMENTUM * previous.pop(part.name, 0)
+                deltas[part.name] = np.asarray(step + MOMENTUM * velocities[part.name])
         for router in self.routers:
             if mean_input := estimates.find_mean_input(router.name):
                 experts = (layout.experts[expert] for expert in list_router_experts(router) if expert in rates)
