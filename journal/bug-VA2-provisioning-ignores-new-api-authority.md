@@ -10,4 +10,4 @@
 - **Script:** tests/known_bugs/operations/provisioning_ignores_new_api_authority.py.
 - **Fix:** Provisioning copies a PEM file of `api_certificate.ca` over each `ca.pem` to which `public_ca` does not apply.
 - **Test:** Case VA2.
-- **Limits:** By reading, a change of `ca` to or from `"system"`, or the removal of the section, still leaves existing kits unchanged.
+- **Limits:** A change of `ca` to or from `"system"`, and the removal of the section, were fixed later (WA5).

@@ -8,6 +8,6 @@
 - **Cause:** A regression of UC6. The restore applies the unsent revocation, but `write_action` in crates/provision/src/history.rs updates
   the bootstrap token only for a confirmed action.
 - **Script:** tests/known_bugs/operations/unsent_operator_revocation_blocks_restore.py.
-- **Why it is open:** A node accepts one bootstrap token. `study start` needs that of `operator` (VA7), and a restore that of the other
-  operator (VA8), so changing the choice fixes one and worsens the other. A second token was not attempted. The fix of UC6 stays, because
-  a restore that reactivates a revoked account is worse.
+- **Fix:** That of VA7: the other operator's restore creates the ledger with the token that the nodes accept. The refusal of admin.toml
+  names the repeated revocation and the remedy.
+- **Test:** Case VA8, which also checks that `operator` is revoked afterwards.

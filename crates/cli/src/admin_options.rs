@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use moefed_client::{Admin, ClientError, ClientOptions};
 use moefed_platform::load_config;
-use moefed_protocol::ErrorCode;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::AdminConfig;
+use moefed_protocol::{ErrorCode, Hash};
 use moefed_provision::{LockedDeployment, can_update_history, connect_admin};
 
 use crate::context::Context;
@@ -71,15 +71,35 @@ impl AdminOptions {
         }
     }
 
-    /// Completes an interrupted rotation of the caller's token if a node accepts the new one, and returns the client to
-    /// use. It is for nodes without a ledger, on which `rotate-token` cannot be repeated.
-    pub async fn resume_own_rotation(
+    /// Returns the client with which a command creates or restores the cluster on empty nodes.
+    pub async fn prepare_bootstrap_client(
         &self,
         context: &Context,
         client: Admin,
         deployment: &mut LockedDeployment,
     ) -> Result<Admin> {
-        let token_hash = load_config::<AdminConfig>(&self.config)?.operator_token.map(|token| token.compute_hash());
+        let mut client = self.resume_own_rotation(context, client, deployment).await?;
+        let Some(token_hash) = self.read_operator_token_hash()? else { return Ok(client) };
+        for token in deployment.list_bootstrap_candidates(token_hash)? {
+            let candidate = client.reconnect_with_token(&self.config, token)?;
+            client = client.with_bootstrap_candidate(candidate);
+        }
+        Ok(client)
+    }
+
+    fn read_operator_token_hash(&self) -> Result<Option<Hash>> {
+        Ok(load_config::<AdminConfig>(&self.config)?.operator_token.map(|token| token.compute_hash()))
+    }
+
+    /// Completes an interrupted rotation of the caller's token if a node accepts the new one, and returns the client to
+    /// use. It is for nodes without a ledger, on which `rotate-token` cannot be repeated.
+    async fn resume_own_rotation(
+        &self,
+        context: &Context,
+        client: Admin,
+        deployment: &mut LockedDeployment,
+    ) -> Result<Admin> {
+        let token_hash = self.read_operator_token_hash()?;
         let caller = deployment.list_accounts().into_iter().find(|account| Some(account.token_hash) == token_hash);
         let Some(caller) = caller else { return Ok(client) };
         let Some(token) = deployment.read_pending_token(&caller.name)? else { return Ok(client) };

@@ -19,7 +19,7 @@ use moefed_protocol::{ErrorCode, Hash};
 
 use crate::authority::Listener;
 use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
-use crate::description::TrustAnchor;
+use crate::description::{Description, TrustAnchor};
 use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
@@ -165,7 +165,7 @@ impl LockedDeployment {
             let description = &self.inventory.description;
             matches!(description.public_ca, Some(TrustAnchor::File(_)))
                 && connection.ca_file.as_deref() == Some(Path::new(CA_FILE))
-                && self.get_public_address(role).is_some_and(|address| !connection.addresses.contains(&address))
+                && description.get_public_address(role).is_some_and(|address| !connection.addresses.contains(&address))
                 && connection.addresses.iter().any(|address| description.has_api_address(address))
         };
         let mut updated_names = Vec::new();
@@ -189,11 +189,9 @@ impl LockedDeployment {
     /// `api_certificate.ca` over the others.
     pub(crate) fn update_public_authority(&self) -> Result<()> {
         let description = &self.inventory.description;
-        let api_anchor = description.api_certificate.as_ref().map(|certificate| &certificate.ca);
         for role in [Role::Site, Role::Operator] {
             let path = self.get_credentials_path("", role).with_file_name(CA_FILE);
-            let public_anchor = self.get_public_address(role).and(description.public_ca.as_ref());
-            if let Some(TrustAnchor::File(source_path)) = public_anchor.or(api_anchor)
+            if let Some(TrustAnchor::File(source_path)) = description.get_trust_anchor(role)
                 && path.exists()
                 && source_path.exists()
             {
@@ -203,29 +201,50 @@ impl LockedDeployment {
         Ok(())
     }
 
-    /// Applies a changed `public_ca` to the files that use the public address. An edited `ca_file` path is kept.
-    pub(crate) fn replace_public_trust_anchor(&self) -> Result<()> {
-        let mut ca_files = BTreeMap::new();
-        for AccountSpec { name, role, .. } in self.inventory.accounts.values() {
-            let path = self.get_credentials_path(name, *role);
+    /// Applies a `public_ca` or an `[api_certificate]` that differs from `previous_description` to the accounts' files.
+    /// An edited `ca_file` path is kept. Returns the accounts outside `admin.toml` whose addresses have changed.
+    pub(crate) fn replace_trust_anchors(&self, previous_description: &Description) -> Result<Vec<String>> {
+        let description = &self.inventory.description;
+        let is_api_anchor_changed = previous_description.get_api_anchor() != description.get_api_anchor();
+        let (mut connections, mut updated_names) = (BTreeMap::new(), Vec::new());
+        for &AccountSpec { ref name, role, .. } in self.inventory.accounts.values() {
+            let path = self.get_credentials_path(name, role);
             let directory = get_parent_directory(&path);
-            let Some(address) = self.get_public_address(*role).filter(|_| directory.exists()) else { continue };
-            if !ca_files.contains_key(directory) {
-                ca_files.insert(directory.to_owned(), self.prepare_connection(directory, *role)?.ca_file);
+            let is_anchor_changed = previous_description.get_trust_anchor(role) != description.get_trust_anchor(role);
+            if !(directory.exists() && (is_anchor_changed || is_api_anchor_changed)) {
+                continue;
+            }
+            if !connections.contains_key(directory) {
+                connections.insert(directory.to_owned(), self.prepare_connection(directory, role)?);
             }
             let Ok(mut config) = load_config::<toml::Table>(&path) else { continue };
-            if let Some(connection) = config.get_mut("connection")
-                && let Ok(previous) = connection.clone().try_into::<ConnectionConfig>()
-                && previous.addresses.contains(&address)
-                && previous.ca_file != ca_files[directory]
-                && previous.ca_file.as_deref().is_none_or(|ca_file| ca_file == Path::new(CA_FILE))
-            {
-                let ca_file = ca_files[directory].clone();
-                *connection = toml::Value::try_from(ConnectionConfig { ca_file, ..previous })?;
+            let Some(connection) = config.get_mut("connection") else { continue };
+            let Ok(previous) = connection.clone().try_into::<ConnectionConfig>() else { continue };
+            if previous.ca_file.as_deref().is_some_and(|ca_file| ca_file != Path::new(CA_FILE)) {
+                continue;
+            }
+            let (current, public_address) = (&connections[directory], description.get_public_address(role));
+            let bypasses_public_ca = description.public_ca.is_some()
+                && public_address.as_ref().is_some_and(|address| !previous.addresses.contains(address));
+            // In both cases, the authority of `current` may be valid only for the addresses of `current`.
+            let needs_current_addresses = is_api_anchor_changed
+                && (bypasses_public_ca
+                    || previous_description.get_public_address(role).is_some() != public_address.is_some())
+                && previous.addresses.iter().any(|address| description.has_api_address(address));
+            let updated = match (needs_current_addresses, bypasses_public_ca) {
+                (true, _) => current.clone(),
+                (false, true) => continue,
+                (false, false) => ConnectionConfig { ca_file: current.ca_file.clone(), ..previous.clone() },
+            };
+            if updated.addresses != previous.addresses && path != get_admin_config_path(&self.directory) {
+                updated_names.push(name.clone());
+            }
+            if updated != previous {
+                *connection = toml::Value::try_from(updated)?;
                 write_toml(&path, SECRET_COMMENT, &config)?;
             }
         }
-        Ok(())
+        Ok(updated_names)
     }
 
     fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
@@ -302,7 +321,7 @@ impl LockedDeployment {
         Ok(path)
     }
 
-    fn read_token(&self, name: &str, role: Role) -> Result<Option<Token>> {
+    pub(crate) fn read_token(&self, name: &str, role: Role) -> Result<Option<Token>> {
         let path = self.get_credentials_path(name, role);
         if !path.try_exists()? {
             return Ok(None);
@@ -341,23 +360,15 @@ impl LockedDeployment {
         write_toml(path, SECRET_COMMENT, &config)
     }
 
-    /// Operators bypass the public address, unless an external certificate may name no other.
-    fn get_public_address(&self, role: Role) -> Option<String> {
-        let description = &self.inventory.description;
-        let address = description.public_address.as_ref()?;
-        (role == Role::Site || description.api_certificate.is_some()).then(|| address.to_string())
-    }
-
     /// Returns how `role` reaches the cluster, and writes the authority that it trusts to `directory`.
     fn prepare_connection(&self, directory: &Path, role: Role) -> Result<ConnectionConfig> {
         let description = &self.inventory.description;
-        let api_anchor = description.api_certificate.as_ref().map(|certificate| &certificate.ca);
-        let public_address = self.get_public_address(role);
-        let (addresses, anchor) = match &public_address {
-            Some(address) => (vec![address.clone()], description.public_ca.as_ref().or(api_anchor)),
-            None => (self.list_nodes().into_iter().map(|node| node.api_address).collect(), api_anchor),
+        let public_address = description.get_public_address(role);
+        let addresses = match &public_address {
+            Some(address) => vec![address.clone()],
+            None => self.list_nodes().into_iter().map(|node| node.api_address).collect(),
         };
-        let ca_pem = match anchor {
+        let ca_pem = match description.get_trust_anchor(role) {
             None => Some(self.load_authority(Listener::Api)?.certificate_pem.into_bytes()),
             Some(TrustAnchor::File(path)) => Some(read_input(path)?),
             Some(TrustAnchor::System) => None,

@@ -170,12 +170,10 @@ impl LockedDeployment {
         retired_addresses.retain(|address| !locked.inventory.description.has_api_address(address));
         let new_nodes = locked.assign_node_ids()?;
         // This precedes the first write of the inventory, so that the call after an interruption repeats it.
-        if previous.public_ca != locked.inventory.description.public_ca {
-            locked.replace_public_trust_anchor()?;
-        }
+        let mut updated_accounts = locked.replace_trust_anchors(&previous)?;
         locked.write_admin_credentials()?;
         let new_sites = locked.create_accounts(site_names, Role::Site)?;
-        let updated_accounts = locked.replace_retired_addresses(&retired_addresses)?;
+        updated_accounts.extend(locked.replace_retired_addresses(&retired_addresses)?);
         locked.update_public_authority()?;
         locked.write_node_files()?;
         Ok((locked, ProvisionReport { new_nodes, new_sites, retired_addresses, updated_accounts }))

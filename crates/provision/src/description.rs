@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
+use moefed_protocol::admin::Role;
 use moefed_protocol::config::{ConfigFormat, NodeResources};
 use moefed_protocol::limits::{REPLICA_COUNT, validate_name};
 use moefed_protocol::{Capacity, Settings};
@@ -151,6 +152,22 @@ impl Description {
             Some(address) => vec![address.to_string()],
             None => self.nodes.iter().map(|node| node.api_address.to_string()).collect(),
         }
+    }
+
+    /// Operators bypass the public address, unless an external certificate may name no other.
+    pub(crate) fn get_public_address(&self, role: Role) -> Option<String> {
+        let address = self.public_address.as_ref()?;
+        (role == Role::Site || self.api_certificate.is_some()).then(|| address.to_string())
+    }
+
+    /// Returns the authority of the nodes' API certificates, or `None` for the cluster's own.
+    pub(crate) fn get_api_anchor(&self) -> Option<&TrustAnchor> {
+        self.api_certificate.as_ref().map(|certificate| &certificate.ca)
+    }
+
+    /// Returns the authority that a new file of `role` trusts, or `None` for the cluster's own.
+    pub(crate) fn get_trust_anchor(&self, role: Role) -> Option<&TrustAnchor> {
+        self.get_public_address(role).and(self.public_ca.as_ref()).or(self.get_api_anchor())
     }
 
     pub(crate) fn has_api_address(&self, address: &str) -> bool {

@@ -195,6 +195,36 @@ fn existing_kits_follow_a_removed_or_system_public_ca() {
 }
 
 #[test]
+fn existing_files_connect_like_new_ones_after_a_change_of_api_certificate() {
+    let public_address = "public_address = 'proxy.test:443'\n";
+    let [file_header, system_header] =
+        ["proxy.pem", "system"].map(|ca| format!("{public_address}public_ca = '{ca}'\n"));
+    for header in ["", public_address, &file_header, &system_header] {
+        let directory = tempfile::tempdir().unwrap();
+        for name in ["proxy.pem", "api.pem"] {
+            fs::write(directory.path().join(name), name).unwrap();
+        }
+        let (file, system) = (Some("api.pem"), Some("system"));
+        for (index, ca) in [None, file, None, system, file, system, None].into_iter().enumerate() {
+            let section =
+                ca.map(|ca| format!("[api_certificate]\ncertificate_file = 'c'\nkey_file = 'k'\nca = '{ca}'\n"));
+            let description = format!("{header}{}{}", section.unwrap_or_default(), describe_nodes(&["a", "b", "c"]));
+            let mut deployment = provision(directory.path(), &description, &[]).unwrap();
+            for (name, role) in [("north", Role::Site), ("alice", Role::Operator)] {
+                let [existing, expected] = [name.to_owned(), format!("{name}-{index}")].map(|name| {
+                    let path = deployment.get_credentials_path(&name, role);
+                    deployment.create_accounts(&[name], role).unwrap();
+                    let connection = load_config::<toml::Table>(&path).unwrap()["connection"].clone();
+                    let ca_path = connection.get("ca_file").map(|file| path.with_file_name(file.as_str().unwrap()));
+                    (connection, ca_path.map(|path| fs::read_to_string(path).unwrap()))
+                });
+                assert_eq!(existing, expected, "{name} after {description}");
+            }
+        }
+    }
+}
+
+#[test]
 fn invalid_descriptions_name_the_cause_and_change_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let nodes = describe_nodes(&["a", "b", "c"]);

@@ -17,4 +17,6 @@ is_restored = any(
     cluster.print_command("backup", "restore", "backup", "--config", path, "--timeout", "20s").returncode == 0
     for path in ("accounts/alice.toml", "admin.toml")
 )
+if is_restored:
+    assert "revoked" in cluster.print_command("account", "suspend", "s0").text
 report_result(not is_restored, f"one of the two operators can restore: {is_restored}")

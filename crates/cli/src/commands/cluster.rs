@@ -181,7 +181,7 @@ async fn initialize_cluster(
     let client = admin.connect(context)?;
     let deployment = Deployment::open_beside(&admin.config)?;
     let (layout, model) = open_model(model_path, options)?;
-    let client = admin.resume_own_rotation(context, client, &mut deployment.lock()?).await?;
+    let client = admin.prepare_bootstrap_client(context, client, &mut deployment.lock()?).await?;
     let deployment = Deployment::open_beside(&admin.config)?;
     let (cluster_id, expert_count) = (deployment.get_cluster_id(), layout.get_expert_count());
     let version = deployment.initialize_cluster(&client, layout, model).await?;

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use moefed_client::BackupDirectory;
+use moefed_client::{BackupDirectory, ClientError};
 use moefed_platform::OsFileSystem;
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::admin::{AccountSpec, AccountState, ActionRecord, AdminAction, OPERATOR_NAME, Role};
 use moefed_protocol::backup::{Backup, Restore};
-use moefed_protocol::{Hash, Version};
+use moefed_protocol::{ErrorCode, Hash, Version};
 use moefed_provision::Deployment;
 use serde::Serialize;
 
@@ -76,14 +76,17 @@ impl RestoreCommand {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.directory, Arc::new(OsFileSystem)).await?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
-        let client = self.admin.resume_own_rotation(context, client, &mut deployment).await?;
+        let client = self.admin.prepare_bootstrap_client(context, client, &mut deployment).await?;
         let history = deployment.read_history()?;
         let (mut restore, damage) = client.plan_restore(&backup, deployment.list_nodes(), &history).await?;
         self.apply_options(&mut restore, backup.get_ledger())?;
         let mut outdated_accounts = deployment.list_accounts();
         let token_hashes = reconcile_tokens(&mut restore, &backup.read_actions().await?, &outdated_accounts);
         outdated_accounts.retain(|account| token_hashes.get(&account.name) != Some(&account.token_hash));
-        let version = client.begin_restore(&restore, &damage).await?;
+        let version = client
+            .begin_restore(&restore, &damage)
+            .await
+            .map_err(|error| add_inactive_caller_remedy(error, &restore, &token_hashes))?;
         deployment.record_restore(version)?;
         check_resumed_option("--version", self.version.map(Version), version)?;
         client.complete_restore(&backup, &damage).await?;
@@ -158,6 +161,25 @@ impl RestoreCommand {
             restore.backup.version
         );
         Err(create_error(ExitStatus::Refused, message))
+    }
+}
+
+/// Adds the remedy to `error` if it refuses a caller whom one of `restore.later_actions` deactivates.
+fn add_inactive_caller_remedy(
+    error: ClientError,
+    restore: &Restore,
+    token_hashes: &BTreeMap<String, Hash>,
+) -> anyhow::Error {
+    let deactivation = restore.later_actions.iter().rfind(|record| {
+        matches!(&record.action, AdminAction::SetAccountState { name, state }
+            if *state != AccountState::Active && token_hashes.get(name) == Some(&restore.operator_token_hash))
+    });
+    match (deactivation, error.get_api_code()) {
+        (Some(record), Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden)) => anyhow::Error::from(error).context(format!(
+            "the restore repeats {:?}, so pass the file of the first active operator as --config accounts/NAME.toml",
+            describe_action(&record.action)
+        )),
+        _ => error.into(),
     }
 }
 

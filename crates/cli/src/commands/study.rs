@@ -44,7 +44,7 @@ impl StartCommand {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.after, Arc::new(OsFileSystem)).await?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
-        let client = self.admin.resume_own_rotation(context, client, &mut deployment).await?;
+        let client = self.admin.prepare_bootstrap_client(context, client, &mut deployment).await?;
         let (layout, model) = open_model(&self.model, &self.layout)?;
         let (expert_count, settings) = (layout.get_expert_count(), deployment.get_description().settings.clone());
         let spec = ClusterSpec { layout, nodes: deployment.list_nodes(), accounts: Vec::new(), settings };

@@ -184,6 +184,20 @@ impl OperatorHistory {
         }
     }
 
+    /// Removes the changes of an account's state that got no response, and returns the names of those accounts.
+    pub fn remove_unconfirmed_state_changes(&mut self) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
+        for entry in &mut self.entries {
+            if let HistoryEntry::Sent(SentAction { record, deadline_ms: Some(_), .. }) = entry
+                && let AdminAction::SetAccountState { name, .. } = &record.action
+            {
+                names.insert(name.clone());
+                *entry = HistoryEntry::Empty;
+            }
+        }
+        names
+    }
+
     /// Removes the actions that were attempted and never sent. Only a restore names and applies those.
     pub fn remove_unsent_actions(&mut self) {
         for entry in &mut self.entries {

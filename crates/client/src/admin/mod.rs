@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod bootstrap;
 mod history;
 mod model;
 mod model_files;
@@ -45,6 +46,8 @@ pub struct Admin {
     reader: Arc<Connection>,
     layout: Arc<OnceCell<Arc<ModelLayout>>>,
     history: Option<Arc<dyn HistoryStore>>,
+    /// See [`Self::with_bootstrap_candidate`].
+    bootstrap_candidates: Vec<Arc<Connection>>,
 }
 
 impl Admin {
@@ -74,7 +77,7 @@ impl Admin {
         let operator = config.operator_token.as_ref().map(connect).transpose()?;
         let auditor = config.auditor_token.as_ref().map(connect).transpose()?;
         let reader = require_token(operator.as_ref().or(auditor.as_ref()), "operator_token or auditor_token")?.clone();
-        Ok(Self { operator, auditor, reader, layout: Arc::default(), history: None })
+        Ok(Self { operator, auditor, reader, layout: Arc::default(), history: None, bootstrap_candidates: Vec::new() })
     }
 
     fn get_operator(&self) -> Result<&Arc<Connection>> {

@@ -61,7 +61,7 @@ impl Admin {
             settings: spec.settings,
             previous_study,
         };
-        connection.send_request(&Request::post_json("/v1/cluster".into(), &genesis)).await?;
+        self.send_creation_request(&Request::post_json("/v1/cluster".into(), &genesis)).await?;
         self.import_file_blocks(model.get_file_blocks()).await?;
         self.import_weights(&layout, &genesis.stripe_hashes, model).await?;
         self.open_cluster().await

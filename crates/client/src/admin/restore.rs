@@ -16,7 +16,7 @@ use moefed_protocol::{NodeSpec, Version};
 use super::backup::compute_action_hash;
 use super::history::{KnownAction, get_action_id, get_added_node, get_incarnation, select_effective_actions};
 use super::{Admin, BackupDamage, BackupDirectory, OperatorHistory};
-use crate::connection::Request;
+use crate::connection::{Request, parse_json};
 use crate::{ClientError, Result};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -173,8 +173,7 @@ impl Admin {
     /// Creates the ledger on empty nodes, and returns the restored version. No site sees it before the restore is
     /// complete, so the caller can record it first.
     pub async fn begin_restore(&self, restore: &Restore, damage: &BackupDamage) -> Result<Version> {
-        let (connection, weights_version) =
-            (self.get_operator()?, restore.reverted_to.unwrap_or(restore.backup.version));
+        let weights_version = restore.reverted_to.unwrap_or(restore.backup.version);
         if damage.versions.contains(&weights_version) {
             return Err(ClientError::InvalidInput(format!(
                 "cannot restore version {weights_version}: {}. Restore another backup, or pass --weights-version with \
@@ -189,7 +188,7 @@ impl Admin {
             restore.defer_stripe_hashes();
         }
         let request = Request::post_json("/v1/cluster/restore".into(), &restore);
-        Ok(connection.request_json::<RestoreOutcome>(request).await?.version)
+        Ok(parse_json::<RestoreOutcome>(&request, &self.send_creation_request(&request).await?)?.version)
     }
 
     /// Fails if one of `former_nodes` answers and has a ledger.

@@ -185,7 +185,14 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
                 if is_outdated() {
                     context.ledger.wait_for_barrier().await?;
                 }
-                context.ledger.read_or_catch_up(identify_caller).await?
+                context.ledger.read_or_catch_up(identify_caller).await.map_err(|mut error| {
+                    // Empty nodes have no leader before the creation request, so the wait's error omits the cause.
+                    if !A::REQUIRES_CURRENT_LEDGER && context.ledger.read(|ledger| ledger.get_layout().is_none()) {
+                        error.message +=
+                            "; without a ledger, it accepts only the token of bootstrap_token_hash in node.toml";
+                    }
+                    error
+                })?
             }
         };
         if !claim_request(&caller) {
