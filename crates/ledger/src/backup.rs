@@ -95,6 +95,25 @@ impl Ledger {
         &self.lost_records
     }
 
+    /// Also accepts `value` for a lost record whose hash is unknown. The proposer must know that it is that record.
+    pub(crate) fn import_archive_record(
+        &mut self,
+        key: String,
+        value: Bytes,
+        archive: &mut ArchiveRecords,
+    ) -> Response {
+        if self.feature_level >= FeatureLevel::V4 && self.lacks_lost_record_hash(&key) && value != LOST_RECORD {
+            self.convert_record(&key, &value).map_err(|error| create_record_error(&key, error))?;
+            Arc::make_mut(&mut self.lost_records).insert(key.clone(), Some(Hash::compute(&value)));
+        }
+        self.import_archive_records(vec![(key, value)], archive)
+    }
+
+    /// Returns whether `key` is lost and its hash is unknown, as after the restore of a backup by release 0.3.0.
+    pub fn lacks_lost_record_hash(&self, key: &str) -> bool {
+        self.lost_records.get(key) == Some(&None)
+    }
+
     /// Skips a record that has been imported, unless it replaces a lost one, and one that neither the backup nor the
     /// layout lists.
     pub(crate) fn import_archive_records(

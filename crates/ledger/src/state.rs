@@ -141,7 +141,7 @@ impl Ledger {
                 self.adopt_first_state(Self::from_genesis(&genesis, initial_level)?).map(|_| Outcome::Applied)
             }
             Operation::RestoreCluster(restore) => self.restore_cluster(&restore, initial_level, time_ms, archive),
-            Operation::ImportArchiveRecord { key, value } => self.import_archive_records(vec![(key, value)], archive),
+            Operation::ImportArchiveRecord { key, value } => self.import_archive_record(key, value, archive),
             Operation::ImportArchiveRecords(records) => self.import_archive_records(records, archive),
             Operation::IndexArchiveRecords(records) => self.index_archive_records(records),
             Operation::OpenCluster => self.open_cluster(time_ms, archive),

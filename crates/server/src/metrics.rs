@@ -131,7 +131,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
 
 fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
     let (shard, consensus, admission) = (&probe.report.shard, &probe.report.consensus, &context.admission);
-    // As in the status, a record without a hash is omitted, because no repair could end its alert.
+    // As in the status, a record without a hash is omitted, because it may be impossible to repair.
     let skipped_count = context.ledger.read(|ledger| ledger.get_lost_records().values().flatten().count());
     let lost_count = consensus.archive.lost_count + skipped_count as u64;
     vec![

@@ -9,6 +9,7 @@ from harness import BINARY, IS_CONTROL, PREVIOUS_BINARY, Cluster, report_result
 
 cluster = Cluster()
 sites, marker = cluster.open_sites(1), b"marked_metric"
+cluster.run_command("backup", "create", "incomplete", check=True)
 sites[0].report_metrics({marker.decode(): 0.25}, version=0, record_count=100)
 for _ in range(6):
     cluster.run_round(sites)
@@ -21,6 +22,7 @@ creation = cluster.request_json("backup", "create", "nightly/1", binary=BINARY i
 assert creation["lost_records"] == ["metrics-0"], creation
 cluster.wipe_nodes()
 cluster.print_command("backup", "restore", "nightly/1", check=True)
+assert "Still lost: none" not in cluster.print_command("backup", "repair", "incomplete").text
 repair = cluster.print_command("backup", "repair", "intact")
 result = cluster.print_command("metrics", "--version", 0)
 assert result.returncode == 0 or "Still lost" in repair.text

@@ -19,10 +19,12 @@ use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery, encode_lost_reco
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, validate_name};
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, RequiredLevel};
 use moefed_record::{decode_message, encode_message};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::authentication::{Caller, Operator};
 use super::error::HttpResult;
-use super::extractors::{Binary, Path, read_body, read_json};
+use super::extractors::{Binary, Path, Query, read_body, read_json};
 use crate::node::NodeContext;
 use crate::replicated_ledger::convert_consensus_error;
 
@@ -165,19 +167,32 @@ async fn answer_query(
     Ok(known_hash.is_none_or(|hash| hash != Hash::compute(&value)).then(|| value.into()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ImportQuery {
+    /// The caller has verified that the body is this key's final record, so a lost one with an unknown hash accepts it.
+    #[serde(default)]
+    is_verified: bool,
+}
+
 /// Import a record of the backup that is being restored
 #[utoipa::path(
-    put, path = "/v1/archive/{key}", tag = "operator",
+    put, path = "/v1/archive/{key}", tag = "operator", params(ImportQuery),
     request_body(content = Binary, content_type = "application/octet-stream"), responses((status = 204))
 )]
 pub(super) async fn import_record(
     caller: Caller<Operator>,
     State(context): State<NodeContext>,
     Path(key): Path<String>,
+    Query(query): Query<ImportQuery>,
     body: Body,
 ) -> HttpResult<StatusCode> {
     validate_name("archive record", &key)?;
     let (value, _reservation) = read_body(&context, &caller.name, body, MAX_COMMAND_BYTES).await?;
+    context.ledger.wait_for_barrier().await?;
+    if !query.is_verified && context.ledger.read(|ledger| ledger.lacks_lost_record_hash(&key)) {
+        return Ok(StatusCode::NO_CONTENT);
+    }
     caller.credential.propose_operation(&context, Operation::ImportArchiveRecord { key, value }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
