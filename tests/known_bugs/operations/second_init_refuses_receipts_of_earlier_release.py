@@ -1,4 +1,4 @@
-"""A second `cluster init` in a directory of 0.3.0 turns the receipts of the exported model into `stale_base` refusals.
+"""UC4b: a second `cluster init` turns a merged receipt into a refusal if its publication was recorded nowhere.
 
 The control exports the model with the current release, which records the latest version in the history.
 """

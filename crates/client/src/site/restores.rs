@@ -29,11 +29,28 @@ impl StateDirectory {
         Ok(self.read_record(RESTORES_FILE)?.unwrap_or_default())
     }
 
-    pub(super) fn write_restores(&self, restores: &Restores) -> Result<()> {
-        if restores.is_empty() || self.read_restores()?.last_key_value() >= restores.last_key_value() {
+    /// Stores `restores`, which the study that began with `first_version` reports.
+    ///
+    /// The start of a study discards no published round, but without a backup the cluster may not know the previous
+    /// study's last one. That entry is raised to `high_water_mark`, which this site has seen published.
+    pub(super) fn write_restores(
+        &self,
+        mut restores: Restores,
+        first_version: Version,
+        high_water_mark: Version,
+    ) -> Result<()> {
+        let stored = self.read_restores()?;
+        if stored.last_key_value() >= restores.last_key_value() {
             return Ok(());
         }
-        self.write_record(RESTORES_FILE, restores, Durability::Durable)
+        let previous_incarnation = restores.range(..first_version).next_back().map(|(version, _)| version);
+        let was_in_previous_incarnation =
+            high_water_mark < first_version && stored.keys().next_back() == previous_incarnation;
+        for (version, final_version) in restores.range_mut(..=first_version) {
+            let seen_version = (*version == first_version && was_in_previous_incarnation).then_some(high_water_mark);
+            *final_version = seen_version.or(stored.get(version).copied()).unwrap_or_default().max(*final_version);
+        }
+        self.write_record(RESTORES_FILE, &restores, Durability::Durable)
     }
 
     /// Replaces the receipts of rounds after `initial_version`, which another incarnation counted, with refusals.
