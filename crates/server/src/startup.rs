@@ -11,6 +11,7 @@ use moefed_store::{Store, StoreOptions};
 
 use crate::admission::{Admission, validate_budgets};
 use crate::api::bootstrap_token::BootstrapTokens;
+use crate::api::restored_version::track_restored_version;
 use crate::cluster_view::ViewTracker;
 use crate::error::NodeError;
 use crate::fencing::{
@@ -114,6 +115,7 @@ impl Node {
         spawn_essential(context.shard.clone().run_remote_release(context.ledger.clone()));
         spawn(send_notices(context.clone()));
         spawn(bootstrap_tokens.track_changes(context.clone()));
+        spawn(track_restored_version(context.clone()));
         spawn(peer::track_removed_nodes(context.clone()));
         spawn(certificates::log_expiry_warnings(context.clone()));
         Ok(Self { context })

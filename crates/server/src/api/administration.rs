@@ -8,9 +8,11 @@ use axum::body::Body;
 use axum::extract::State;
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
+use moefed_platform::process::get_unix_millis;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
+use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, Version, quote_excerpt};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +20,7 @@ use super::authentication::{Caller, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, convert_json_error, get_stripe_bytes, read_body, read_json};
 use super::omitted_settings::check_omitted_settings;
+use super::restored_version::read_recorded_version;
 use crate::fencing::check_configured_nodes;
 use crate::node::NodeContext;
 use crate::probes::NodeProbes;
@@ -51,8 +54,15 @@ pub(super) async fn create_cluster(
     State(context): State<NodeContext>,
     body: Body,
 ) -> HttpResult<StatusCode> {
-    let (genesis, _reservation) = read_json::<Genesis>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
+    let (mut genesis, _reservation) = read_json::<Genesis>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
     check_membership(&context, &genesis.cluster_id, &genesis.nodes)?;
+    // A caller that omits `next_first_version` computes the default itself, so that one is kept.
+    if let Some(previous) = genesis.previous_study.as_mut().filter(|previous| previous.next_first_version > Version(0))
+        && let recorded_version = read_recorded_version(&context).await
+        && previous.next_first_version <= recorded_version
+    {
+        previous.next_first_version = choose_first_version(recorded_version, get_unix_millis());
+    }
     context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
     tracing::info!(cluster = context.config.cluster_id, "cluster created");
     Ok(StatusCode::NO_CONTENT)

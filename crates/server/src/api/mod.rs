@@ -20,6 +20,7 @@ mod omitted_settings;
 mod privacy;
 mod records;
 mod restore;
+pub(crate) mod restored_version;
 mod submissions;
 
 use axum::Router;

@@ -15,6 +15,7 @@ use super::administration::check_membership;
 use super::authentication::{Caller, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::read_json;
+use super::restored_version::read_recorded_version;
 use crate::fencing::check_former_nodes;
 use crate::node::NodeContext;
 
@@ -32,7 +33,7 @@ pub(super) async fn restore_cluster(
 ) -> HttpResult<Json<RestoreOutcome>> {
     let (mut restore, _reservation) = read_json::<Restore>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
     check_membership(&context, &restore.backup.cluster_id, &restore.nodes)?;
-    let known_version = restore.known_version.max(restore.backup.version);
+    let known_version = restore.known_version.max(restore.backup.version).max(read_recorded_version(&context).await);
     if restore.version == Version(0) {
         restore.version = choose_first_version(known_version, get_unix_millis());
     } else if restore.version <= known_version && context.ledger.read(|ledger| ledger.get_layout().is_none()) {

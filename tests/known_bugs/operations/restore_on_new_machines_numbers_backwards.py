@@ -1,0 +1,27 @@
+"""N20c: a restore on new machines publishes a lower version than an unrecorded one that began ahead of the clock.
+
+`--version` gives the first restore the version that nodes choose if their clocks are one day ahead. The second runs in
+an older copy of the directory. With --control it runs in the original, which has a record of the first.
+"""
+
+import shutil
+import time
+
+from harness import IS_CONTROL, Cluster, create_directory, report_result
+
+cluster = Cluster()
+cluster.run_command("backup", "create", "backup", check=True)
+directory = cluster.directory
+provisioned_nodes = shutil.copytree(directory / "nodes", create_directory() / "nodes")
+if not IS_CONTROL:
+    directory = shutil.copytree(directory, create_directory() / "copy", ignore=shutil.ignore_patterns("data"))
+cluster.wipe_nodes()
+first_version = int(1000 * (time.time() + 86400))
+cluster.run_command("backup", "restore", "backup", "--version", first_version, check=True)
+cluster.stop_nodes()
+# New machines have only the files that the operator's directory provides.
+shutil.rmtree(cluster.directory / "nodes")
+shutil.copytree(provisioned_nodes, cluster.directory / "nodes")
+cluster.wipe_nodes()
+second_version = cluster.request_json("backup", "restore", "backup", directory=directory)["version"]
+report_result(second_version <= first_version, f"version {second_version} follows version {first_version}")
