@@ -9,7 +9,7 @@
 **Earlier.** The rule of UB9 was tried on this case and does not cover it. A cap at the enclosing module's count was not built: it
 would withhold a layer that another output or an auxiliary loss trains.
 
-**Fix.** `StatisticGradients` in row_graph.py follows the gradient that a BatchNorm spreads through the row-wise operations before
+**Fix.** `StatisticGradients` follows the gradient that a BatchNorm spreads through the row-wise operations before
 it. A token counts only if its gradient has another part, so an auxiliary loss still counts.
 
 **Cost.** One masked copy of each such gradient, until the branches meet the floors.

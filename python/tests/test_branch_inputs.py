@@ -6,7 +6,7 @@ from torch import nn
 from torch.nn.utils.rnn import pack_padded_sequence, pad_packed_sequence
 
 from observed_models import ROW_COUNT, Network, read_record_counts, take_step, train_steps
-from plain_model import WIDTH
+from plain_model import WIDTH, PlainModel
 from test_replays import ROWS, TanhEncoder, create_rows
 
 each_data_count = pytest.mark.parametrize(("data_count", "expected_count"), [(0, 22), (1, 1), (ROW_COUNT, 22)])
@@ -112,6 +112,45 @@ def test_layer_before_a_batch_norm_counts_the_rows_of_an_auxiliary_loss(observe_
 
     model = Network(compute_outputs, neck=nn.Linear(WIDTH, WIDTH), head=nn.Sequential(nn.BatchNorm1d(WIDTH), nn.Tanh()))
     assert train_steps(model, observe_model(model, 99), create_rows)["neck"] == expected_count
+
+
+class NormalizedModel(PlainModel):
+    def __init__(self):
+        super().__init__(16)
+        self.stem, self.head = nn.Linear(WIDTH, WIDTH), nn.Sequential(nn.BatchNorm1d(WIDTH), nn.Tanh())
+
+    def forward(self, features):
+        output = hidden = self.stem(features)
+        weights = self.gate(hidden).softmax(1).topk(1).values
+        for expert, rows in zip(self.experts, (ROWS[:4], ROWS[4:]), strict=False):
+            output = output.index_add(0, rows, expert(hidden[rows]) * weights[rows])
+        return self.head(output)
+
+
+@pytest.mark.parametrize(
+    ("label_count", "limit", "expected_counts"), [(1, 99, [1, 0, 1]), (5, 5, [5, 3, 5]), (ROW_COUNT, 99, [10, 12, 22])]
+)
+def test_experts_before_a_batch_norm_count_only_labelled_rows(observe_model, label_count, limit, expected_counts):
+    counter = observe_model(model := NormalizedModel(), limit)
+    counts = train_steps(model, counter, create_rows, run_model=lambda it: model(it)[:label_count])
+    assert [counts[0], counts[1], counts["stem"]] == expected_counts
+    assert counter.read_counts() == {0: 12, 1: 12}
+
+
+UB9D = pytest.mark.xfail(strict=True, raises=AssertionError, reason="UB9d: a compiled pass hides the graph")
+
+
+@pytest.mark.parametrize("is_compiled", [False, pytest.param(True, marks=UB9D)])
+def test_layer_before_attention_and_a_batch_norm_counts_only_labelled_rows(observe_model, is_compiled):
+    torch.compiler.reset()
+    model = Network(
+        lambda model, it: model.head(model.route(model.layer(model.stem(it))).mean(1))[:1],
+        stem=nn.Linear(WIDTH, WIDTH),
+        layer=nn.TransformerEncoderLayer(WIDTH, 2, 16, batch_first=True),
+        head=nn.BatchNorm1d(WIDTH),
+    )
+    counter, run_model = observe_model(model, 99), torch.compile(model, backend="aot_eager") if is_compiled else model
+    assert train_steps(model, counter, lambda: (torch.randn(ROW_COUNT, 3, WIDTH),), run_model=run_model)["stem"] == 1
 
 
 def count_packed_records(observe_model, lengths, data_count):

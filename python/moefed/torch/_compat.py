@@ -182,12 +182,23 @@ def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:
     """Return a node's saved argument `name`, or nothing if reading it could run a hook, as under checkpointing."""
     try:
         is_list = isinstance(saved := getattr(node, f"_raw_saved_{name}"), tuple | list)
-        if any(getattr(it, "unpack_hook", True) is not None for it in (saved if is_list else [saved])):
+        if _has_unpack_hook(saved):
             return []
         values = getattr(node, f"_saved_{name}")
     except RuntimeError:  # It was freed or modified in place.
         return []
     return list(values) if is_list else [values]
+
+
+def has_saved_tensor_hooks(node: Any) -> bool:
+    """Return whether a call of `node` could run a hook to read a saved tensor, as under checkpointing."""
+    values = (getattr(node, name) for name in dir(node) if name.startswith("_raw_saved_"))
+    return any(map(_has_unpack_hook, values))
+
+
+def _has_unpack_hook(saved: Any) -> bool:
+    items = saved if isinstance(saved, tuple | list) else [saved]
+    return any(getattr(it, "unpack_hook", True) is not None for it in items)
 
 
 def get_running_sequence_number() -> int | None:

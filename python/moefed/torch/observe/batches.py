@@ -28,10 +28,10 @@ from moefed.torch.observe.dependencies import DependencyMode
 from moefed.torch.observe.description import ModelDescription, format_remedy
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, copy_to_host, select_call, select_nothing
 from moefed.torch.observe.move_scopes import MoveScope
-from moefed.torch.observe.row_graph import StatisticGradients
 from moefed.torch.observe.row_moves import MoveRecorder, activate_recorder
 from moefed.torch.observe.sampling import PassSampler
 from moefed.torch.observe.shadow import SavedCall, get_address
+from moefed.torch.observe.statistic_gradients import StatisticGradients
 from moefed.usage import Keys
 
 MISSING_RECORDS = (
@@ -235,6 +235,11 @@ class BatchTracker:
             self._batch = Batch(MISSING_RECORDS if keys is None else keys, self._sample_pass(), row_axes=row_axes)
             self._batch.recomputed_keys = keys if is_in_backward() else None
         return self._batch
+
+    def watch_statistics(self, output: Tensor) -> None:
+        """A BatchNorm before `output` matters to the modules before it, even if the later ones have met the floors."""
+        if (batch := self._batch) is not None and not batch.is_replay and batch.statistic_gradients.has_consumer:
+            batch.statistic_gradients.watch_graph(output)
 
     def use_batch(self) -> Batch:
         batch = self.get_batch()

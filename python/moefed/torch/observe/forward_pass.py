@@ -33,6 +33,8 @@ class ForwardPass:
     """Whether the model was in training mode, and whether no input was differentiable."""
     gradient_flags: Tensor | None = None
     """The tokens with a gradient in the last backward pass."""
+    direct_flags: list[Tensor] = field(default_factory=list)
+    """For each backward pass of a model with a BatchNorm, the tokens whose gradient is not only from its statistics."""
     counted_tokens: dict[Usage, Flags] = field(default_factory=dict)
 
     def find_real_tokens(self, gradient_flags: Tensor | None) -> tuple[Flags, Flags]:
@@ -53,8 +55,15 @@ class ForwardPass:
     def copy_gradient_flags(self, gradient: Tensor) -> Tensor | None:
         if gradient.numel() % self.token_count:
             return None
-        self.gradient_flags = gradient.reshape(self.token_count, -1).any(1).to("cpu", non_blocking=True)
+        self.gradient_flags = self._find_nonzero_tokens(gradient)
         return self.gradient_flags
+
+    def add_direct_gradient(self, gradient: Tensor) -> None:
+        if gradient.numel() % self.token_count == 0:
+            self.direct_flags.append(self._find_nonzero_tokens(gradient))
+
+    def _find_nonzero_tokens(self, gradient: Tensor) -> Tensor:
+        return gradient.reshape(self.token_count, -1).any(1).to("cpu", non_blocking=True)
 
     def list_choices(self, size: int) -> Indexes:
         """Return [tokens, k] indexes, in which `size` stands for every placeholder, including the negative ones."""
@@ -82,6 +91,8 @@ class ForwardPass:
         needed_choices = np.flatnonzero(np.append(is_needed, False).take(choices))
         tokens = needed_choices // selection.shape[1]
         is_trained = (is_real & has_gradient).take(tokens)
+        if self.direct_flags:
+            is_trained &= np.any([it.numpy() for it in self.direct_flags], 0).take(tokens)
         tokens, indexes = tokens[is_trained], choices.take(needed_choices[is_trained])
         try:
             credits = self.locate_tokens(tokens) if len(tokens) else None

@@ -8,7 +8,7 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -39,6 +39,7 @@ from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
 from moefed.torch.observe.row_contents import PlaceholderFilter
 from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
 from moefed.torch.observe.shadow import SavedCall
+from moefed.torch.observe.statistic_gradients import BATCH_NORMS, is_batch_norm
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.torch.observe.verification import Verifier
 from moefed.usage import Indexes
@@ -54,6 +55,10 @@ class ObservedModel:
     updates: UpdateTracker
     verifier: Verifier
     tracks_records: bool
+
+    @cached_property
+    def has_batch_norm(self) -> bool:
+        return any(isinstance(module, BATCH_NORMS) for module in self.model.modules())
 
 
 class ModuleObserver:
@@ -100,6 +105,19 @@ class ModuleObserver:
             forward_pass.locate_tokens = partial(_locate_known_tokens, locate_tokens)
             frozen_meter.add_pass(forward_pass, next(module.parameters(), torch.empty(0)).device)
         return receiver
+
+    def _watch_expert_pass(self, layout: TokenLayout, forward_pass: ForwardPass) -> GradientReceiver | None:
+        """A token whose gradient is only from batch statistics counts as a token, but credits no record."""
+        receiver, statistics = self._watch_pass(layout, forward_pass), layout.batch.statistic_gradients
+        if receiver is None or not (self._observed.has_batch_norm and self.needs_records()):
+            return receiver
+        statistics.has_consumer = True
+
+        def receive_gradient(gradient: Tensor) -> None:
+            forward_pass.add_direct_gradient(statistics.exclude_statistics(gradient))
+            receiver(gradient)
+
+        return receive_gradient
 
 
 def _locate_known_tokens(locate_tokens: TokenLocator, tokens: Indexes) -> Credits | None:
@@ -214,7 +232,7 @@ class DispatcherObserver(ModuleObserver):
         self, layout: TokenLayout, forward_pass: ForwardPass, call: Call, device: torch.device
     ) -> GradientReceiver | None:
         """The first call of each class is verified, and in a sampled pass one more layer on average."""
-        verifier, receiver = self._observed.verifier, self._watch_pass(layout, forward_pass)
+        verifier, receiver = self._observed.verifier, self._watch_expert_pass(layout, forward_pass)
         signature = type(self._module).__qualname__, self.index_input, self._module.training
         if receiver is None or not self._observed.batches.is_verifying:
             return receiver
@@ -248,7 +266,7 @@ class SubsetObserver(ModuleObserver):
         self._observed.hooks.observe_output(module, _select_input_and_output, self._observe_call)
 
     def _observe_call(self, tokens: Tensor | None, index: int, output: Tensor | None) -> GradientReceiver | None:
-        return None if output is None else self._watch_pass(*self._describe_call(tokens, index, output))
+        return None if output is None else self._watch_expert_pass(*self._describe_call(tokens, index, output))
 
     def _describe_call(self, tokens: Tensor | None, index: int, output: Tensor) -> tuple[TokenLayout, ForwardPass]:
         # The last axis holds a token's features, unless a convolution made the output: then each image is one token.
@@ -330,6 +348,8 @@ class BranchObserver(SubsetObserver):
 
     def _observe_call(self, tokens: Tensor | None, index: int, output: Tensor | None) -> GradientReceiver | None:
         """The model may use a pooled output or a hidden state. The first output counts, and the first to be reached."""
+        if output is not None and self._observed.has_batch_norm:
+            self._observed.batches.watch_statistics(output)
         batch = self._observed.batches.get_batch() if self.needs_records() else None
         if (
             batch is None
@@ -342,7 +362,9 @@ class BranchObserver(SubsetObserver):
         (layout, forward_pass), call_index = self._describe_call(tokens, index, output), batch.call_counts[self.path]
         if (receiver := self._watch_pass(layout, forward_pass)) is None:
             return None
-        batch.statistic_gradients.watch_graph(output)
+        batch.statistic_gradients.has_consumer = True
+        if is_batch_norm(output.grad_fn):
+            batch.statistic_gradients.watch_graph(output)
 
         def receive_gradient(gradient: Tensor) -> None:
             indexes = batch.reached_outputs.setdefault(self.path, {index})
