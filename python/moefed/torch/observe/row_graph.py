@@ -12,7 +12,7 @@ from moefed.torch.observe.graph_uses import ACTIVATION_NAMES, LAYER_NODE
 
 POINTWISE_NAMES = f"{ACTIVATION_NAMES}|Sigmoid|Hardsigmoid|Softplus|Exp|Rsqrt|NativeDropout|Add|Sub|Rsub|Mul|Div|ToCopy"
 ROW_WISE_NODE = re.compile(
-    f"({POINTWISE_NAMES}|Softmax|LogSoftmax|LinalgVectorNorm|Bmm|Cat|Stack|Mean|Sum|Amax|Max|"
+    f"({POINTWISE_NAMES}|Softmax|SafeSoftmax|LogSoftmax|LinalgVectorNorm|Bmm|Cat|Stack|Mean|Sum|Amax|Max|"
     "(Adaptive)?(Avg|Max)Pool[23]D(WithIndices)?|"
     "View|UnsafeView|ReshapeAlias|Unsqueeze|Squeeze|Clone|Expand|T|Transpose|Permute|Slice|Select)Backward[0-9]"
 )
