@@ -2,7 +2,7 @@
 
 - **Found by:** A model, as tester.
 - **Promise:** CORE-09: a site on schedule counts in its round despite an overload, up to `max_close_delay`.
-- **Symptom:** Every fsync of the nodes takes 0.7 s. A site with the loop of docs/private-training.md starts to send 2 s before the
+- **Symptom:** Every fsync of the nodes takes 1.2 s. A site with the loop of docs/private-training.md starts to send 2 s before the
   deadline, and is deferred. A `public` site that starts at the same time is accepted after the deadline, because the close waits for it.
 - **Cause:** A private site first sends `PUT /v1/privacy` and its reports, which are consecutive ledger writes (`start_upload` in
   python/moefed/torch/loop/private/round.py). The delay clock in crates/server/src/load counts only held begins, chunks and commits, so the

@@ -1,6 +1,6 @@
 """The close does not wait for a private site whose witness and report a slow ledger delays.
 
-From 3.5 s before the deadline, every fsync of the nodes takes 0.7 s. The site starts to send 2 s before the deadline.
+From 3.5 s before the deadline, every fsync of the nodes takes 1.2 s. The site starts to send 2 s before the deadline.
 In the control it is a `public` site, whose first request is its begin, and the close waits for it.
 """
 
@@ -15,7 +15,7 @@ from stalling_proxy import run_punctual_site
 
 import moefed.torch
 
-FSYNC_DELAY_MICROSECONDS = 700_000
+FSYNC_DELAY_MICROSECONDS = 1_200_000
 
 
 @contextlib.contextmanager
