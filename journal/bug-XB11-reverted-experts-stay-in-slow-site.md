@@ -8,3 +8,8 @@
 - **Cause:** `_load_snapshot` in python/moefed/torch/loop/session.py loads cached experts from before `republished_version`. `_skip_round`
   in training_round.py does not update the routing history, so the working set never reaches them.
 - **Script:** tests/known_bugs/privacy/reverted_experts_stay_in_slow_site.py.
+- **Fix:** After a revert or a restore, the loop downloads every outdated expert once, before it trains. The routing history stores
+  which remain.
+- **Test:** Case XB11.
+- **Cost:** A slow site can miss rounds for that download. It also makes one after an upgrade or a change of its mode, if the study has
+  had a revert.

@@ -8,3 +8,6 @@
 - **Cause:** `_compute_step` in python/moefed/torch/loop/private/round.py applies `has_patients` to every campaign but the first. That needs
   a noisy count of about 39, even if the public `min_cost` of the charge shows that no patient is exhausted.
 - **Script:** tests/known_bugs/privacy/clinic_with_budget_skips_campaign.py.
+- **Fix:** The noisy test is omitted if the public lowest cost shows that every patient has a fifth of the budget left.
+- **Test:** Case XB13.
+- **Limit:** Below that share, as from the fourth default campaign, a small clinic's step is mostly noise, and the test still applies.

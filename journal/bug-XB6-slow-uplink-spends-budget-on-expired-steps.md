@@ -9,3 +9,8 @@
   the window, the release time precedes the passes, and the reserve is shorter than the upload. The step waits for that time in the next
   round, and ends after its deadline. `predicts_refusal` in release.py ignores the upload's duration.
 - **Script:** tests/known_bugs/privacy/slow_uplink_spends_budget_on_expired_steps.py.
+- **Fix:** An upload that exceeds its window is planned for the first deadline that it can meet, and `predicts_refusal` includes its
+  duration. If no accepting round is late enough and the last upload has expired, the step is withheld before any pass. The site then
+  measures its uplink in each round.
+- **Test:** Case XB6, and `test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish`.
+- **Limit:** The first expiry is charged. The estimate alone would also stop sites whose rounds stay open for lack of other submissions.

@@ -8,3 +8,7 @@
 - **Cause:** `select_outside_experts` in python/moefed/torch/loop/working_set.py fills the working set with recently used experts, although
   they are excluded. `take_step` in python/moefed/torch/loop/private/round.py treats that as the caller's error.
 - **Script:** tests/known_bugs/privacy/reserved_working_set_ends_private_loop.py.
+- **Fix:** A differential site downloads its most used sendable expert first. If reservations still leave it none, the step is withheld
+  without a charge.
+- **Test:** Case XB7.
+- **Cost:** That expert can displace an excluded one from the working set.

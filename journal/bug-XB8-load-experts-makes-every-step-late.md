@@ -7,3 +7,6 @@
 - **Cause:** `_extend_working_set` in python/moefed/torch/loop/training_round.py updates its own window, but not that of `PrivateRound`,
   which `_plan_upload` in python/moefed/torch/loop/private/round.py uses.
 - **Script:** tests/known_bugs/privacy/load_experts_makes_every_step_late.py.
+- **Fix:** A `load_experts` before the round's first pass restarts the private window.
+- **Test:** Case XB8.
+- **Cost:** Such a step sends fewer experts.

@@ -7,3 +7,6 @@
 - **Cause:** `_check_reserved_routing` in python/moefed/torch/loop/private/round.py charges its error, but `_handle_failures` records only
   `FailedPassesError`.
 - **Script:** tests/known_bugs/privacy/routing_error_spends_budget_at_every_restart.py.
+- **Fix:** That error counts as a charged failure of `train_patients`.
+- **Test:** Case XB9.
+- **Cost:** None.

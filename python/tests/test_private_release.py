@@ -207,3 +207,14 @@ def test_damaged_momentum_file_is_ignored(cluster, model, caplog):
     path.write_bytes(path.read_bytes()[:1000])
     publish_round(cluster)
     assert "this step has no momentum" in caplog.text
+
+
+def test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish(cluster, model, monkeypatch):
+    refusal = moefed.Receipt(moefed.Status.REFUSED, "", "site-000", 0, None, moefed.RefusalReason.EXPIRED, None)
+    monkeypatch.setattr(moefed.Site, "list_receipts", lambda _: [refusal])
+    monkeypatch.setattr(moefed.Site, "measure_uplink", measure_uplink := Mock())
+    monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: 20 if measure_uplink.call_count > 1 else 1e-9)
+    for expected in ("withheld", None), ("accepted", 1.2426):
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            receipt = take_step(site, create_patients(5), model.compute_loss)
+        assert (receipt.status, receipt.max_epsilon) == expected

@@ -159,6 +159,8 @@ def test_model_that_the_cohort_has_changed_is_refused_without_a_charge(start_clu
 def test_campaigns_spend_their_shares_through_restarts_and_reverts_and_then_idle(cluster, model, monkeypatch):
     # Pure noise would pass for a cohort in one of 160 runs.
     monkeypatch.setattr("moefed.torch.loop.private.estimates.MIN_COUNT_DEVIATIONS", 5)
+    # The noisy count must decide the second campaign, for which half of each budget is left.
+    monkeypatch.setattr("moefed.torch.loop.private.round.AMPLE_BUDGET_SHARE", 0.6)
 
     def run_steps(step_count, patients):
         with moefed.torch.Site(cluster.get_site_config(0), model) as site:

@@ -20,7 +20,7 @@ from moefed._arguments import InputArgument, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
 from moefed.errors import InvalidInputError, VersionReleasedError
-from moefed.receipts import Receipt, Status
+from moefed.receipts import Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
@@ -129,11 +129,17 @@ class ClusterSession:
         # An upload that outlasts its round is deferred, and a second deferral decides which version is next.
         if self._upload is not None and (self._wait_for_upload_or_version(self._upload) or self._was_deferred()):
             self.finish_upload()
+        if self.has_private_upload_expired():
+            self.client.measure_uplink()  # While the rate is too low, no step is sent that would measure it.
         self.planner.measure_unknown_uplink()
         missing_experts = self.client.list_missing_experts()
         self.client.weights_format = self._select_weights_format(missing_experts)
         snapshot = self.client._sync_experts(missing_experts, self._select_min_version(last_version))
         snapshot, round_info = self._skip_ending_round(snapshot, last_version)
+        if snapshot.version < last_version and self.history.fetch_reverted_experts(
+            snapshot, round_info.republished_version
+        ):
+            snapshot, round_info = self._skip_ending_round(snapshot, last_version)
         check_is_running(round_info)
         if round_info.republished_version <= snapshot.version:
             self.carry.discard_stale_progress(round_info.republished_version)
@@ -143,6 +149,11 @@ class ClusterSession:
         working_set = self._fixed_working_set
         if working_set is None:
             priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())
+            excluded_experts = self.planner.excluded_experts | round_info.excluded_experts
+            sendable_experts = set(self._all_experts) - excluded_experts
+            if self.client.privacy_mode == "differential" and excluded_experts and sendable_experts:
+                # A private step needs an expert of the working set that it may send.
+                priorities[max(sendable_experts, key=priorities.__getitem__)] = max(priorities.values(), default=0) + 1
             working_set = set(self._all_experts) - select_outside_experts(
                 self.planner, snapshot, priorities, round_info
             )
@@ -168,6 +179,10 @@ class ClusterSession:
 
     def _list_acknowledged_receipts(self) -> list[Receipt]:
         return [receipt for receipt in self.client.list_receipts() if receipt.is_acknowledged]
+
+    def has_private_upload_expired(self) -> bool:
+        receipts = self.client.list_receipts()[-1:] if self.client.privacy_mode == "differential" else []
+        return any(it.reason == RefusalReason.EXPIRED for it in receipts)
 
     def _was_deferred(self) -> bool:
         return [it.status for it in self._list_acknowledged_receipts()[-1:]] == [Status.DEFERRED]

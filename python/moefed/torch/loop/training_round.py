@@ -150,7 +150,10 @@ class TrainingRound(BatchSource):
 
         In differential mode it adds all, because a choice of downloads could reveal the patients.
         """
+        previous_working_set = self.working_set
         self._extend_working_set(None if self._session.client.privacy_mode == "differential" else experts)
+        if self.working_set != previous_working_set:
+            self._private.update_window(self._window_seconds)
 
     def _extend_working_set(self, experts: Iterable[int] | None) -> None:
         self._check_is_current()

@@ -12,10 +12,11 @@ from moefed.snapshot import Snapshot
 from moefed.torch.loop.upload_planner import UploadPlanner, call_with_json
 
 HISTORY_FORMAT_VERSION = 1
+REVERT_BATCH_SIZE = 8
 
 
 class RoutingHistory:
-    """Where the site's tokens went, in its state directory."""
+    """Where the site's tokens went, and which cached experts a revert has undone, in its state directory."""
 
     def __init__(self, site: Site) -> None:
         # Downloads follow the history, so the exact counts of another mode must not be in that of a differential site.
@@ -29,6 +30,23 @@ class RoutingHistory:
         """Each expert's tokens, halved with every later round."""
         self.waiting_tokens: Counter[int] = Counter(dict(fields.get("waiting_tokens", [])))
         """Each expert's tokens since its last upload. The experts take turns in this order."""
+        self._republished_version: int = fields.get("republished_version", 0)
+        self._reverted_experts: set[int] = set(fields.get("reverted_experts", []))
+        """The cache may hold these from before `_republished_version`."""
+
+    def fetch_reverted_experts(self, snapshot: Snapshot, republished_version: int) -> bool:
+        """Replace the cached experts that a revert or a restore may have undone. Return whether there were any."""
+        if self._republished_version < republished_version <= snapshot.version:
+            self._reverted_experts = set(snapshot.list_outdated_experts())
+            self._republished_version = republished_version
+            self._write_record()
+        experts = sorted(self._reverted_experts)
+        # Each batch is recorded, because the whole download can outlast the retention of one version.
+        for start in range(0, len(experts), REVERT_BATCH_SIZE):
+            snapshot.fetch_experts(batch := experts[start : start + REVERT_BATCH_SIZE])
+            self._reverted_experts.difference_update(batch)
+            self._write_record()
+        return bool(experts)
 
     def record_round(
         self, token_counts: Mapping[int, int], working_set: Collection[int], served_experts: Collection[int]
@@ -39,8 +57,17 @@ class RoutingHistory:
         self.recent_tokens, self.waiting_tokens = (
             Counter({int(expert): count for expert, count in result[name].items()}) for name in history
         )
-        fields = {"recent_tokens": [*self.recent_tokens.items()], "waiting_tokens": [*self.waiting_tokens.items()]}
-        write_record(self._path, HISTORY_FORMAT_VERSION, {**fields, "first_version": self._first_version})
+        self._write_record()
+
+    def _write_record(self) -> None:
+        fields = {
+            "recent_tokens": [*self.recent_tokens.items()],
+            "waiting_tokens": [*self.waiting_tokens.items()],
+            "first_version": self._first_version,
+            "republished_version": self._republished_version,
+            "reverted_experts": sorted(self._reverted_experts),
+        }
+        write_record(self._path, HISTORY_FORMAT_VERSION, fields)
 
 
 def select_outside_experts(

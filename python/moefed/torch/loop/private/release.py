@@ -13,12 +13,15 @@ from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.torch.loop.deadline import REFRESH_SECONDS
 
+MAX_RESERVED_SHARE = 0.9
+
 
 class OverrunTracker:
     """Starts in `delay_seconds`, unless it is stopped. A release time is `reserved_seconds` before a deadline."""
 
     def __init__(self, site: Site, round_info: RoundInfo, delay_seconds: float, reserved_seconds: float) -> None:
         self._site, self.reserved_seconds = site, reserved_seconds
+        self.link_seconds = 0.0
         self._interval_seconds = min(REFRESH_SECONDS, round_info.duration_seconds / 20)
         self._timeout_at = time.monotonic() + (round_info.max_staleness + 3) * round_info.duration_seconds
         """Ends the thread of a round that was abandoned."""
@@ -36,16 +39,17 @@ class OverrunTracker:
             while not self._stop_event.wait(delay_seconds) and time.monotonic() < self._timeout_at:
                 queried_at, round_info = time.monotonic(), self._site.get_round()
                 remaining_seconds = round_info.get_remaining_seconds(round_info.open_round)
-                reserved_seconds = min(self.reserved_seconds, 0.9 * round_info.duration_seconds)
+                reserved_seconds = min(self.reserved_seconds, MAX_RESERVED_SHARE * round_info.duration_seconds)
                 self._latest = round_info, queried_at + remaining_seconds - reserved_seconds
                 delay_seconds = self._interval_seconds
 
     def predicts_refusal(self, base_version: int) -> bool:
-        """Return whether the study has finished, or `base_version` will be stale at the next release time."""
+        """Return whether the study has finished, or `base_version` will be stale at the end of the next upload."""
         if self._latest is None:
             return False
         round_info, release_at = self._latest
         round_number = round_info.open_round + (release_at < time.monotonic())
+        round_number += max(0, math.ceil(self.link_seconds / round_info.duration_seconds - MAX_RESERVED_SHARE))
         return round_info.final_version is not None or round_number > base_version + 1 + round_info.max_staleness
 
     def wait_for_release(self, timeout_seconds: float) -> bool:

@@ -46,6 +46,9 @@ LOSSLESS_NOISE_FRACTION = 0.85
 MAX_PARAMETER_COUNT = 1 << 29
 """The experts of one step. Each parameter takes 20 bytes of host memory."""
 MIN_CLOSE_TIMEOUT_SECONDS = 15
+MIN_UPLOAD_TIME_FACTOR = 1.05
+AMPLE_BUDGET_SHARE = 0.2
+"""If every patient has this share of the budget left, a low noisy count is that of a small site."""
 
 
 class PrivateRound:
@@ -61,14 +64,7 @@ class PrivateRound:
     ) -> None:
         self._session, self._passes, self._snapshot, self._round_info = session, passes, snapshot, round_info
         self._client = session.client._native_site
-        self._is_base_stale = False
-        if not window_seconds:
-            latest = session.client.get_round()
-            last_round = snapshot.version + 1 + latest.max_staleness
-            self._is_base_stale, window_seconds = latest.open_round > last_round, latest.remaining_seconds or 0
-            if window_seconds < MIN_REMAINING_SHARE * latest.duration_seconds and latest.open_round != last_round:
-                window_seconds += latest.duration_seconds
-        self._started_at, self._window_seconds = time.monotonic(), window_seconds or round_info.duration_seconds
+        self._set_window(window_seconds)
         self._merged_noise: dict[str, Any] | None = None
         self._release_at: float | None = None
         self._overrun_tracker: OverrunTracker | None = None
@@ -82,6 +78,23 @@ class PrivateRound:
         """As loaded. The cache that they came from can receive a newer version during the round."""
         if session.client.privacy_mode == "differential" and round_info.feature_level >= 3:
             self._merged_noise = json.loads(self._client.witness_charges())
+
+    def _set_window(self, window_seconds: float) -> None:
+        self._spare_round_count = self._round_info.max_staleness
+        """The rounds after the window that would accept the step. It is negative if the base is already stale."""
+        if not window_seconds:
+            latest = self._session.client.get_round()
+            self._spare_round_count = self._snapshot.version + 1 + latest.max_staleness - latest.open_round
+            window_seconds = latest.remaining_seconds or 0
+            if window_seconds < MIN_REMAINING_SHARE * latest.duration_seconds and self._spare_round_count > 0:
+                window_seconds += latest.duration_seconds
+                self._spare_round_count -= 1
+        self._started_at, self._window_seconds = time.monotonic(), window_seconds or self._round_info.duration_seconds
+
+    def update_window(self, window_seconds: float) -> None:
+        """Call it after a download. Once a pass has run, the time depends on the patients and is ignored."""
+        if self._release_at is None and self.selection is None and not self._has_released:
+            self._set_window(window_seconds)
 
     def _read_outside_buffers(self) -> dict[str, torch.Tensor]:
         """Return the buffers of the experts outside the working set, which the patients' passes also run."""
@@ -146,7 +159,7 @@ class PrivateRound:
             raise InvalidInputError("train_patients takes one step in a round; pass all patients in one call")
         if self._session.planner.policy.privacy is not None:
             raise InvalidInputError("UploadPolicy.privacy does not apply to train_patients, which has its own noise")
-        if skip_cause is None and self._is_base_stale:
+        if skip_cause is None and self._spare_round_count < 0:
             skip_cause = f"version {self._snapshot.version} became too old for a submission during its download"
         if skip_cause is not None:
             return self._skip_step(f"No step was taken: {skip_cause}.", None)
@@ -164,9 +177,17 @@ class PrivateRound:
             )
         # An error after the census would depend on its noisy result, for which nothing is charged.
         if not (experts := self._list_sendable_experts()):
+            if self._list_trainable_experts() & self._round_info.excluded_experts:
+                return self._skip_step("The experts that this site could train are reserved for other sites.", None)
             raise InvalidInputError(
                 "every expert of the working set is in excluded_experts, is reserved for other sites, or has no "
                 "parameter that requires a gradient"
+            )
+        if self._predicts_expiry(experts):
+            return self._skip_step(
+                "The last upload expired, and the uplink is still too slow to send the gate and one expert before the "
+                "base is stale. Freeze the backbone, or ask for longer rounds or a higher max_staleness.",
+                None,
             )
         expert_count = len(self._session.client.layout.experts)
         census = Census(self._passes, charge, ranks, expert_count, experts, self._round_info.reserved_experts)
@@ -202,7 +223,8 @@ class PrivateRound:
         estimates, binding = census.estimates, session.working_copy.binding
         if charge.step_number == 1:
             census.measure_site([it for it in session.update_rule.routers if it.name in binding.locations])
-            if not (charge.is_first_campaign or estimates.has_patients()):
+            min_cost, max_cost = charge.get_cost_range()
+            if not (charge.is_first_campaign or min_cost >= AMPLE_BUDGET_SHARE * max_cost or estimates.has_patients()):
                 charge.end_campaign()
                 return self._skip_step(
                     "Too few patients have any budget left, so the site skips this campaign.", charge
@@ -252,6 +274,7 @@ class PrivateRound:
                 estimates.discard_routing()
                 charge.store_estimates(estimates.encode_json())
                 self._skip_step(message, charge)
+                FailureRecord(self._session.client.state_directory, "train_patients").record_failure(is_charged=True)
                 raise ModelMismatchError(message)
 
     def _withhold_noise(self, charge: _native.Charge, estimates: SiteEstimates) -> None:
@@ -262,14 +285,31 @@ class PrivateRound:
             charge,
         )
 
+    def _predicts_expiry(self, experts: frozenset[int]) -> bool:
+        """The estimate alone is no proof, because a round without any submission does not close."""
+        if not self._session.has_private_upload_expired():
+            return False
+        expert = min(experts, key=lambda it: self._session.client.layout.experts[it].word_count)
+        plan = self._session.planner.plan_upload({expert: 1}, self._round_info, self._window_seconds)
+        return self._count_missing_rounds(plan.link_seconds) > self._spare_round_count
+
+    def _count_missing_rounds(self, link_seconds: float) -> int:
+        """Return the number of rounds by which an upload that began with the window would exceed it."""
+        missing_seconds = MIN_UPLOAD_TIME_FACTOR * link_seconds - self._window_seconds
+        return max(0, math.ceil(missing_seconds / self._round_info.duration_seconds))
+
+    def _list_trainable_experts(self) -> frozenset[int]:
+        experts = self._session.working_set - self._session.planner.excluded_experts
+        return experts & GradientSpace(self._session.working_copy.binding, ()).trainable_experts
+
     def _list_sendable_experts(self) -> frozenset[int]:
         """A layer with reserved experts routes to no other."""
         round_info, session = self._round_info, self._session
-        experts = session.working_set - session.planner.excluded_experts - round_info.excluded_experts
+        experts = self._list_trainable_experts() - round_info.excluded_experts
         for layer in map(list_router_experts, session.update_rule.routers):
             if not round_info.reserved_experts.isdisjoint(layer):
                 experts -= set(layer) - round_info.reserved_experts
-        return experts & GradientSpace(session.working_copy.binding, ()).trainable_experts
+        return experts
 
     def _count_tokens(self, estimates: SiteEstimates, chosen_experts: tuple[int, ...] = ()) -> dict[int, int]:
         reserved_experts, sendable_experts = self._round_info.reserved_experts, self._list_sendable_experts()
@@ -288,6 +328,7 @@ class PrivateRound:
         if self._has_released:
             # A pass after `submit` has a window of its own, which leaves most of the next round.
             self._started_at, self._window_seconds = time.monotonic(), self._round_info.duration_seconds / 3
+            self._spare_round_count = 0
         session, window_seconds = self._session, self._window_seconds
         experts = token_counts.keys() & self._list_sendable_experts()
         priorities = Counter({it: token_counts[it] + session.history.waiting_tokens[it] for it in sorted(experts)})
@@ -297,21 +338,23 @@ class PrivateRound:
         planner.encoded_fractions["lossless"] = LOSSLESS_NOISE_FRACTION
         plan = planner.plan_upload(dict(priorities.most_common(max_count)), self._round_info, window_seconds)
         tokens, self._encoding = {expert: token_counts[expert] for expert in plan.experts}, plan.encoding
+        missing_round_count = self._count_missing_rounds(plan.link_seconds)
+        if can_finish := missing_round_count <= self._spare_round_count:
+            window_seconds += missing_round_count * self._round_info.duration_seconds
         # In a round of a few seconds, the planner's margin would leave no time for the pass.
         reserved_seconds = min(plan.reserved_seconds, (window_seconds + plan.link_seconds) / 2)
         self._release_at = self._started_at + window_seconds - reserved_seconds
         if session.client.privacy_mode == "differential":
-            self._track_overrun(self._release_at - time.monotonic(), reserved_seconds)
+            self._track_overrun(self._release_at - time.monotonic(), reserved_seconds, can_finish * plan.link_seconds)
         return Selection(tokens, {}, {}, {}, {}, plan.delta_bytes, plan.link_seconds, 0)
 
-    def _track_overrun(self, delay_seconds: float, reserved_seconds: float) -> None:
-        if self._overrun_tracker is not None:
-            if delay_seconds <= 0:
-                # A new tracker's first query would show when the previous pass ended.
-                self._overrun_tracker.reserved_seconds = reserved_seconds
-                return
-            self._overrun_tracker.stop_polling()
-        self._overrun_tracker = OverrunTracker(self._session.client, self._round_info, delay_seconds, reserved_seconds)
+    def _track_overrun(self, delay_seconds: float, reserved_seconds: float, link_seconds: float) -> None:
+        # Without a delay, a new tracker's first query would show when the previous pass ended.
+        if (tracker := self._overrun_tracker) is None or delay_seconds > 0:
+            if tracker is not None:
+                tracker.stop_polling()
+            tracker = OverrunTracker(self._session.client, self._round_info, delay_seconds, reserved_seconds)
+        self._overrun_tracker, tracker.reserved_seconds, tracker.link_seconds = tracker, reserved_seconds, link_seconds
 
     def _spool_step(
         self,
