@@ -13,3 +13,9 @@ The second report makes version 4 the worst, and `model export --version best` w
 version that loses only for its few reporters is released too.
 
 **Script.** `tests/known_bugs/nodes/full_disks_release_best_open_version.py`.
+
+**Fix.** From feature level 4 on, `best_version/candidates.rs` repeats the selection for each reporter count, without the open versions that
+have fewer reporters. Each result is retained, with the best version that loses to it only for its few reporters.
+
+**Cost and limits.** Full disks can have to keep up to three more recent versions. They still release one that loses to a version with at
+least as many reporters, although further reports could reverse that. Keeping every scored recent version would stop the rounds instead.

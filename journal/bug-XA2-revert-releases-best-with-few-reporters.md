@@ -11,3 +11,5 @@ the revert is undone, a worse version is the best.
 although `find_best_by` reports that version as the best. `update_sparse_best` then drops it as reverted.
 
 **Script.** `tests/known_bugs/nodes/revert_releases_best_with_few_reporters.py`.
+
+**Fix.** The selection of XA1 also runs on the history before the last revert that undid a candidate, and on all retained versions.

@@ -13,3 +13,6 @@ version, and replaces `final_best`. Later reports of undone versions are accepte
 version that becomes the best through such reports is not retained either; `differential` sites send theirs at the end of the round.
 
 **Script.** `tests/known_bugs/nodes/revert_between_reports_releases_best.py`.
+
+**Fix.** As for XA2. The candidates are computed from the current reports, so later ones count. A search continues while it has any retained
+score. `version_that_is_first_reported_after_its_revert_is_the_best_once_the_revert_is_undone` in the ledger's tests covers that.

@@ -11,3 +11,5 @@
 target that itself follows a revert also undoes lower numbers, as `is_reverted` computes.
 
 **Script.** `tests/known_bugs/nodes/revert_to_higher_version_releases_best.py`.
+
+**Fix.** From feature level 4 on, the revert records every result that is no ancestor of its target.

@@ -11,3 +11,8 @@ the bad 32, so the revert discards 21 good rounds, against a limit of 16. The st
 in the series, and the target and the republished version are thinned.
 
 **Script.** `tests/known_bugs/nodes/series_keeps_reverted_version.py`.
+
+**Fix.** From feature level 4 on, the version that a revert publishes stays as long as any number that it undid, unless it is reverted itself.
+`revert_after_an_earlier_one_discards_at_most_as_many_good_rounds_as_followed` in the ledger's tests checks five reverts over 200 rounds.
+
+**Cost.** One more version for each such revert. The reverted ones stay too, so that the revert can be undone.

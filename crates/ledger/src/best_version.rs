@@ -4,6 +4,8 @@
 //! best, and the search for an earlier `best_metric` continues, so that a mistyped setting loses nothing. From level 4
 //! on, a version that loses only for its few reporters is retained too, and is the best once the other sites have left.
 
+mod candidates;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -96,12 +98,22 @@ fn has_too_few_reporters(site_count: u32, other_site_count: u32, level: FeatureL
 impl BestVersions {
     /// Returns whether the latest weights do not descend from `version`.
     fn is_reverted(&self, version: Version) -> bool {
+        !self.is_ancestor(version, Version(u64::MAX))
+    }
+
+    /// Returns the target of the revert that published `version`, unless a later revert has undone it.
+    pub fn find_revert_target(&self, version: Version) -> Option<Version> {
+        self.reverts.get(&version).copied().filter(|_| !self.is_reverted(version))
+    }
+
+    /// Returns whether `descendant` is `version`, or its weights descend from it.
+    fn is_ancestor(&self, version: Version, descendant: Version) -> bool {
         let later_reverts = self.reverts.range(version.get_next()..).rev();
         let follow_revert = |ancestor, (round, target): (&Version, &Version)| match *round <= ancestor {
             true => *target,
             false => ancestor,
         };
-        later_reverts.fold(Version(u64::MAX), follow_revert) < version
+        later_reverts.fold(descendant, follow_revert) >= version
     }
 }
 
@@ -188,14 +200,16 @@ impl Ledger {
         best: &Score,
         scores: impl Iterator<Item = &'a Score>,
     ) -> Option<Score> {
+        self.select_best(criterion, scores.filter(|score| self.is_sparse_improvement(criterion, score, best)).cloned())
+    }
+
+    fn is_sparse_improvement(&self, criterion: &str, score: &Score, best: &Score) -> bool {
         let level = self.feature_level;
-        let (_, sign) = parse_best_metric(criterion).ok()?.filter(|_| level >= FeatureLevel::V4)?;
-        let scores = scores.filter(|score| {
-            has_too_few_reporters(score.summary.site_count, best.summary.site_count, level)
-                && self.versions.contains_key(&score.summary.version)
-                && score.has_better_values(best, sign, level)
-        });
-        self.select_best(criterion, scores.cloned())
+        let Ok(Some((_, sign))) = parse_best_metric(criterion) else { return false };
+        level >= FeatureLevel::V4
+            && has_too_few_reporters(score.summary.site_count, best.summary.site_count, level)
+            && self.versions.contains_key(&score.summary.version)
+            && score.has_better_values(best, sign, level)
     }
 
     fn update_sparse_best(&self, search: &mut Search) {
@@ -236,8 +250,13 @@ impl Ledger {
     }
 
     fn select_best(&self, criterion: &str, scores: impl Iterator<Item = Score>) -> Option<Score> {
-        let (_, sign) = parse_best_metric(criterion).ok()??;
         let scores = scores.filter(|score| !self.evaluations.best_versions.is_reverted(score.summary.version));
+        self.reduce_scores(criterion, scores)
+    }
+
+    /// Returns the best of `scores`, even if it is reverted.
+    fn reduce_scores(&self, criterion: &str, scores: impl Iterator<Item = Score>) -> Option<Score> {
+        let (_, sign) = parse_best_metric(criterion).ok()??;
         scores.reduce(|best, score| if score.improves_on(&best, sign, self.feature_level) { score } else { best })
     }
 
@@ -249,7 +268,7 @@ impl Ledger {
         let versions = searches.flat_map(|it| {
             [self.find_search_result(it), it.final_best, it.reverted_best, it.earlier_reverted_best, it.sparse_best]
         });
-        summaries.map(|best| best.version).chain(versions.flatten())
+        summaries.map(|best| best.version).chain(versions.flatten()).chain(self.list_candidate_versions())
     }
 
     fn find_search_result(&self, search: &Search) -> Option<Version> {
@@ -262,7 +281,10 @@ impl Ledger {
         let mut searches = self.evaluations.best_versions.searches.clone();
         let current = searches.extract_if(.., |search| search.criterion == criterion).next();
         searches.push(current.unwrap_or(Search { criterion, ..Search::default() }));
-        searches.retain(|search| self.find_search_result(search).or(search.reverted_best).is_some());
+        searches.retain(|search| {
+            self.find_search_result(search).or(search.reverted_best).is_some()
+                || (self.feature_level >= FeatureLevel::V4 && !self.list_retained_scores(&search.criterion).is_empty())
+        });
         searches.drain(..searches.len().saturating_sub(MAX_SEARCH_COUNT));
         for search in &mut searches {
             update(self, search);
@@ -334,7 +356,11 @@ impl Ledger {
             return;
         }
         self.update_searches(|ledger, search| {
-            ledger.record_reverted_best(search, ledger.find_search_result(search).filter(|it| *it > target));
+            let is_undone = |version: &Version| match ledger.feature_level {
+                FeatureLevel::V3 => *version > target,
+                _ => !ledger.evaluations.best_versions.is_ancestor(*version, target),
+            };
+            ledger.record_reverted_best(search, ledger.find_search_result(search).filter(is_undone));
         });
         self.evaluations.best_versions.reverts.insert(round, target);
         self.update_searches(|ledger, search| {

@@ -124,14 +124,25 @@ impl Ledger {
     }
 
     /// Scales the peers of a submission without noise to the highest `learning_rate` of a retained round since its
-    /// `base_version`. `initial_rates` does not count, because the operator may have withdrawn such a rate as harmful.
+    /// `base_version`. The operator may have withdrawn one of `initial_rates` as harmful, so such a rate counts only if
+    /// the round of `base_version` had it throughout and merged submissions.
     fn scale_peers(&self, peers: Peers, base_version: Version, size: &SubmissionSize) -> Peers {
         let rounds = self.rounds.range(base_version.get_next()..);
-        let max_rate = rounds.filter_map(|(_, round)| find_learning_rate(&round.training_config)).reduce(f64::max);
+        let rates = rounds.filter_map(|(_, round)| find_learning_rate(&round.training_config));
+        let max_rate =
+            rates.reduce(f64::max).map(|rate| rate.max(self.find_continued_rate(base_version).unwrap_or(0.0)));
         match max_rate.zip(self.find_oldest_rate()) {
             Some((max_rate, oldest_rate)) if !size.has_noise() => peers.scale_to_rate(max_rate, oldest_rate),
             _ => peers,
         }
+    }
+
+    /// Returns the lowest `learning_rate` from the start of `round` to that of the next, if `round` has submissions.
+    fn find_continued_rate(&self, round: Version) -> Option<f64> {
+        let state = self.rounds.get(&round).filter(|state| !state.submissions.is_empty())?;
+        let initial_rates = &self.site_sizes.initial_rates;
+        let initial_rate = initial_rates.get(&round)?.min(*initial_rates.get(&round.get_next())?);
+        Some(find_learning_rate(&state.training_config)?.min(initial_rate))
     }
 
     /// Precedes the start of the round after the open one, which copies `training_config` from the settings.

@@ -124,7 +124,8 @@ impl Ledger {
 
     pub(crate) fn thin_version_series(&mut self) {
         let version_history = self.settings.version_history.unwrap_or_default();
-        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level);
+        let find_revert_target = |version| self.evaluations.best_versions.find_revert_target(version);
+        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level, find_revert_target);
     }
 
     pub(crate) fn release_expired_data(&mut self) {
@@ -135,7 +136,8 @@ impl Ledger {
         self.thin_version_series();
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
-        let has_best_version = self.find_current_result().is_some();
+        let has_best_version = self.find_current_result().is_some()
+            || (self.feature_level >= FeatureLevel::V4 && self.iterate_best_versions().next().is_some());
         let is_expired = |version: &Version| {
             let may_become_best = has_best_version && self.get_open_evaluations().contains_key(version);
             *version < oldest_version

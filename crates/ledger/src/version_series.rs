@@ -2,7 +2,8 @@
 //!
 //! A version whose number is a multiple of `2^k` stays for `2^(k + 2)` rounds. That keeps two versions for each doubling
 //! of the age, and before any version one that is less than twice as old. The versions that the cluster, a restore and an
-//! upgrade start from stay whatever their numbers are.
+//! upgrade start from stay whatever their numbers are. From feature level 4 on, the version that a revert publishes also
+//! stays as long as any of the versions that it undid would.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,7 +52,13 @@ impl VersionSeries {
     }
 
     /// Of the versions that are at least `history` old, only the newest and the first remain.
-    pub fn thin_versions(&mut self, latest_version: Version, history: Duration, feature_level: FeatureLevel) {
+    pub fn thin_versions(
+        &mut self,
+        latest_version: Version,
+        history: Duration,
+        feature_level: FeatureLevel,
+        find_revert_target: impl Fn(Version) -> Option<Version>,
+    ) {
         let first_version = self.versions.keys().next().filter(|_| feature_level >= FeatureLevel::V3);
         let first_version = first_version.copied().unwrap_or(Version(0));
         let is_expired = |published_at_ms: u64| u128::from(self.training_ms - published_at_ms) >= history.as_millis();
@@ -61,7 +68,13 @@ impl VersionSeries {
             self.expired_version = oldest_version;
         }
         self.versions.retain(|version, _| {
-            let is_recent = || ((latest_version.0 - version.0) / 4) >> version.0.trailing_zeros() == 0;
+            let is_recent = || {
+                let target = find_revert_target(*version).filter(|_| feature_level >= FeatureLevel::V4);
+                // Of the numbers above the target, the one with the most trailing zeros stays longest.
+                let shift = target.and_then(|target| (target.0 ^ version.0).checked_ilog2()).unwrap_or(0);
+                let number = version.0 >> shift << shift;
+                ((latest_version.0 - number) / 4) >> number.trailing_zeros() == 0
+            };
             let is_endpoint = [first_version, oldest_version].contains(version);
             let is_upgraded =
                 self.upgraded_version == Some(*version) || self.earlier_upgraded_versions.contains(version);

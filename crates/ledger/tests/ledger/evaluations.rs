@@ -130,6 +130,21 @@ fn best_version_outlasts_a_series_of_reverts() {
 }
 
 #[test]
+fn version_that_is_first_reported_after_its_revert_is_the_best_once_the_revert_is_undone() {
+    let harness = &mut create_study();
+    harness.run_rounds(3);
+    harness.execute(AdminAction::PinVersion { version: Version(3) }).unwrap();
+    harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+    for (version, loss) in [(2, 1.0), (3, 2.0)] {
+        report_metric(harness, 0, version, "loss", loss).unwrap();
+    }
+    harness.run_rounds(8);
+    assert_eq!(harness.list_versions(), [2, 3, 9, 10, 11, 12]);
+    harness.execute(AdminAction::RevertModel { version: Version(3) }).unwrap();
+    assert_eq!(find_retained_best(harness), Some(2));
+}
+
+#[test]
 fn best_version_of_level_2_outlasts_the_upgrade() {
     let harness = &mut Harness::with_feature_level(FeatureLevel::V2);
     harness.update_settings(|settings| settings.best_metric = Some("min:loss".into()));

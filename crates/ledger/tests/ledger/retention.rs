@@ -36,6 +36,29 @@ fn series_keeps_version_0_and_reaches_back_30_days_with_few_versions() {
 }
 
 #[test]
+fn revert_after_an_earlier_one_discards_at_most_as_many_good_rounds_as_followed() {
+    for (target, last_undone) in [(31, 32), (29, 35), (15, 33), (23, 24), (31, 40)] {
+        let mut harness = Harness::new();
+        harness.run_rounds(target as usize);
+        harness.execute(AdminAction::PinVersion { version: Version(target) }).unwrap();
+        harness.run_rounds((last_undone - target) as usize);
+        harness.execute(AdminAction::RevertModel { version: Version(target) }).unwrap();
+        harness.execute(AdminAction::UnpinVersion { version: Version(target) }).unwrap();
+        let is_good = |version: &u64| !(target + 1..=last_undone).contains(version);
+        for latest in last_undone + 2..200 {
+            harness.run_rounds(1);
+            let versions = harness.list_versions();
+            assert!(versions.len() <= 18, "{versions:?}");
+            for bad_round in last_undone + 2..=latest {
+                let nearest = versions.iter().copied().filter(is_good).rfind(|it| *it < bad_round).unwrap();
+                let discarded_count = (nearest + 1..bad_round).filter(is_good).count() as u64;
+                assert!(discarded_count <= latest - bad_round, "round {bad_round} of {latest}: {versions:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn longer_history_releases_no_version() {
     for level in [FeatureLevel::V3, FeatureLevel::LATEST] {
         let mut harness = Harness::with_feature_level(level);
