@@ -12,3 +12,11 @@ return, the version gets 410. A leader that resumed after a pause across the exp
 releases their versions.
 
 **Script.** `tests/known_bugs/nodes/former_leader_cancels_holds.py`.
+
+**Fix.** `Consensus::propose_in_term` appends an entry only while this node is the leader of the given term, and never forwards it. Holds,
+releases, evictions, node failures, moves and the close of a round use it, with the term that was read before their evidence. The timers of
+holds and shortages restart with each term, and the holds task passes a read barrier before it reads the previous leader's holds.
+
+**Test.** Case VB8.
+
+**Cost.** None in the format. A former leader of an earlier release still forwards its proposals.

@@ -140,6 +140,17 @@ impl<M: StateMachine> Consensus<M> {
         self.forwarder.propose_command(encode_command(&command)?).await
     }
 
+    /// Like [`Self::propose`], but appends `command` only if this node is the leader of `term`. It is never forwarded.
+    pub async fn propose_in_term(&self, command: M::Command, term: u64) -> Result<(M::Response, u64), ConsensusError> {
+        self.forwarder.propose_in_term(encode_command(&command)?, term).await
+    }
+
+    /// Returns the term in which this node leads, as far as it knows.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        let term = self.local.raft.get()?.as_leader().ok()?.leader_id().term;
+        (self.local.leader.get_leader() == Some(self.get_node_id())).then_some(term)
+    }
+
     /// Returns, within the request timeout, once this node has applied every entry committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
         self.forwarder.wait_for_read_barrier().await

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use moefed_record::{decode_exact, decode_message, encode_message};
 use moefed_rpc::Method;
 use openraft::ReadPolicy;
+use openraft::impls::ProgressResponder;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::local_raft::LocalRaft;
 use crate::methods::{EmptyRequest, GET_READ_INDEX, PROPOSE};
-use crate::raft_types::EncodedCommand;
+use crate::raft_types::{Ballot, EncodedCommand};
 use crate::recovery::Recovery;
 use crate::{ConsensusError, MAX_COMMAND_BYTES, StateMachine};
 
@@ -73,6 +74,30 @@ impl<M: StateMachine> Forwarder<M> {
         Ok((decode_message(&response).map_err(ConsensusError::from_cause)?, index))
     }
 
+    pub async fn propose_in_term(
+        &self,
+        command: EncodedCommand,
+        term: u64,
+    ) -> Result<(M::Response, u64), ConsensusError> {
+        self.check_command(&command)?;
+        let (node_id, request_timeout) = (self.local.config.node_id, self.local.config.tuning.request_timeout);
+        let write = async {
+            let (responder, receiver) = ProgressResponder::complete_only();
+            let request = self.local.get_raft()?.write(command).with_leader(Ballot { term, node_id });
+            request.responder(responder).await.map_err(ConsensusError::from_cause)?;
+            let response = receiver.await.map_err(ConsensusError::from_cause)?.map_err(ConsensusError::from_cause)?;
+            Ok((decode_message(&response.data).map_err(ConsensusError::from_cause)?, response.log_id.index))
+        };
+        let mut leader = self.local.leader.leader_id.subscribe();
+        tokio::select! {
+            biased;
+            result = write => result,
+            _ = timeout(request_timeout, leader.wait_for(|id| id.is_some_and(|id| id != node_id))) => {
+                Err(ConsensusError::Unavailable(format!("no quorum has confirmed an entry of node {node_id} in term {term}")))
+            }
+        }
+    }
+
     pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
         let request_timeout = self.local.config.tuning.request_timeout;
         let barrier = async {
@@ -94,14 +119,19 @@ impl<M: StateMachine> Forwarder<M> {
         applied.wait_for(|applied_index| *applied_index >= index).await.expect("the node owns the sender");
     }
 
-    /// Commits `command` if this node is the leader.
-    async fn write_command(&self, command: EncodedCommand) -> Result<(Bytes, u64), ConsensusError> {
+    fn check_command(&self, command: &EncodedCommand) -> Result<(), ConsensusError> {
         // A committed command that cannot be decoded would stop every node.
         let decoded = decode_exact(&command.0).map_err(ConsensusError::from_cause)?;
         self.local.storage.state.read_machine(move |machine, _| machine.check_command(&decoded))?;
         if self.local.storage.log.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES {
             return Err(ConsensusError::from_cause("the leader's disk is full or stalled"));
         }
+        Ok(())
+    }
+
+    /// Commits `command` if this node is the leader.
+    async fn write_command(&self, command: EncodedCommand) -> Result<(Bytes, u64), ConsensusError> {
+        self.check_command(&command)?;
         let response = self.local.get_raft()?.client_write(command).await.map_err(ConsensusError::from_cause)?;
         Ok((response.data, response.log_id.index))
     }

@@ -272,6 +272,11 @@ impl ReplicatedLedger {
         self.finish_proposal(self.call_leader(self.consensus.propose(create_command(operation)).boxed()).await).await
     }
 
+    /// Like [`Self::propose`], for a decision that is valid only while this node is the leader of `term`.
+    pub async fn propose_in_term(&self, operation: Operation, term: u64) -> Result<Outcome, ApiError> {
+        self.finish_proposal(self.consensus.propose_in_term(create_command(operation), term).boxed().await).await
+    }
+
     /// Proposes the first entry of a new cluster, or repeats it in an existing one.
     pub async fn propose_first(&self, operation: Operation) -> Result<Outcome, ApiError> {
         let first_entry = operation.clone().wrap_first_entry(FeatureLevel::LATEST);

@@ -213,15 +213,14 @@ fn choose_evictions(ledger: &Ledger) -> Vec<SubmissionId> {
 impl Controller {
     pub(super) async fn run_disk_space(self: Arc<Self>) {
         loop {
-            self.wait_until_leader().await;
-            self.monitor_disks().await;
+            self.monitor_disks(self.wait_for_leader_term().await).await;
             self.releasable_bytes.lock().clear();
             self.is_freeing_space.store(false, Ordering::Relaxed);
         }
     }
 
-    /// Returns when this node no longer leads.
-    async fn monitor_disks(&self) {
+    /// Returns when this node no longer leads in `term`.
+    async fn monitor_disks(&self, term: u64) {
         let (ledger, now) = (&self.context.ledger, Instant::now());
         let get_position = || (Instant::now(), *ledger.consensus.subscribe_applied().borrow());
         let get_retention = |ledger: &Ledger| {
@@ -236,7 +235,7 @@ impl Controller {
             freed_at: get_position(),
             evicted_ids: BTreeSet::new(),
         };
-        while self.is_leader() {
+        while self.is_leader_in(term) {
             sleep(TICK_INTERVAL).await;
             monitor.record_samples(self.collect_disk_samples());
             if std::mem::replace(&mut retention, ledger.read(get_retention)) != retention {
@@ -256,7 +255,7 @@ impl Controller {
             if !has_shortage {
                 (monitor.shortage_since, next_step_at) = (Instant::now(), Instant::now());
                 self.is_freeing_space.store(false, Ordering::Relaxed);
-                self.evict_for_replacement(&mut monitor).await;
+                self.evict_for_replacement(&mut monitor, term).await;
                 continue;
             }
             // A site that was refused before a publication may have no further use for its submission.
@@ -268,21 +267,23 @@ impl Controller {
             if operations.is_empty() {
                 next_step_at = Instant::now() + MIN_SHORTAGE_DURATION / 2;
             } else if Instant::now() >= next_step_at && ledger.read(get_retention) == retention {
-                if let [Operation::EvictSubmissions(ids)] = &operations[..] {
+                if self.free_space(&operations, term).await
+                    && let [Operation::EvictSubmissions(ids)] = &operations[..]
+                {
                     monitor.evicted_ids.extend(ids);
                 }
-                self.free_space(operations).await;
                 (monitor.shortage_since, monitor.freed_at) = (Instant::now(), get_position());
             }
         }
     }
 
-    async fn evict_for_replacement(&self, monitor: &mut DiskMonitor) {
+    async fn evict_for_replacement(&self, monitor: &mut DiskMonitor, term: u64) {
         let list_ids =
             |ledger: &Ledger| monitor.is_replacement_blocked(ledger).then(|| monitor.list_stalled_submissions(ledger));
-        if let Some(ids) = self.context.ledger.read(list_ids).filter(|ids| !ids.is_empty()) {
-            monitor.evicted_ids.extend(&ids);
-            self.free_space(vec![Operation::EvictSubmissions(ids)]).await;
+        if let Some(ids) = self.context.ledger.read(list_ids).filter(|ids| !ids.is_empty())
+            && self.free_space(&[Operation::EvictSubmissions(ids.clone())], term).await
+        {
+            monitor.evicted_ids.extend(ids);
         }
     }
 
@@ -328,18 +329,21 @@ impl Controller {
         ReleasePlanner { ledger: self.context.ledger.read(Ledger::clone), reports, may_release_fresh_bases: false }
     }
 
-    pub(super) async fn free_space(&self, operations: Vec<Operation>) {
+    /// Returns whether all `operations` were applied.
+    pub(super) async fn free_space(&self, operations: &[Operation], term: u64) -> bool {
         for operation in operations {
-            match &operation {
+            match operation {
                 Operation::EvictSubmissions(ids) => tracing::warn!(
                     submission_count = ids.len(),
                     "the disks are full: evicting stalled uploads, which must begin again"
                 ),
                 _ => tracing::warn!(?operation, "the disks are full: releasing history ahead of retention"),
             }
-            if let Err(error) = self.context.ledger.propose(operation).await {
-                return tracing::debug!(%error, "cannot free disk space yet");
+            if let Err(error) = self.context.ledger.propose_in_term(operation.clone(), term).await {
+                tracing::debug!(%error, "cannot free disk space yet");
+                return false;
             }
         }
+        true
     }
 }

@@ -20,9 +20,14 @@ impl Controller {
     pub(super) async fn run_holds(self: Arc<Self>) {
         let ledger = &self.context.ledger;
         loop {
-            self.wait_until_leader().await;
+            let term = self.wait_for_leader_term().await;
+            // A proposal replaces all holds, so the local state must have those of the previous leader.
+            if ledger.wait_for_barrier().await.is_err() {
+                sleep(TICK_INTERVAL).await;
+                continue;
+            }
             let mut requested_at = BTreeMap::<Hold, Instant>::new();
-            while self.is_leader() {
+            while self.is_leader_in(term) {
                 let (held_versions, now) = (ledger.read(|ledger| ledger.get_held_versions().clone()), Instant::now());
                 requested_at.retain(|(_, version), _| held_versions.contains(version));
                 // A hold of the previous leader starts anew.
@@ -33,7 +38,7 @@ impl Controller {
                 let current = requested_at.iter().filter(|(_, time)| time.elapsed() < HOLD_DURATION);
                 let versions = select_versions(&Vec::from_iter(current.map(|(hold, _)| hold)));
                 if versions != held_versions
-                    && let Err(error) = ledger.propose(Operation::HoldVersions(versions)).await
+                    && let Err(error) = ledger.propose_in_term(Operation::HoldVersions(versions), term).await
                 {
                     tracing::debug!(%error, "cannot hold the versions that clients are downloading");
                 }

@@ -38,19 +38,22 @@ struct PlanInput {
 
 impl Controller {
     pub(super) async fn run_membership(self: Arc<Self>) {
-        let (mut settled_input, mut blocked_since) = (None, None);
         loop {
-            blocked_since = blocked_since.filter(|_| self.is_leader());
-            self.wait_until_leader().await;
+            let term = self.wait_for_leader_term().await;
+            let (mut settled_input, mut blocked_since) = (None, None);
             sleep(CHECK_INTERVAL).await;
-            if let Err(error) = self.update_membership(&mut settled_input, &mut blocked_since).await {
-                tracing::debug!(%error, "cannot update the placement yet");
+            while self.is_leader_in(term) {
+                if let Err(error) = self.update_membership(term, &mut settled_input, &mut blocked_since).await {
+                    tracing::debug!(%error, "cannot update the placement yet");
+                }
+                sleep(CHECK_INTERVAL).await;
             }
         }
     }
 
     async fn update_membership(
         &self,
+        term: u64,
         settled_input: &mut Option<PlanInput>,
         blocked_since: &mut Option<Instant>,
     ) -> Result<(), ApiError> {
@@ -63,7 +66,7 @@ impl Controller {
             if let Operation::SetNodeFailed { node, is_failed } = operation {
                 tracing::warn!(%node, is_failed, "a node has been down or unable to write for replace_node_after, or is back");
             }
-            ledger.propose(operation).await?;
+            ledger.propose_in_term(operation, term).await?;
         }
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
         let (reports, replaceable_nodes) = (self.collect_space_reports(), self.list_replaceable_nodes());
@@ -92,12 +95,12 @@ impl Controller {
         }
         if plan.changes.is_empty() {
             *settled_input = input.filter(|_| !space.has_limited_plan);
-            self.free_space_for_replacements(&space, reports, planner, blocked_since).await;
+            self.free_space_for_replacements(term, &space, reports, planner, blocked_since).await;
             return Ok(());
         }
         *blocked_since = None;
         tracing::info!(stripe_count = plan.changes.len(), "changing the placement");
-        ledger.propose(Operation::ApplyMovePlan(plan)).await.map(drop)
+        ledger.propose_in_term(Operation::ApplyMovePlan(plan), term).await.map(drop)
     }
 
     /// Returns the capacity of each node that is up and can write, or `None` until every node has either

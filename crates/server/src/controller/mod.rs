@@ -1,7 +1,7 @@
 //! The duties of the ledger leader. Every node runs these tasks, and they act only while it leads.
 //!
-//! The controller keeps no durable state and proposes only commands that the ledger checks again, so two nodes that
-//! both believe they lead cannot cause a wrong result.
+//! The controller keeps no durable state. The ledger cannot check a decision that depends on the leader's timers or on
+//! the nodes' reports, so such a decision is proposed only in the term in which those were read.
 
 mod api_probe;
 mod archive_index;
@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 
 use self::node_health::NodeHealth;
 use crate::disk_admission::BytesByNode;
+use crate::failure_detector::TICK_INTERVAL;
 use crate::node::NodeContext;
 use crate::probes::NodeReport;
 
@@ -79,6 +80,21 @@ impl Controller {
     fn has_stripe_majorities(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
         let ledger = &self.context.ledger;
         ledger.read(|ledger| ledger.get_placement().stripes.iter().all(|stripe| stripe.has_majority(&is_available)))
+    }
+
+    /// Returns the term in which this node leads.
+    async fn wait_for_leader_term(&self) -> u64 {
+        loop {
+            self.wait_until_leader().await;
+            match self.context.ledger.consensus.get_leader_term() {
+                Some(term) => return term,
+                None => tokio::time::sleep(TICK_INTERVAL).await,
+            }
+        }
+    }
+
+    fn is_leader_in(&self, term: u64) -> bool {
+        self.context.ledger.consensus.get_leader_term() == Some(term)
     }
 
     async fn wait_until_leader(&self) {

@@ -95,6 +95,7 @@ impl Controller {
     /// without a majority, which `space` has long prevented.
     pub(super) async fn free_space_for_replacements(
         &self,
+        term: u64,
         space: &DiskSpace,
         reports: SpaceReports,
         move_planner: Planner,
@@ -113,7 +114,7 @@ impl Controller {
                     space.list_replacement_deficits().is_empty()
                 })
             };
-            self.free_space(run_compute(plan).await.unwrap_or_default()).await;
+            self.free_space(&run_compute(plan).await.unwrap_or_default(), term).await;
             *blocked_since = None;
         }
     }

@@ -45,11 +45,13 @@ impl Controller {
         let ledger = &self.context.ledger;
         let mut applied = ledger.consensus.subscribe_applied();
         loop {
-            self.wait_until_leader().await;
+            let term = self.wait_for_leader_term().await;
             applied.mark_unchanged();
             let result = match self.choose_step() {
                 Step::Publish(round) => self.publish_round(round).await,
-                Step::CheckDeadline(round) => ledger.propose(Operation::CheckDeadline { round }).await.map(drop),
+                Step::CheckDeadline(round) => {
+                    ledger.propose_in_term(Operation::CheckDeadline { round }, term).await.map(drop)
+                }
                 Step::Wait(duration) => {
                     let _ = timeout(duration, applied.changed()).await;
                     Ok(())
