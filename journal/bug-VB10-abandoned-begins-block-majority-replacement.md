@@ -11,3 +11,10 @@ s later, and a new submission gets 507. Without the begins it is accepted.
 not before `replace_node_after`. `find_shortage` ignores every refusal while some stripe has no majority.
 
 **Script.** `tests/known_bugs/nodes/abandoned_begins_block_majority_replacement.py`.
+
+**Fix.** Stalled submissions also yield to the move of a stripe without a majority, and during a shortage. They also yield if their stored
+chunks prevent such a move from beginning.
+
+**Test.** Case VB10.
+
+**Cost.** Their sites upload again.

@@ -15,3 +15,12 @@ Stored chunks prevent the move from beginning, and `free_space_for_replacements`
 **Attempts.** The leader evicted stalled submissions whenever its plan had a replacement deficit. The script then showed one eviction, but
 the same versions were released, probably because nodes delete chunks every 5 s and the release follows after 3 s. With the release delayed
 to 8 s after an eviction, one run showed no eviction at all, for an unknown reason. Neither change was kept.
+
+**Fix.** The nodes report stalled submissions only while the leader announces a shortage, which it did not for a replacement. That explains
+the run without an eviction. Nodes now report the stored chunks of pending submissions. If the replacement would fit without those, with or
+without a release, the leader announces a shortage and evicts the stalled ones. It plans a release only after 12 s, in which any abandoned
+upload has stalled, and at least 1.5 s after any other release or eviction, so that the reports reflect it.
+
+**Test.** Case VB4.
+
+**Cost.** While submissions are pending, a replacement that needs a release begins 9 s later.

@@ -13,3 +13,11 @@ releasable, and `can_hold_stripe` in `crates/ledger/src/planner/disk_space.rs` t
 `find_releasable_round` keeps the latest round once the open one has a submission.
 
 **Script.** `tests/known_bugs/nodes/replacement_leaves_space_for_one_round.py`.
+
+**Fix.** A replacement does not release the latest round, unless submissions wait for it or the study is finished. If the other history
+does not suffice, nothing is released, and only the stripes that fit move.
+
+**Test.** Case VB7.
+
+**Cost.** On such disks, some stripes keep two replicas until the operator adds space, as the status says. The size of a round is estimated
+from the retained rounds, so a later, larger round can still lack space.

@@ -32,6 +32,8 @@ pub struct DiskReport {
     pub surplus_upload_bytes: u64,
     /// The part of `upload_bytes` whose submissions are being uploaded, counting the largest of each site.
     pub active_upload_bytes: u64,
+    /// The chunks of pending submissions that have arrived.
+    pub stored_upload_bytes: u64,
     /// The space that the node lacks to store the closing round's weights.
     pub publication_deficit_bytes: u64,
     /// Why the store cannot write, unless the cause is a full disk.
@@ -90,6 +92,10 @@ impl PendingUploads {
 
     pub fn count_upload_bytes(&self) -> u64 {
         self.0.values().map(UploadProgress::get_remaining_bytes).sum()
+    }
+
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.0.values().map(|upload| upload.stored_bytes).sum()
     }
 
     pub fn count_surplus_upload_bytes(&self) -> u64 {

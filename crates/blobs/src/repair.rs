@@ -86,6 +86,7 @@ impl Repairer {
         DiskReport {
             write_error: self.replica.store.get_write_error().map(|error| error.to_string()),
             has_stalled_write: self.replica.store.has_stalled_write(),
+            stored_upload_bytes: uploads.count_stored_bytes(),
             surplus_upload_bytes: uploads.count_surplus_upload_bytes(),
             active_upload_bytes: uploads.count_active_upload_bytes(),
             publication_deficit_bytes: required_bytes.saturating_sub(usage.get_usable_bytes()),

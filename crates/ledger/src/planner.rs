@@ -177,6 +177,20 @@ impl Planner {
         stripe.replicas.iter().copied().filter(|node| is_blocked && self.replaceable_nodes.contains(node)).collect()
     }
 
+    /// Returns whether a node that may have disk space for the stripe is unavailable, but has not failed. A stripe that
+    /// blocks submissions does not wait for a replaceable node, or for a link.
+    fn is_awaiting_target(&self, index: StripeIndex, node: NodeId, space: &DiskSpace, is_urgent: bool) -> bool {
+        let stripe = self.placement.get_stripe(index);
+        let may_return = match self.is_up(node) {
+            true => !is_urgent && self.is_unreachable_from(stripe, node) && space.has_recent_link_failure(node),
+            false => !(is_urgent && self.replaceable_nodes.contains(&node)),
+        };
+        may_return
+            && self.nodes[&node].is_eligible()
+            && !stripe.is_held_by(node)
+            && space.can_hold_stripe(node, index, false)
+    }
+
     /// Returns the change in the number of pairs of replicas that share a zone.
     fn count_added_zone_conflicts(&self, stripe: &StripePlacement, replica_move: ReplicaMove) -> isize {
         let others = stripe.replicas.iter().filter(|node| **node != replica_move.outgoing);
@@ -257,8 +271,11 @@ impl Planner {
                 return Some(replica_move);
             }
             if self.nodes[&outgoing].is_failed {
-                space.record_blocked_replacement(index, targets);
-                space.has_blocked_repair = true;
+                let is_urgent = !stripe.has_majority(|node| self.is_up(node));
+                if !self.nodes.keys().any(|node| self.is_awaiting_target(index, *node, space, is_urgent)) {
+                    space.record_blocked_replacement(index, targets, is_urgent);
+                    space.has_blocked_repair = true;
+                }
                 return None;
             }
         }
@@ -267,18 +284,27 @@ impl Planner {
             let moves = outgoing_nodes.into_iter().flat_map(create_moves).filter(keeps_zones);
             moves.filter(|it| has_space(it.incoming, is_optional)).min_by_key(get_rank)
         };
-        if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
-            return choose_replacement(self.list_blocking_replicas(stripe), true);
-        }
         let has_target = |node: NodeId| create_moves(node).any(|it| keeps_zones(&it));
+        if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
+            let blocking_replicas = self.list_blocking_replicas(stripe);
+            let is_required = blocking_replicas.iter().copied().any(has_target);
+            let replica_move = choose_replacement(blocking_replicas, true);
+            space.has_blocked_majority |= is_required && replica_move.is_none();
+            return replica_move;
+        }
         if let Some(outgoing) = full_replicas.into_iter().min_by_key(|node| !has_target(*node)) {
             let replica_move = choose_replacement(vec![outgoing], !is_refusing_submissions);
             space.has_immovable_shortage |=
                 !stripe.has_majority(|node| !space.has_refused_demand(node) || has_target(node));
-            if replica_move.is_none() && is_refusing_submissions {
+            let is_awaited = |&incoming: &NodeId| {
+                keeps_zones(&ReplicaMove { outgoing, incoming })
+                    && self.is_awaiting_target(index, incoming, space, true)
+            };
+            if replica_move.is_none() && is_refusing_submissions && !self.nodes.keys().any(is_awaited) {
                 space.record_blocked_replacement(
                     index,
                     create_moves(outgoing).filter(keeps_zones).map(|it| it.incoming),
+                    true,
                 );
             }
             return replica_move;

@@ -18,6 +18,8 @@ pub struct NodeSpace {
     pub unmet_demand_bytes: Option<i64>,
     /// A move to the node was recently aborted for lack of space.
     pub is_excluded: bool,
+    /// Some links of the node are broken, and none has been for `replace_node_after`.
+    pub has_recent_link_failure: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +48,10 @@ pub struct DiskSpace {
     pub(super) has_immovable_shortage: bool,
     /// No target has space for some stripe of a failed node.
     pub(super) has_blocked_repair: bool,
+    /// No target has space for some stripe whose majority is down but has not failed.
+    pub has_blocked_majority: bool,
+    /// Submissions wait for one of the blocked replacements.
+    pub has_urgent_replacement: bool,
     /// The incoming nodes of the moves that the plan aborts for lack of space.
     pub overcommitted_nodes: BTreeSet<NodeId>,
 }
@@ -102,6 +108,10 @@ impl DiskSpace {
         })
     }
 
+    pub(super) fn has_recent_link_failure(&self, node: NodeId) -> bool {
+        self.budgets.get(&node).is_some_and(|budget| budget.space.has_recent_link_failure)
+    }
+
     pub(super) fn should_unload_node(&self, node: NodeId) -> bool {
         let budget = self.budgets.get(&node).filter(|budget| budget.is_current);
         budget.is_some_and(|it| Some(it.space.spare_bytes + it.outgoing_bytes) < it.space.unmet_demand_bytes)
@@ -113,7 +123,13 @@ impl DiskSpace {
     }
 
     /// Assigns a failed or full node's stripe, for which none of `targets` has space, to the one that lacks least.
-    pub(super) fn record_blocked_replacement(&mut self, stripe: StripeIndex, targets: impl Iterator<Item = NodeId>) {
+    pub(super) fn record_blocked_replacement(
+        &mut self,
+        stripe: StripeIndex,
+        targets: impl Iterator<Item = NodeId>,
+        is_urgent: bool,
+    ) {
+        self.has_urgent_replacement |= is_urgent;
         let required_bytes = self.get_stripe_bytes(stripe) + self.growth_bytes;
         let get_spare_bytes = |node: &NodeId| self.budgets.get(node).map(|it| it.space.spare_bytes - it.blocked_bytes);
         if let Some(node) = targets.max_by_key(get_spare_bytes) {

@@ -277,7 +277,7 @@ fn move_that_separates_zones_needs_no_headroom() {
     let placement = harness.ledger.get_placement();
     let stripe_count = placement.stripes.len();
     let (spare_bytes, placement_epoch) = (1000 * stripe_count as i64, placement.epoch);
-    let node_space = NodeSpace { spare_bytes, placement_epoch, unmet_demand_bytes: None, is_excluded: false };
+    let node_space = NodeSpace { spare_bytes, placement_epoch, ..NodeSpace::default() };
     let mut space = DiskSpace::new(placement, &[(NodeId(2), node_space)].into(), vec![1000; stripe_count], 0);
     let planner = Planner::new(&harness.ledger, (0..4).map(|id| (NodeId(id), Default::default())).collect()).unwrap();
     assert_eq!(planner.plan_moves_within(&mut space).changes.len(), stripe_count);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use moefed_blobs::DiskReport;
 use moefed_ledger::{Ledger, Operation};
 use moefed_platform::process::{generate_random_u64, run_compute};
-use moefed_protocol::{FeatureLevel, NodeId, SubmissionId};
+use moefed_protocol::{FeatureLevel, NodeId, StripePlacement, SubmissionId};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
@@ -28,9 +28,9 @@ pub(super) const MIN_VERSION_SHORTAGE_DURATION: Duration = Duration::from_secs(3
 /// The release of a base within `max_staleness` refuses the sites that are still training on it.
 const MIN_FRESH_BASE_SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 /// After a shortage this long, the stalled uploads have been evicted.
-const MAX_EVICTION_DELAY: Duration = STALL_TIMEOUT.saturating_add(Duration::from_secs(2));
+pub(super) const MAX_EVICTION_DELAY: Duration = STALL_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// The nodes' reports reflect a release or a publication within this time.
-const DELETION_DELAY: Duration = Duration::from_millis(1500);
+pub(super) const DELETION_DELAY: Duration = Duration::from_millis(1500);
 /// Pending submissions whose writes fail are evicted after no node has stored anything for this long.
 const FAILED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Those that only reserve space are evicted after one `round_duration` within these bounds.
@@ -174,14 +174,20 @@ impl DiskMonitor {
         is_blocked.then_some(Shortage { alternatives, upload_timeout, is_awaiting_eviction })
     }
 
-    /// Returns whether a node has reserved space for pending submissions, and lacks it for a failed node's stripe.
+    /// Returns whether a node has reserved space for pending submissions, and lacks it for a failed node's stripe or
+    /// for one without a majority.
     fn is_replacement_blocked(&self, ledger: &Ledger) -> bool {
         let is_failed = |node| ledger.iterate_nodes().any(|record| record.spec.id == node && record.is_failed);
         self.samples.iter().any(|(node, DiskSample { report, .. })| {
-            let mut moves = ledger.get_placement().stripes.iter().filter_map(|stripe| stripe.replica_move);
+            let is_replacing = |stripe: &StripePlacement| {
+                stripe.replica_move.is_some_and(|it| {
+                    it.incoming == *node
+                        && (is_failed(it.outgoing) || !stripe.has_majority(|node| self.samples.contains_key(&node)))
+                })
+            };
             report.is_repair_blocked
                 && report.upload_bytes > 0
-                && moves.any(|it| it.incoming == *node && is_failed(it.outgoing))
+                && ledger.get_placement().stripes.iter().any(is_replacing)
         })
     }
 
@@ -252,10 +258,10 @@ impl Controller {
                 *self.releasable_bytes.lock() = releasable_bytes;
                 next_count_at = Instant::now() + MIN_SHORTAGE_DURATION;
             }
+            self.evict_for_replacement(&mut monitor, term).await;
             if !has_shortage {
                 (monitor.shortage_since, next_step_at) = (Instant::now(), Instant::now());
                 self.is_freeing_space.store(false, Ordering::Relaxed);
-                self.evict_for_replacement(&mut monitor, term).await;
                 continue;
             }
             // A site that was refused before a publication may have no further use for its submission.
@@ -266,7 +272,10 @@ impl Controller {
             next_step_at = (monitor.shortage_since + min_duration).max(monitor.freed_at.0 + DELETION_DELAY);
             if operations.is_empty() {
                 next_step_at = Instant::now() + MIN_SHORTAGE_DURATION / 2;
-            } else if Instant::now() >= next_step_at && ledger.read(get_retention) == retention {
+            } else if Instant::now() >= next_step_at
+                && !self.is_deletion_pending()
+                && ledger.read(get_retention) == retention
+            {
                 if self.free_space(&operations, term).await
                     && let [Operation::EvictSubmissions(ids)] = &operations[..]
                 {
@@ -278,13 +287,20 @@ impl Controller {
     }
 
     async fn evict_for_replacement(&self, monitor: &mut DiskMonitor, term: u64) {
-        let list_ids =
-            |ledger: &Ledger| monitor.is_replacement_blocked(ledger).then(|| monitor.list_stalled_submissions(ledger));
+        let is_requested = self.is_eviction_requested.load(Ordering::Relaxed) && !monitor.samples.is_empty();
+        let list_ids = |ledger: &Ledger| {
+            (is_requested || monitor.is_replacement_blocked(ledger)).then(|| monitor.list_stalled_submissions(ledger))
+        };
         if let Some(ids) = self.context.ledger.read(list_ids).filter(|ids| !ids.is_empty())
             && self.free_space(&[Operation::EvictSubmissions(ids.clone())], term).await
         {
             monitor.evicted_ids.extend(ids);
         }
+    }
+
+    /// Returns whether the nodes' reports may not yet reflect the latest release or eviction.
+    pub(super) fn is_deletion_pending(&self) -> bool {
+        self.space_freed_at.lock().is_some_and(|time| time.elapsed() < DELETION_DELAY)
     }
 
     fn collect_disk_samples(&self) -> BTreeMap<NodeId, DiskSample> {
@@ -343,6 +359,7 @@ impl Controller {
                 tracing::debug!(%error, "cannot free disk space yet");
                 return false;
             }
+            *self.space_freed_at.lock() = Some(Instant::now());
         }
         true
     }

@@ -1,6 +1,7 @@
 //! The leader's heartbeats: each request carries its view of the cluster, and each reply a node's report.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_platform::TransportError;
@@ -41,7 +42,8 @@ impl Controller {
             leader: Some(self.context.config.node_id),
             term: self.context.ledger.consensus.get_status().term,
             publication_delay: self.publication_delay.lock().clone(),
-            has_disk_shortage: !self.releasable_bytes.lock().is_empty(),
+            has_disk_shortage: !self.releasable_bytes.lock().is_empty()
+                || self.is_eviction_requested.load(Ordering::Relaxed),
             ..ClusterView::default()
         };
         let mut recipients = Vec::new();

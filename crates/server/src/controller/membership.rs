@@ -48,6 +48,7 @@ impl Controller {
                 }
                 sleep(CHECK_INTERVAL).await;
             }
+            self.reset_replacement_wait(&mut blocked_since);
         }
     }
 
@@ -98,7 +99,7 @@ impl Controller {
             self.free_space_for_replacements(term, &space, reports, planner, blocked_since).await;
             return Ok(());
         }
-        *blocked_since = None;
+        self.reset_replacement_wait(blocked_since);
         tracing::info!(stripe_count = plan.changes.len(), "changing the placement");
         ledger.propose_in_term(Operation::ApplyMovePlan(plan), term).await.map(drop)
     }

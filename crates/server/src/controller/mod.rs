@@ -26,6 +26,7 @@ use std::sync::atomic::AtomicBool;
 use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use self::node_health::NodeHealth;
 use crate::disk_admission::BytesByNode;
@@ -40,6 +41,10 @@ struct Controller {
     publication_delay: Mutex<Option<String>>,
     /// Sites are refused for a lack of disk space that a release or an eviction is about to end.
     is_freeing_space: AtomicBool,
+    /// A replacement needs the disk space that the chunks of pending submissions take.
+    is_eviction_requested: AtomicBool,
+    /// When this node last released history or evicted submissions.
+    space_freed_at: Mutex<Option<Instant>>,
     is_api_unreachable: AtomicBool,
     /// The space that old history takes on each node. Empty unless there is a shortage, or reservations exceed the free space.
     releasable_bytes: Mutex<BytesByNode>,
@@ -51,6 +56,8 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
         is_freeing_space: AtomicBool::default(),
+        is_eviction_requested: AtomicBool::default(),
+        space_freed_at: Mutex::default(),
         is_api_unreachable: AtomicBool::default(),
         releasable_bytes: Mutex::default(),
     });
@@ -88,7 +95,7 @@ impl Controller {
             self.wait_until_leader().await;
             match self.context.ledger.consensus.get_leader_term() {
                 Some(term) => return term,
-                None => tokio::time::sleep(TICK_INTERVAL).await,
+                None => sleep(TICK_INTERVAL).await,
             }
         }
     }

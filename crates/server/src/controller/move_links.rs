@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Controller;
 use crate::links::{LINK_TIMEOUT, LIST_LINKS};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A link is broken after this many consecutive failed checks, because one check can time out under load.
 const BROKEN_LINK_FAILURE_COUNT: u32 = 4;
 

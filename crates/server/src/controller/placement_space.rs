@@ -2,6 +2,7 @@
 //! failed node needs.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_blobs::DiskReport;
@@ -12,10 +13,10 @@ use moefed_protocol::NodeId;
 use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
-use super::Controller;
-use super::disk_space::MIN_VERSION_SHORTAGE_DURATION;
+use super::disk_space::{MAX_EVICTION_DELAY, MIN_VERSION_SHORTAGE_DURATION};
 use super::node_health::NodeHealth;
 use super::release_plan::{count_chunk_bytes, count_missing_weights_bytes, count_stripe_weights_bytes};
+use super::{Controller, move_links};
 use crate::disk_admission::REFUSAL_LIFETIME;
 
 /// A node gives stripes away after it has lacked space for them this long, and gets none for as long after an abort.
@@ -29,7 +30,7 @@ pub(super) struct SpaceReports {
 }
 
 /// `refused_bytes` is the node's part of the largest submission that was recently refused.
-fn update_node_space(health: &mut NodeHealth, refused_bytes: u64) -> Option<NodeSpace> {
+fn update_node_space(health: &mut NodeHealth, refused_bytes: u64, replace_node_after: Duration) -> Option<NodeSpace> {
     let full_since = health.full_since.take();
     let report = health.get_current_report()?;
     let disk = report.get_disk_report();
@@ -47,6 +48,8 @@ fn update_node_space(health: &mut NodeHealth, refused_bytes: u64) -> Option<Node
             .filter(|(_, time)| time.elapsed() >= FULL_NODE_DELAY)
             .map(|_| demand_bytes),
         is_excluded: health.move_aborted_at.is_some_and(|time| time.elapsed() < FULL_NODE_DELAY),
+        has_recent_link_failure: (health.link_failure_counts.values().max())
+            .is_some_and(|failure_count| move_links::CHECK_INTERVAL * *failure_count < replace_node_after),
     })
 }
 
@@ -92,7 +95,8 @@ impl SpaceReports {
 
 impl Controller {
     /// Releases history if that lets other nodes take all stripes of the failed ones, and those that full nodes leave
-    /// without a majority, which `space` has long prevented.
+    /// without a majority, which `space` has long prevented. Before that, the pending submissions get the time to commit or
+    /// to be evicted as stalled. Only they yield to the replacement of a majority that has not failed.
     pub(super) async fn free_space_for_replacements(
         &self,
         term: u64,
@@ -101,22 +105,56 @@ impl Controller {
         move_planner: Planner,
         blocked_since: &mut Option<Instant>,
     ) {
-        if space.list_replacement_deficits().is_empty() {
-            *blocked_since = None;
-        } else if blocked_since.get_or_insert_with(Instant::now).elapsed() >= MIN_VERSION_SHORTAGE_DURATION {
-            let planner = self.create_release_planner();
-            let plan = move || {
-                // A release also shrinks the incoming stripes, and may change their targets.
-                planner.plan_releases(|ledger, freed_bytes| {
-                    let mut space =
-                        reports.predict_reports(ledger, &planner.reports, freed_bytes).build_disk_space(ledger);
-                    move_planner.plan_moves_within(&mut space);
-                    space.list_replacement_deficits().is_empty()
-                })
-            };
-            self.free_space(&run_compute(plan).await.unwrap_or_default(), term).await;
-            *blocked_since = None;
+        let has_deficits = !space.list_replacement_deficits().is_empty();
+        if !has_deficits && !space.has_blocked_majority {
+            return self.reset_replacement_wait(blocked_since);
         }
+        let blocked_duration = blocked_since.get_or_insert_with(Instant::now).elapsed();
+        let pending_bytes = self.map_reports(|report| report.get_disk_report().stored_upload_bytes);
+        let should_evict = blocked_duration < MAX_EVICTION_DELAY && pending_bytes.values().any(|bytes| *bytes > 0);
+        if blocked_duration < MIN_VERSION_SHORTAGE_DURATION
+            || self.is_deletion_pending()
+            || (should_evict && self.is_eviction_requested.load(Ordering::Relaxed))
+        {
+            return;
+        }
+        if !has_deficits && !should_evict {
+            return self.reset_replacement_wait(blocked_since);
+        }
+        let planner = self.create_release_planner();
+        // The next publication would take this round's space again, and leave too little for the round after it.
+        let keeps_latest_round = !space.has_urgent_replacement && planner.ledger.get_final_version().is_none();
+        let required_round = Some(planner.ledger.get_latest_version())
+            .filter(|round| keeps_latest_round && planner.ledger.get_round(*round).is_some());
+        let plan = move || {
+            // A release also shrinks the incoming stripes, and may change their targets.
+            let is_enough = |ledger: &Ledger, get_released_bytes: &dyn Fn(NodeId) -> u64| {
+                let get_freed_bytes =
+                    |node| get_released_bytes(node) + pending_bytes.get(&node).filter(|_| should_evict).unwrap_or(&0);
+                let mut space =
+                    reports.predict_reports(ledger, &planner.reports, &get_freed_bytes).build_disk_space(ledger);
+                move_planner.plan_moves_within(&mut space);
+                required_round.is_none_or(|round| ledger.get_round(round).is_some())
+                    && space.list_replacement_deficits().is_empty()
+                    && (has_deficits || !space.has_blocked_majority)
+            };
+            match has_deficits {
+                true => planner.plan_releases(is_enough),
+                false => is_enough(&planner.ledger, &|_| 0).then(Vec::new),
+            }
+        };
+        match run_compute(plan).await {
+            Some(_) if should_evict => self.is_eviction_requested.store(true, Ordering::Relaxed),
+            operations => {
+                self.free_space(&operations.unwrap_or_default(), term).await;
+                self.reset_replacement_wait(blocked_since);
+            }
+        }
+    }
+
+    pub(super) fn reset_replacement_wait(&self, blocked_since: &mut Option<Instant>) {
+        *blocked_since = None;
+        self.is_eviction_requested.store(false, Ordering::Relaxed);
     }
 
     pub(super) fn collect_space_reports(&self) -> SpaceReports {
@@ -127,11 +165,14 @@ impl Controller {
         });
         let get_refused_bytes =
             |node| refusals.values().flatten().filter_map(|bytes| bytes.get(&node).copied()).max().unwrap_or(0);
+        let replace_node_after = self.context.ledger.read(|ledger| ledger.get_settings().replace_node_after);
         let mut health_by_node = self.health.lock();
         SpaceReports {
             nodes: health_by_node
                 .iter_mut()
-                .filter_map(|(node, health)| Some((*node, update_node_space(health, get_refused_bytes(*node))?)))
+                .filter_map(|(node, health)| {
+                    Some((*node, update_node_space(health, get_refused_bytes(*node), replace_node_after)?))
+                })
                 .collect(),
             chunk_bytes: iterate_nodes().flatten().sum(),
             round_bytes: iterate_nodes().filter_map(Iterator::max).sum(),

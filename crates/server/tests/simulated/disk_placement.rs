@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::full_disks::*;
 use crate::membership::add_node;
+use crate::requests::RawSubmission;
 
 fn create_four_node_options() -> ClusterOptions {
     let mut options = ClusterOptions { node_count: 4, ..create_options() };
@@ -126,5 +127,28 @@ fn full_majority_of_a_stripe_gives_it_to_nodes_with_space() {
         set_free_bytes(&cluster, replicas[..2].iter().map(|name| parse_node_index(name)), RESERVED_BYTES / 2);
         sleep(Duration::from_secs(1)).await;
         timeout(Duration::from_secs(20), cluster.submit_accepted(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn stored_chunks_of_stalled_submissions_yield_to_a_stripe_without_a_majority() {
+    let mut options = ClusterOptions { node_count: 5, ..create_options() };
+    options.settings.replace_node_after = Duration::from_secs(600);
+    run_with_cluster(options, async |cluster| {
+        let node = cluster.get_node(0);
+        for site_index in 1..6 {
+            let submission = RawSubmission::new(&cluster, site_index, 0, &ALL_EXPERTS);
+            submission.begin(&node).await.unwrap();
+            for chunk_index in 0..9 {
+                submission.upload_chunk(&node, chunk_index).await.unwrap();
+            }
+        }
+        sleep(Duration::from_secs(2)).await;
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES - 2 * STRIPE_BYTES);
+        cluster.crash_node(3);
+        cluster.crash_node(4);
+        sleep(Duration::from_secs(45)).await;
+        let receipt = timeout(Duration::from_secs(1), cluster.submit_accepted(0)).await.unwrap();
+        cluster.close_and_verify_round(&[receipt]).await;
     });
 }
