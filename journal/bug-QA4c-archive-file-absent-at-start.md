@@ -1,4 +1,4 @@
-# QA4c: An archive file that is absent at the start is not read when it returns (open)
+# QA4c: An archive file that is absent at the start is not read when it returns
 
 **Found by.** A model, as the remainder of QA4b.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A process lists `archive/` only at its start.
 
-**Tried.** The fix of QA4b, which needs the record's location. Listing the directory again while records are missing was not attempted.
+**Fix.** While no peer supplies a missing record, the node lists `archive/` and copies the missing records from files that it does not know.
+It does not index those files before its next start, because compaction would delete one that an operator is still copying.
 
-**Test.** `read_errors::files_that_return_after_the_start_are_read`, which is expected to fail.
+**Test.** `read_errors::files_that_return_after_the_start_are_read`.
+
+**Cost.** Two listings a second while a record is lost.

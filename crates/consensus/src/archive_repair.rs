@@ -183,6 +183,9 @@ impl<M: StateMachine> ArchiveRepairer<M> {
             let absent_hashes = repairs.buffer_unordered(CONCURRENT_BATCH_COUNT).concat().await;
             let may_have_timed_out = !absent_hashes.is_empty() && started_at.elapsed() >= page_timeout;
             page_timeout = if may_have_timed_out { MAX_PAGE_TIMEOUT.min(2 * page_timeout) } else { MIN_PAGE_TIMEOUT };
+            if !absent_hashes.is_empty() {
+                archive.read_returned_files().await;
+            }
             let may_be_lost = |hash: &RecordHash| archive.is_awaited(*hash) && self.is_absent(*hash, &fetch);
             let lost_hashes: BTreeSet<_> = absent_hashes.into_iter().filter(may_be_lost).collect();
             // A state that lags may list a record that the peers have deleted, or lack a member.

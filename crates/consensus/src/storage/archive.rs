@@ -65,7 +65,8 @@ impl Archive {
                 directory.remove_file(&name).map_err(|error| directory.describe_io_error(&name, error))?;
                 continue;
             }
-            let name = name.into();
+            let name: Arc<str> = name.into();
+            archive.inventory.lock().known_files.insert(name.clone());
             match archive.index_file(&name, true) {
                 Err(error @ ConsensusError::Io { .. }) => {
                     tracing::warn!(%error, "keeping an unreadable archive file, to read it while records are missing");
@@ -217,6 +218,26 @@ impl Archive {
             records.into_iter().map(|(_, hash)| hash).collect()
         })
         .await
+    }
+
+    /// Takes the missing records from files that have appeared since the start. Such a file may be an unfinished copy,
+    /// so it is not indexed, which could delete it.
+    pub async fn read_returned_files(&self) {
+        let directory = self.directory.clone();
+        let mut names = process::run_blocking(move || directory.list_names().unwrap_or_default()).await;
+        names.retain(|name| is_archive_file(name) && !self.inventory.lock().known_files.contains(&**name));
+        for name in names {
+            let archive = self.clone();
+            let read_records = move || {
+                let mut records = list_file_records(&archive.directory, &name.into()).unwrap_or_default();
+                records.retain(|(hash, _)| archive.inventory.lock().missing.contains(hash));
+                let read_record =
+                    |(hash, location)| Some((hash, read_stored_value(&archive.directory, hash, &location).ok()??));
+                records.into_iter().filter_map(read_record).collect()
+            };
+            self.supply_values(process::run_blocking(read_records).await);
+            self.flush_values().await;
+        }
     }
 
     pub fn list_missing(&self) -> Vec<RecordHash> {

@@ -43,6 +43,8 @@ pub(super) struct ArchiveInventory {
     pub missing: BTreeSet<RecordHash>,
     /// The missing records that the peers lack too, with their keys.
     pub lost: BTreeMap<RecordHash, Arc<str>>,
+    /// The files that existed at the start of this process, and those that it has written.
+    pub known_files: BTreeSet<Arc<str>>,
     pub loose_files: BTreeSet<Arc<str>>,
     /// Files with a record that is not required, or that has a newer location.
     pub files_with_garbage: BTreeSet<Arc<str>>,
@@ -148,6 +150,7 @@ impl ArchiveInventory {
                 self.entries.remove(hash);
             }
         }
+        self.known_files.remove(name);
         self.loose_files.remove(name);
         self.files_with_garbage.remove(name);
         true

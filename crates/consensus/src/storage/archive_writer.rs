@@ -92,6 +92,7 @@ impl Archive {
         self.directory.write_file(&name, contents).await;
         let mut inventory = self.inventory.lock();
         inventory.unindexed_files.remove(&name);
+        inventory.known_files.insert(name);
         locations.into_iter().for_each(|(hash, location)| inventory.set_location(hash, location));
         self.write_completion.send_replace(());
     }

@@ -94,9 +94,7 @@ fn a_learner_waits_for_files_that_are_temporarily_absent() {
     });
 }
 
-/// Known issue QA4c. A process knows only the files that existed at its start, and those that it wrote.
 #[test]
-#[should_panic(expected = "RecordLost")]
 fn files_that_return_after_the_start_are_read() {
     run_simulation(0, async |simulation| {
         let cluster = Cluster::new(simulation, 1).create(1).await;
