@@ -42,7 +42,7 @@ use self::prepared_downloads::prepare_downloads;
 use self::remote_release::{LIST_RELEASED_KEYS, list_released_keys};
 use self::rounds::RoundDriver;
 use self::uploads::Uploads;
-use self::version_check::{PROBE_BLOBS, probe_blobs};
+use self::version_check::{PROBE_BLOBS, VersionChecker};
 
 #[derive(Clone)]
 pub struct Shard {
@@ -53,6 +53,7 @@ pub struct Shard {
     pub downloads: Arc<Downloads>,
     repairer: Arc<Repairer>,
     scrubber: Arc<Scrubber>,
+    version_checker: Arc<VersionChecker>,
 }
 
 impl Shard {
@@ -82,7 +83,10 @@ impl Shard {
             new_weights,
         };
         let durability = DurabilityChecker { ledger: ledger.clone(), replica: replica.clone(), intake: intake.clone() };
+        let version_checker =
+            VersionChecker { ledger: ledger.clone(), replica: replica.clone(), progress: Default::default() };
         let shard = Self {
+            version_checker: Arc::new(version_checker),
             uploads: Arc::new(uploads),
             durability: Arc::new(durability),
             downloads: Arc::new(Downloads::new(ledger.clone(), replica.clone(), publisher.clone())),
@@ -150,7 +154,9 @@ impl Shard {
         rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
             replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
         });
-        rpc.register_handler(PROBE_BLOBS, rounds, async |rounds, blobs, _| Ok(probe_blobs(&rounds, blobs).await));
+        rpc.register_handler(PROBE_BLOBS, &self.version_checker, async |checker, blobs, _| {
+            Ok(checker.probe_blobs(blobs).await)
+        });
         rpc.register_handler(LIST_RELEASED_KEYS, &rounds.ledger, async |ledger, (node, keys), _| {
             list_released_keys(&ledger, node, keys).await
         });

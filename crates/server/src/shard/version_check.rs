@@ -3,56 +3,99 @@
 //! The nodes' reports do not suffice, because a scrub may find a damaged segment only hours later.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use moefed_blobs::{BlobId, READ_BLOB};
+use moefed_blobs::{BlobId, READ_BLOB, Replica};
 use moefed_platform::Lane;
 use moefed_protocol::{ApiError, ErrorCode, NodeId, Version};
 use moefed_rpc::Method;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::Shard;
 use super::ledger_view::LedgerReader;
-use super::rounds::RoundDriver;
 
-pub(super) const PROBE_BLOBS: Method<Vec<BlobId>, Vec<bool>> = Method::new("shard/probe-blobs", Lane::Control);
-/// Limits the reads of whole blobs, so that the revert of a large model does not exceed a request's timeout.
+/// The answer for a blob is whether the node has it intact, or `None` if the node has yet to read it.
+pub(super) const PROBE_BLOBS: Method<Vec<BlobId>, Vec<Option<bool>>> = Method::new("shard/probe-blobs", Lane::Control);
+/// A request begins reads of whole blobs for this long. The client's retry continues with the other blobs.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A verification starts anew after this long without a request. It covers the repetition of a command that timed out.
+const PROGRESS_LIFETIME: Duration = Duration::from_secs(300);
+const RETRY_AFTER_MS: u64 = 50;
 const READ_CONCURRENCY: usize = 4;
 
-/// Returns the blobs for which `verify_blob` returns false within [`VERIFICATION_TIMEOUT`]. It skips the weights of the
-/// latest version, which a revert does not change.
-async fn find_unreadable_blobs<F: Future<Output = bool>>(
-    ledger: &LedgerReader,
-    blobs: &[BlobId],
-    verify_blob: impl Fn(BlobId) -> F,
-) -> BTreeSet<BlobId> {
-    let latest_hashes =
-        ledger.read(|ledger| ledger.get_version(ledger.get_latest_version()).cloned()).unwrap_or_default();
-    let changed_blobs =
-        blobs.iter().copied().filter(|blob| latest_hashes.get(blob.stripe.to_usize()) != Some(&blob.hash));
-    stream::iter(Vec::from_iter(changed_blobs))
-        .map(|blob| verify_blob(blob).map(move |is_intact| (!is_intact).then_some(blob)))
-        .buffer_unordered(READ_CONCURRENCY)
-        .take_until(tokio::time::sleep(VERIFICATION_TIMEOUT))
-        .filter_map(std::future::ready)
-        .collect()
-        .await
+/// The copies that were found intact since the ledger's latest action, and so since the latest revert.
+#[derive(Default)]
+pub(super) struct VerificationProgress {
+    action_count: u64,
+    requested_at: Option<Instant>,
+    intact_copies: BTreeSet<(NodeId, BlobId)>,
 }
 
-pub(super) async fn probe_blobs(rounds: &RoundDriver, blobs: Vec<BlobId>) -> Vec<bool> {
-    let store = &rounds.replica.store;
-    let verify_blob = |blob: BlobId| async move { store.verify_blob(&blob.get_key()).await.is_some() };
-    // The store marks these blobs as damaged, so its probe reports them as absent.
-    find_unreadable_blobs(&rounds.ledger, &blobs, verify_blob).await;
-    store.probe_blobs(blobs.iter().map(|blob| blob.get_key()).collect()).await
+pub(super) struct VersionChecker {
+    pub ledger: Arc<LedgerReader>,
+    pub replica: Arc<Replica>,
+    pub progress: Mutex<VerificationProgress>,
+}
+
+impl VersionChecker {
+    /// Returns the answer of [`PROBE_BLOBS`] for the copies on `node`, as `verify_blob` finds them. The weights of the
+    /// latest version count as intact, because a revert does not change them.
+    async fn verify_blobs<F: Future<Output = bool>>(
+        &self,
+        node: NodeId,
+        blobs: &[BlobId],
+        verify_blob: impl Fn(BlobId) -> F,
+    ) -> Vec<Option<bool>> {
+        let (action_count, latest_hashes) = self.ledger.read(|ledger| {
+            (ledger.get_action_count(), ledger.get_version(ledger.get_latest_version()).cloned().unwrap_or_default())
+        });
+        let mut answers = {
+            let mut progress = self.progress.lock();
+            let is_expired =
+                progress.requested_at.replace(Instant::now()).is_some_and(|time| time.elapsed() >= PROGRESS_LIFETIME);
+            if std::mem::replace(&mut progress.action_count, action_count) != action_count || is_expired {
+                progress.intact_copies.clear();
+            }
+            let is_intact = |blob: &BlobId| {
+                latest_hashes.get(blob.stripe.to_usize()) == Some(&blob.hash)
+                    || progress.intact_copies.contains(&(node, *blob))
+            };
+            Vec::from_iter(blobs.iter().map(|blob| is_intact(blob).then_some(true)))
+        };
+        let unverified_indexes = Vec::from_iter((0..blobs.len()).filter(|index| answers[*index].is_none()));
+        let reads = stream::iter(unverified_indexes)
+            .take_until(sleep(VERIFICATION_TIMEOUT))
+            .map(|index| verify_blob(blobs[index]).map(move |is_intact| (index, is_intact)));
+        let mut reads = pin!(reads.buffer_unordered(READ_CONCURRENCY));
+        while let Some((index, is_intact)) = reads.next().await {
+            answers[index] = Some(is_intact);
+            self.progress.lock().intact_copies.extend(is_intact.then_some((node, blobs[index])));
+        }
+        answers
+    }
+
+    /// Serves [`PROBE_BLOBS`].
+    pub async fn probe_blobs(&self, blobs: Vec<BlobId>) -> Vec<Option<bool>> {
+        let store = &self.replica.store;
+        let verify_blob = |blob: BlobId| async move { store.verify_blob(&blob.get_key()).await.is_some() };
+        let answers = self.verify_blobs(self.replica.peers.node_id, &blobs, verify_blob).await;
+        let flags = store.probe_blobs(blobs.iter().map(|blob| blob.get_key()).collect()).await;
+        answers
+            .into_iter()
+            .zip(flags)
+            .map(|(answer, is_present)| if is_present { answer } else { Some(false) })
+            .collect()
+    }
 }
 
 impl Shard {
-    /// Returns whether `node` has each of `blobs`.
-    async fn probe_node(&self, node: NodeId, blobs: &Vec<BlobId>) -> Result<Vec<bool>, ApiError> {
+    async fn probe_node(&self, node: NodeId, blobs: &Vec<BlobId>) -> Result<Vec<Option<bool>>, ApiError> {
         let peers = &self.replica.peers;
         match peers.call_node(node, &PROBE_BLOBS, blobs).await {
             // Releases before 0.3.1 lack the method, so they have to send the blobs.
@@ -60,15 +103,14 @@ impl Shard {
                 let fetch_blob = |blob: BlobId| async move {
                     peers.call_node(node, &READ_BLOB, &blob.build_payload(Bytes::new())).await.is_ok()
                 };
-                let unreadable_blobs = find_unreadable_blobs(&self.rounds.ledger, blobs, fetch_blob).await;
-                Ok(blobs.iter().map(|blob| !unreadable_blobs.contains(blob)).collect())
+                Ok(self.version_checker.verify_blobs(node, blobs, fetch_blob).await)
             }
             result => result,
         }
     }
 
     /// Returns whether a holder lacks some weights of `version`, and no holder that answers has them. Fails if no
-    /// holder of some stripe answers.
+    /// holder of some stripe answers, or if the verification is unfinished.
     pub(crate) async fn has_missing_weights(&self, version: Version) -> Result<bool, ApiError> {
         let (peers, mut blobs_by_node) = (&self.replica.peers, BTreeMap::<NodeId, Vec<BlobId>>::new());
         let mut unconfirmed_stripes = BTreeSet::new();
@@ -80,28 +122,47 @@ impl Shard {
                     blobs_by_node.entry(node).or_default().push(BlobId::for_weights(stripe, hashes[stripe.to_usize()]));
                 }
             }
+            // The replicas of a stripe begin with different stripes, because one intact copy suffices.
+            for (node, blobs) in &mut blobs_by_node {
+                blobs.sort_by_key(|blob| {
+                    let replicas = &ledger.get_placement().get_stripe(blob.stripe).replicas;
+                    (replicas.iter().filter(|replica| *replica < node).count() + blob.stripe.to_usize())
+                        % replicas.len()
+                });
+            }
         });
         let mut calls = FuturesUnordered::from_iter(
             (blobs_by_node.into_iter())
                 .map(|(node, blobs)| async move { (self.probe_node(node, &blobs).await, blobs) }),
         );
-        let mut absent_stripes = BTreeSet::new();
+        let (mut absent_stripes, mut unread_stripes) = (BTreeSet::new(), BTreeSet::new());
         while !unconfirmed_stripes.is_empty()
             && let Some((result, blobs)) = calls.next().await
         {
-            let Ok(flags) = result else { continue };
-            for (blob, is_present) in blobs.into_iter().zip(flags) {
-                match is_present {
-                    true => unconfirmed_stripes.remove(&blob.stripe),
-                    false => absent_stripes.insert(blob.stripe),
+            let Ok(answers) = result else { continue };
+            for (blob, answer) in blobs.into_iter().zip(answers) {
+                match answer {
+                    Some(true) => unconfirmed_stripes.remove(&blob.stripe),
+                    Some(false) => absent_stripes.insert(blob.stripe),
+                    None => unread_stripes.insert(blob.stripe),
                 };
             }
         }
-        match unconfirmed_stripes.first() {
-            Some(stripe) if unconfirmed_stripes.is_disjoint(&absent_stripes) => Err(ApiError::unavailable(format!(
+        if unconfirmed_stripes.difference(&unread_stripes).any(|stripe| absent_stripes.contains(stripe)) {
+            return Ok(true);
+        }
+        match unconfirmed_stripes.difference(&unread_stripes).next() {
+            Some(stripe) => Err(ApiError::unavailable(format!(
                 "cannot check the weights of version {version}: no replica of stripe {stripe} answers"
             ))),
-            stripe => Ok(stripe.is_some()),
+            None if unconfirmed_stripes.is_empty() => Ok(false),
+            None => {
+                let message = format!(
+                    "{} stripes of version {version} have yet to be verified; a repeated revert continues with them",
+                    unconfirmed_stripes.len()
+                );
+                Err(ApiError::unavailable(message).with_retry_after_ms(RETRY_AFTER_MS))
+            }
         }
     }
 }

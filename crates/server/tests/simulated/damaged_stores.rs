@@ -310,23 +310,23 @@ fn revert_needs_one_replica_with_an_intact_payload() {
     }
 }
 
-/// Known issue X7c. The replicas need about 3.6 s to read 144 stripes, and the last one is corrupt.
+/// A replica needs about 3.6 s to read 144 stripes, and the last one is corrupt.
 #[test]
-#[should_panic(expected = "the revert published corrupt weights")]
 fn revert_verifies_the_payloads_that_slow_disks_do_not_read_within_the_timeout() {
-    let tensors = create_layout(1024).get_spec().tensors.clone();
-    let striping = Striping { stripe_count_multiple: 16, min_stripe_bytes: 256, ..Striping::default() };
-    let layout = Some(ModelLayout::new(EXPERT_COUNT, tensors, striping).unwrap());
-    run_with_cluster(ClusterOptions { layout, parameter_count: 64, ..create_options(3) }, async |cluster| {
-        isolate_initial_segments(&cluster).await;
-        for node in list_nodes(&cluster) {
-            overwrite_initial_weights(&node, StripeIndex(143));
-            node.process.set_max_blocking_delay(Duration::from_millis(200));
-        }
-        let result = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await;
-        let error = result.expect_err("the revert published corrupt weights");
-        assert_eq!(error.get_api_code(), Some(ErrorCode::Conflict));
-    });
+    for (corrupt_count, expected_code) in [(2, None), (3, Some(ErrorCode::Conflict))] {
+        let tensors = create_layout(1024).get_spec().tensors.clone();
+        let striping = Striping { stripe_count_multiple: 16, min_stripe_bytes: 256, ..Striping::default() };
+        let layout = Some(ModelLayout::new(EXPERT_COUNT, tensors, striping).unwrap());
+        run_with_cluster(ClusterOptions { layout, parameter_count: 64, ..create_options(3) }, async |cluster| {
+            isolate_initial_segments(&cluster).await;
+            (0..corrupt_count).for_each(|index| overwrite_initial_weights(&cluster.get_node(index), StripeIndex(143)));
+            for node in list_nodes(&cluster) {
+                node.process.set_max_blocking_delay(Duration::from_millis(200));
+            }
+            let result = cluster.admin.execute(AdminAction::RevertModel { version: Version(0) }).await;
+            assert_eq!(result.err().map(|error| error.get_api_code().unwrap()), expected_code);
+        });
+    }
 }
 
 #[test]
