@@ -15,6 +15,6 @@ not before `replace_node_after`. `find_shortage` ignores every refusal while som
 **Fix.** Stalled submissions also yield to the move of a stripe without a majority, and during a shortage. They also yield if their stored
 chunks prevent such a move from beginning.
 
-**Test.** Case VB10.
+**Test.** Case VB10, and `disk_placement::stored_chunks_of_stalled_submissions_yield_to_a_stripe_without_a_majority`.
 
 **Cost.** Their sites upload again.

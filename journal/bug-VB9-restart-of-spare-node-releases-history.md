@@ -15,6 +15,6 @@ the targets that are up. It does not wait for a target that is down but has not 
 **Fix.** A stripe causes no release while a possible target is down or cannot write but has not failed, or has had broken links for less than
 `replace_node_after`. A stripe that blocks submissions waits at most 30 s for a node that is down, and not for a link.
 
-**Test.** Case VB9.
+**Test.** Case VB9, and `placement::replacement_has_no_deficit_while_a_target_with_space_may_return`.
 
 **Cost.** If that node never returns, a replacement that needs a release begins up to `replace_node_after` later.

@@ -47,7 +47,14 @@ async fn request_hold_at(context: &NodeContext, leader: NodeId, hold: Hold) -> R
 
 /// Serves [`GRANT_HOLD`].
 pub(crate) async fn grant_hold(context: &NodeContext, hold: Hold) -> Result<(), ApiError> {
-    wait_for_hold(context, hold).await?;
+    let version = hold.1;
+    wait_for_hold(context, hold.clone()).await?;
+    if !context.hold_requests.try_record_grant(hold) {
+        return Err(ApiError::unavailable(format!(
+            "the ledger has yet to commit the expiry of the hold on version {version}"
+        )));
+    }
+    context.ledger.read(|ledger| check_hold(ledger, version))?;
     let is_leader = context.ledger.consensus.get_status().is_leader;
     is_leader.then_some(()).ok_or_else(|| ApiError::unavailable("the leader has changed"))
 }

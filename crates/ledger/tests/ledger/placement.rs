@@ -325,3 +325,24 @@ fn waiting_drain_keeps_its_zone_during_restarts_and_blocks_no_other_drain() {
         assert_eq!(count_by_node(outgoing_nodes), expected_counts, "down_node is {down_node:?}");
     }
 }
+
+#[test]
+fn replacement_has_no_deficit_while_a_target_with_space_may_return() {
+    let mut harness = create_harness(6, 3);
+    set_failed(&mut harness, &[0], true);
+    let placement = harness.ledger.get_placement();
+    // Only node 3, the other node in the zone of node 0, has space. It is down, or has no links.
+    for (is_down, has_recent_link_failure, expects_deficit) in
+        [(true, false, false), (false, true, false), (false, false, true)]
+    {
+        let mut nodes = BTreeMap::from([1, 2, 4, 5].map(|id| (NodeId(id), NodeSpace::default())));
+        let node_space = NodeSpace { spare_bytes: 1 << 40, has_recent_link_failure, ..NodeSpace::default() };
+        nodes.extend((!is_down).then_some((NodeId(3), node_space)));
+        let mut space = DiskSpace::new(placement, &nodes, vec![1000; placement.stripes.len()], 0);
+        let mut planner =
+            Planner::new(&harness.ledger, nodes.keys().map(|node| (*node, Default::default())).collect()).unwrap();
+        planner.set_unreachable_sources([(NodeId(3), (0..6).map(NodeId).collect())].into());
+        planner.plan_moves_within(&mut space);
+        assert_eq!(!space.list_replacement_deficits().is_empty(), expects_deficit);
+    }
+}

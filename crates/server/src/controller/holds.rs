@@ -18,7 +18,7 @@ const HOLD_DURATION: Duration = Duration::from_secs(30);
 
 impl Controller {
     pub(super) async fn run_holds(self: Arc<Self>) {
-        let ledger = &self.context.ledger;
+        let (ledger, decisions) = (&self.context.ledger, &self.context.hold_requests.decisions);
         loop {
             let term = self.wait_for_leader_term().await;
             // A proposal replaces all holds, so the local state must have those of the previous leader.
@@ -35,12 +35,21 @@ impl Controller {
                 let inherited = held_versions.difference(&known_versions).map(create_anonymous_hold);
                 let requests = self.map_reports(list_reported_holds).into_values().flatten();
                 requested_at.extend(requests.chain(inherited).map(|hold| (hold, now)));
-                let current = requested_at.iter().filter(|(_, time)| time.elapsed() < HOLD_DURATION);
-                let versions = select_versions(&Vec::from_iter(current.map(|(hold, _)| hold)));
-                if versions != held_versions
-                    && let Err(error) = ledger.propose_in_term(Operation::HoldVersions(versions), term).await
-                {
-                    tracing::debug!(%error, "cannot hold the versions that clients are downloading");
+                let changed_versions = {
+                    let mut decisions = decisions.lock();
+                    requested_at
+                        .extend(std::mem::take(&mut decisions.granted_holds).into_iter().map(|hold| (hold, now)));
+                    let current = requested_at.iter().filter(|(_, time)| time.elapsed() < HOLD_DURATION);
+                    let versions = select_versions(&Vec::from_iter(current.map(|(hold, _)| hold)));
+                    decisions.expiring_versions.extend(held_versions.difference(&versions));
+                    (versions != held_versions || !decisions.expiring_versions.is_empty()).then_some(versions)
+                };
+                if let Some(versions) = changed_versions {
+                    match ledger.propose_in_term(Operation::HoldVersions(versions), term).await {
+                        // A proposal that timed out may commit until a later one does.
+                        Ok(_) => decisions.lock().expiring_versions.clear(),
+                        Err(error) => tracing::debug!(%error, "cannot hold the versions that clients are downloading"),
+                    }
                 }
                 sleep(TICK_INTERVAL).await;
             }

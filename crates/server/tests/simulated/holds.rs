@@ -140,3 +140,30 @@ fn hold_at_a_follower_is_granted_by_the_successor_of_a_paused_leader() {
         });
     }
 }
+
+#[test]
+fn hold_is_not_confirmed_while_slow_disks_delay_the_commit_of_its_expiry() {
+    // The hold expires 33 s after its request.
+    for renewal_delay_ms in (2500..=4000).step_by(250) {
+        run_with_cluster(create_options(), async |cluster| {
+            cluster.execute_action(AdminAction::PinVersion { version: Version(0) }).await;
+            for _ in 0..4 {
+                cluster.run_round().await;
+            }
+            assert_eq!(request_hold(&cluster, "site-0", 0).await, Ok(()));
+            cluster.execute_action(AdminAction::UnpinVersion { version: Version(0) }).await;
+            sleep(Duration::from_secs(30)).await;
+            let set_disk_delay = |delay| {
+                (0..cluster.options.node_count)
+                    .for_each(|index| cluster.get_node(index).process.set_max_blocking_delay(delay))
+            };
+            set_disk_delay(Duration::from_secs(2));
+            sleep(Duration::from_millis(renewal_delay_ms)).await;
+            let result = request_hold(&cluster, "site-0", 0).await;
+            set_disk_delay(Duration::from_millis(1));
+            sleep(Duration::from_secs(8)).await;
+            let is_retained = cluster.admin.get_stripe_hashes(Version(0)).await.is_ok();
+            assert!(is_retained || result.is_err(), "version 0 was released despite a confirmed hold");
+        });
+    }
+}
