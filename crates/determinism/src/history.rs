@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use moefed_protocol::api::Roundings;
-use moefed_protocol::{Encoding, Hash, Receipt, StripeIndex, SubmissionId, TokenCounts, Version};
+use moefed_protocol::{Encoding, Hash, Receipt, Settings, StripeIndex, SubmissionId, TokenCounts, Version};
 
 use crate::Coverage;
 use crate::model::Parameters;
@@ -34,6 +34,8 @@ pub struct History {
     pub syncs: Vec<SyncRecord>,
     /// The versions that the operator's reverts published, with their targets.
     pub reverts: BTreeMap<Version, Version>,
+    /// The settings that the operator has sent without `expected_settings`.
+    pub unconditional_settings: Vec<Settings>,
     /// The highest version that any client has received.
     pub highest_version: Version,
     pub violations: Vec<String>,

@@ -130,6 +130,7 @@ async fn run_world(world: &Arc<World>) {
         operator::restore_service(world, &admin).await?;
         if world.variant == Variant::Mistakes {
             mistakes::correct_mistakes(&admin).await?;
+            spawn(mistakes::correct_delayed_updates(world.clone(), admin.clone()));
         }
         spawn(operator::keep_rounds_running(admin.clone()));
         futures::future::join_all(sites).await;

@@ -21,6 +21,7 @@ use crate::model::{EXPERT_COUNT, Parameters};
 use crate::world::World;
 
 const MAX_MISTAKE_INTERVAL: Duration = Duration::from_secs(3);
+const CORRECTION_INTERVAL: Duration = Duration::from_secs(10);
 const FAULTY_SITE_INDEX: usize = 0;
 /// An account that never submits.
 const ABSENT_SITE: &str = "absent-site";
@@ -64,6 +65,19 @@ pub async fn make_mistakes(world: Arc<World>) -> Result<(), ClientError> {
 /// The new key makes a mistake that is still in transit fail, because it expects other settings.
 pub async fn correct_mistakes(admin: &Admin) -> Result<(), ClientError> {
     replace_instructions(admin, None, (CORRECTED_KEY, true)).await
+}
+
+/// Undoes an unconditional change of the settings that was still in transit at the correction, and so has restored a
+/// mistake. It corrects no other settings. Never returns unless a request fails.
+pub async fn correct_delayed_updates(world: Arc<World>, admin: Admin) -> Result<(), ClientError> {
+    loop {
+        sleep(CORRECTION_INTERVAL).await;
+        let settings = admin.get_round().await?.settings;
+        if world.history.lock().unconditional_settings.contains(&settings) {
+            tracing::info!("an unconditional update has replaced the corrected settings");
+            correct_mistakes(&admin).await?;
+        }
+    }
 }
 
 async fn replace_instructions(

@@ -82,9 +82,11 @@ async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), Client
     let request = match action {
         Action::CloseRound => AdminAction::CloseRound { round: round.open_round },
         Action::PauseRounds => world.choose_item(&[AdminAction::PauseRounds, AdminAction::ResumeRounds]),
-        Action::ChangePolicy => AdminAction::UpdateSettings {
-            settings: Settings { policy: choose_policy(&world.simulation), ..round.settings },
-        },
+        Action::ChangePolicy => {
+            let settings = Settings { policy: choose_policy(&world.simulation), ..round.settings };
+            world.history.lock().unconditional_settings.push(settings.clone());
+            AdminAction::UpdateSettings { settings }
+        }
         Action::PinVersion => {
             world.choose_item(&[AdminAction::PinVersion { version }, AdminAction::UnpinVersion { version }])
         }
