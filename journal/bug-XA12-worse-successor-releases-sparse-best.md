@@ -12,3 +12,5 @@ versions. Version 2 becomes the best, and version 1 is released, although it bea
 `select_sparse_best` then drops that version, because it no longer has too few reporters beside the new best.
 
 **Script.** `tests/known_bugs/nodes/worse_successor_releases_sparse_best.py`.
+
+**Fix.** From feature level 4 on, a version that lost only for its few reporters is compared again with each later best version.

@@ -11,3 +11,5 @@ rounds later, `model export --version best` writes version 1, which neither rema
 reporters of `sparse_best`.
 
 **Script.** `tests/known_bugs/nodes/departed_reporter_selects_best.py`.
+
+**Fix.** Both versions count only their participating reporters.

@@ -12,3 +12,5 @@ takes the first remaining round for the site's first. By reading, `describe_merg
 name a released version, and undoing a revert does not restore the report.
 
 **Script.** `tests/known_bugs/nodes/outlier_advice_names_damaged_version.py`.
+
+**Fix.** From feature level 4 on, a site's first merged outlier stays in the ledger for as long as a later one is reported.

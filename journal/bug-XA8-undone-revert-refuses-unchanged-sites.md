@@ -11,3 +11,7 @@ and undoes that at once. The first two sites are refused as `outlier`, with the 
 references of round 1, although `references` still has those of its target.
 
 **Script.** `tests/known_bugs/nodes/undone_revert_refuses_unchanged_sites.py`.
+
+**Fix.** From feature level 4 on, a revert to an undone version raises the figures to the references of that version's round.
+
+**Limit.** The ledger keeps the references of 16 rounds. After a longer time, such a rise is the one of N13.

@@ -12,3 +12,5 @@ version, it gives the other's change times its count.
 `best` if an open one leads. That absence depends on reports that can still change.
 
 **Script.** `tests/known_bugs/nodes/best_version_reveals_other_metric.py`.
+
+**Fix.** A site gets the best of the versions whose metrics are final, whatever the open ones have. It got none while an open one led.

@@ -106,6 +106,13 @@ impl BestVersions {
         self.reverts.get(&version).copied().filter(|_| !self.is_reverted(version))
     }
 
+    /// Returns whether the last revert's target had been undone by an earlier one.
+    pub fn has_last_revert_undone_another(&self) -> bool {
+        self.reverts.last_key_value().is_some_and(|(round, target)| {
+            round.get_previous().is_some_and(|previous| !self.is_ancestor(*target, previous))
+        })
+    }
+
     /// Returns whether `descendant` is `version`, or its weights descend from it.
     fn is_ancestor(&self, version: Version, descendant: Version) -> bool {
         let later_reverts = self.reverts.range(version.get_next()..).rev();
@@ -120,6 +127,14 @@ impl BestVersions {
 impl Ledger {
     pub fn find_best_version(&self) -> Option<BestVersion> {
         self.find_best_by(self.settings.best_metric.as_deref()?)
+    }
+
+    /// Returns the best of the versions whose metrics are final. It depends on no value that a site can still change.
+    pub fn find_final_best_version(&self) -> Option<BestVersion> {
+        let (criterion, end_version) = (self.settings.best_metric.as_deref()?, self.get_min_reportable_version());
+        let best = self.find_best_score(criterion, end_version)?;
+        Some(self.promote_sparse_best(criterion, best, end_version))
+            .filter(|it| self.versions.contains_key(&it.version))
     }
 
     /// Returns the result for each earlier `best_metric`, or none below the feature level whose backups have them.
@@ -146,7 +161,9 @@ impl Ledger {
     /// Yields each search's best version among those that lose to its result only for their few reporters.
     pub(crate) fn iterate_sparse_best_versions(&self) -> impl Iterator<Item = Version> {
         let criteria = self.iterate_backup_criteria();
-        criteria.filter_map(|it| Some(self.find_sparse_best(it, &self.find_retained_result(it)?)?.summary.version))
+        criteria.filter_map(|it| {
+            Some(self.find_sparse_best(it, &self.find_retained_result(it)?, Version(u64::MAX))?.summary.version)
+        })
     }
 
     /// Returns the lowest version that each search considers, or none while an upgrade is still importing scores.
@@ -173,13 +190,19 @@ impl Ledger {
     }
 
     fn find_best_by(&self, criterion: &str) -> Option<BestVersion> {
-        let best = self.find_retained_result(criterion)?;
-        let sparse_best = self.find_sparse_best(criterion, &best).filter(|sparse| {
-            let remaining_count = best.values.keys().filter(|site| self.is_site_participating(site)).count() as u32;
-            let has_quorum = !has_too_few_reporters(sparse.summary.site_count, remaining_count, self.feature_level);
+        Some(self.promote_sparse_best(criterion, self.find_retained_result(criterion)?, Version(u64::MAX)))
+    }
+
+    /// Returns `best`, unless a better version below `end_version` has enough reporters among the participating sites.
+    fn promote_sparse_best(&self, criterion: &str, best: Score, end_version: Version) -> BestVersion {
+        let count_remaining =
+            |score: &Score| score.values.keys().filter(|site| self.is_site_participating(site)).count() as u32;
+        let sparse_best = self.find_sparse_best(criterion, &best, end_version).filter(|sparse| {
+            let remaining_count = count_remaining(&best);
+            let has_quorum = !has_too_few_reporters(count_remaining(sparse), remaining_count, self.feature_level);
             has_quorum && remaining_count > 0
         });
-        Some(sparse_best.unwrap_or(best).summary)
+        sparse_best.unwrap_or(best).summary
     }
 
     fn is_site_participating(&self, site: &str) -> bool {
@@ -187,10 +210,14 @@ impl Ledger {
             || self.get_open_evaluations().values().any(|sites| sites.contains_key(site))
     }
 
-    fn find_sparse_best(&self, criterion: &str, best: &Score) -> Option<Score> {
-        let final_score = self.find_search(criterion).and_then(|search| search.final_scores.get(&search.sparse_best?));
-        let open_scores = self.list_open_scores(criterion, Version(u64::MAX));
-        self.select_sparse_best(criterion, best, final_score.into_iter().chain(&open_scores))
+    fn find_sparse_best(&self, criterion: &str, best: &Score, end_version: Version) -> Option<Score> {
+        let open_scores = self.list_open_scores(criterion, end_version);
+        self.select_sparse_best(criterion, best, self.find_final_sparse_best(criterion).into_iter().chain(&open_scores))
+    }
+
+    fn find_final_sparse_best(&self, criterion: &str) -> Option<&Score> {
+        let search = self.find_search(criterion)?;
+        search.final_scores.get(&search.sparse_best.filter(|version| self.versions.contains_key(version))?)
     }
 
     /// Returns the best of the retained `scores` that lose to `best` only for their few reporters.
@@ -239,7 +266,8 @@ impl Ledger {
             Some(search) => search.final_best.map(|version| search.final_scores[&version].clone()),
             None => self.evaluations.final_best.clone().map(|summary| Score { summary, values: Arc::default() }),
         };
-        self.select_best(criterion, final_best.into_iter().chain(self.list_open_scores(criterion, end_version)))
+        let final_scores = final_best.into_iter().chain(self.find_final_sparse_best(criterion).cloned());
+        self.select_best(criterion, final_scores.chain(self.list_open_scores(criterion, end_version)))
     }
 
     fn list_open_scores(&self, criterion: &str, end_version: Version) -> Vec<Score> {
@@ -254,10 +282,21 @@ impl Ledger {
         self.reduce_scores(criterion, scores)
     }
 
-    /// Returns the best of `scores`, even if it is reverted.
+    /// Returns the best of `scores`, even if it is reverted. One that has lost only for its few reporters is compared
+    /// again with each later best, which can have fewer reporters too.
     fn reduce_scores(&self, criterion: &str, scores: impl Iterator<Item = Score>) -> Option<Score> {
         let (_, sign) = parse_best_metric(criterion).ok()??;
-        scores.reduce(|best, score| if score.improves_on(&best, sign, self.feature_level) { score } else { best })
+        let mut sparse_scores = Vec::new();
+        scores.reduce(|best, score| {
+            let (winner, loser) =
+                if score.improves_on(&best, sign, self.feature_level) { (score, best) } else { (best, score) };
+            if self.is_sparse_improvement(criterion, &loser, &winner) {
+                sparse_scores.push(loser);
+            }
+            sparse_scores.iter().fold(winner, |best, sparse| {
+                if sparse.improves_on(&best, sign, self.feature_level) { sparse.clone() } else { best }
+            })
+        })
     }
 
     /// Yields each search's best version, and those that later reports or a revert can make the best again.

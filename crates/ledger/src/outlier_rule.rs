@@ -221,6 +221,18 @@ pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version) {
     }
 }
 
+/// Replaces the figures with the references of the time of `target`, if those are kept. An earlier revert has lowered them.
+pub(crate) fn restore_references(sizes: &mut SiteSizes, target: Version) {
+    let Some(references) = sizes.references.get(&target) else { return };
+    for SiteSize { latest, learning_rate, .. } in sizes.sites.values_mut() {
+        let [rms, group_rms] = references[usize::from(latest.has_noise())].map(|reference| reference as f32);
+        if 0.0 < latest.rms && latest.rms < rms {
+            (latest.rms, latest.group_rms) = (rms, group_rms);
+            *learning_rate = sizes.reference_rates.get(&target).copied().filter(|_| !latest.has_noise());
+        }
+    }
+}
+
 /// Lowers the figures to the references of the time of `target`. Later ones may stem from the damage that a revert undoes.
 pub(crate) fn record_revert(sizes: &mut SiteSizes, target: Version) {
     let Some((_, references)) = sizes.references.range(target..).next() else { return };

@@ -3,7 +3,7 @@
 //! An acknowledgement is final. A submission that could not be judged at its commit is therefore merged, and the close
 //! reports it if the rest of its round shows it to be an outlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use moefed_protocol::instructions::TrainingConfig;
@@ -11,7 +11,9 @@ use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
 use moefed_protocol::{FeatureLevel, Outlier, Settings, Version};
 
 use crate::Ledger;
-use crate::outlier_rule::{Peers, record_close, record_revert, record_submission, remove_departed_sites};
+use crate::outlier_rule::{
+    Peers, record_close, record_revert, record_submission, remove_departed_sites, restore_references,
+};
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
@@ -239,7 +241,7 @@ impl Ledger {
         }));
         let have_reservations_changed = state.reservations != self.settings.reservations.as_deref().unwrap_or_default();
         self.merged_outliers.insert(round, outliers);
-        self.merged_outliers.retain(|other, sites| !sites.is_empty() && other.0 + REPORTED_ROUND_COUNT > round.0);
+        self.remove_expired_outliers(round);
         if self.feature_level >= FeatureLevel::V4 {
             remove_departed_sites(&mut self.site_sizes);
         }
@@ -251,8 +253,23 @@ impl Ledger {
         }
     }
 
+    /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported.
+    fn remove_expired_outliers(&mut self, closing_round: Version) {
+        let is_recent = |round: &Version| round.0 + REPORTED_ROUND_COUNT > closing_round.0;
+        let recent_rounds = self.merged_outliers.iter().filter(|(round, _)| is_recent(round));
+        let recent_sites = recent_rounds.flat_map(|(_, sites)| sites.keys().cloned());
+        let mut reported_sites = BTreeSet::from_iter(recent_sites.filter(|_| self.feature_level >= FeatureLevel::V4));
+        self.merged_outliers.retain(|round, sites| {
+            sites.retain(|site, _| reported_sites.remove(site) || is_recent(round));
+            !sites.is_empty()
+        });
+    }
+
     pub(crate) fn revert_sizes(&mut self, target: Version) {
         self.merged_outliers.retain(|round, _| *round <= target);
+        if self.feature_level >= FeatureLevel::V4 && self.evaluations.best_versions.has_last_revert_undone_another() {
+            restore_references(&mut self.site_sizes, target);
+        }
         record_revert(&mut self.site_sizes, target);
         self.record_initial_rate();
     }

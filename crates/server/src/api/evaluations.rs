@@ -116,7 +116,8 @@ pub(super) async fn list_evaluations(
         let versions = ledger.iterate_evaluated_versions(query.to_version.unwrap_or(Version(u64::MAX)));
         let versions = versions.take_while(|version| Some(*version) >= query.from_version);
         let versions = Vec::from_iter(versions.take(PAGE_VALUE_COUNT / VERSION_COST + 1));
-        Ok::<_, ApiError>((versions, ledger.find_best_version(), ledger.get_min_reportable_version()))
+        let best = if caller.is_site() { ledger.find_final_best_version() } else { ledger.find_best_version() };
+        Ok::<_, ApiError>((versions, best, ledger.get_min_reportable_version()))
     })?;
     let (mut page, mut value_count) = (EvaluationPage { best, ..EvaluationPage::default() }, 0);
     for version in versions {
