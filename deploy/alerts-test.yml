@@ -28,6 +28,21 @@ tests:
             exp_annotations:
               summary: Some stripes have most of their replicas down or unable to write, so submissions that need them wait.
 
+  # Node a is cut off throughout. Its count applies only once no node has a quorum.
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_stripes_without_majority{job="moefed", instance="a"}', values: 3x81}
+      - {series: 'moefed_ledger_has_quorum{job="moefed", instance="a"}', values: 0x81}
+      - {series: 'moefed_ledger_has_quorum{job="moefed", instance="b"}', values: 1x40 0x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedStripesWithoutMajority, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedStripesWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: moefed, severity: critical}
+            exp_annotations:
+              summary: Some stripes have most of their replicas down or unable to write, so submissions that need them wait.
+
   - interval: 15s
     input_series:
       - {series: 'moefed_round_unpublished_seconds{job="moefed", instance="a"}', values: 5x40 20+15x40}

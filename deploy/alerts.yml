@@ -10,7 +10,10 @@ groups:
           summary: No node reaches a ledger quorum, so nothing is acknowledged or published.
 
       - alert: MoefedStripesWithoutMajority
-        expr: max by (job) (moefed_stripes_without_majority) > 0
+        # A node that is cut off from the quorum counts the others as down, so its value is ignored.
+        expr: >-
+          max by (job) (moefed_stripes_without_majority
+            unless on (job, instance) (moefed_ledger_has_quorum == 0 and on (job) moefed_ledger_has_quorum == 1)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

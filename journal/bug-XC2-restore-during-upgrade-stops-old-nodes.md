@@ -8,3 +8,6 @@
 - **Cause:** `propose_first` in crates/server/src/replicated_ledger.rs creates the ledger at `FeatureLevel::LATEST`, and checks no other
   node's level, although every seed is asked whether it has a cluster.
 - **Script:** tests/known_bugs/operations/restore_during_upgrade_stops_old_nodes.py.
+- **Fix:** Each seed's report carries its format version, and the node refuses the creation before it writes anything if one is older.
+- **Limits:** A node of an earlier release that receives the request creates the ledger at its own level, as before.
+- **Test:** Case XC2.

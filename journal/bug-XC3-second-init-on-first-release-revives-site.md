@@ -8,3 +8,6 @@
   crates/client/src/admin/study.rs checks neither the nodes' level nor the resulting first version, and `initialize_cluster` in
   crates/provision/src/deployment.rs takes version 0 for a first creation.
 - **Script:** tests/known_bugs/operations/second_init_on_first_release_revives_site.py.
+- **Fix:** The command reads the status first, and refuses to continue if a node runs release 0.1.0.
+- **Cost:** One status request, which takes about a second on empty nodes.
+- **Test:** Case XC3.

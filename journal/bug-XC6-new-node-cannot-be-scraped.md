@@ -7,3 +7,5 @@
 - **Cause:** `identify_caller` in crates/server/src/api/authentication.rs admits only the bootstrap token on a node without a ledger, and
   deploy/prometheus.yml uses an auditor's.
 - **Script:** tests/known_bugs/operations/new_node_cannot_be_scraped.py.
+- **Fix:** For a token that it cannot check, a node without a ledger serves only `moefed_ready 0`. `/readyz` tells anyone the same.
+- **Test:** Case XC6.

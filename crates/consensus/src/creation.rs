@@ -53,9 +53,13 @@ impl<M: StateMachine> ClusterCreator<M> {
         else {
             return Ok((response, 0));
         };
-        if !(self.collect_empty_reports(&members).await?.is_some()
-            && self.request_initialization(first_voter, &members).await?)
-        {
+        let empty_reports = self.collect_empty_reports(&members).await?;
+        let outdated_reports = empty_reports.iter().flatten().filter(|it| it.format_version < M::LATEST_FORMAT_VERSION);
+        let outdated_addresses = Vec::from_iter(outdated_reports.map(|report| report.address.clone()));
+        if !outdated_addresses.is_empty() {
+            return Err(ConsensusError::OutdatedNodes(outdated_addresses));
+        }
+        if !(empty_reports.is_some() && self.request_initialization(first_voter, &members).await?) {
             // An earlier attempt may have ended between the initialization and the first command.
             self.forwarder.wait_for_read_barrier().await?;
             if self.local.storage.state.read_machine(|machine, _| !machine.list_members().is_empty()) {

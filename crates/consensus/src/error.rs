@@ -13,6 +13,10 @@ pub enum ConsensusError {
     RecordLost(String),
     #[error("the cluster has already been created")]
     AlreadyCreated,
+    #[error(
+        "the nodes with peer addresses {0:?} run an earlier release, which cannot read a new ledger: upgrade every node first"
+    )]
+    OutdatedNodes(Vec<String>),
     #[error("the command has {actual_bytes} bytes, but the limit is {limit_bytes}")]
     CommandTooLarge { actual_bytes: usize, limit_bytes: usize },
     #[error("invalid consensus configuration: {0}")]

@@ -100,5 +100,8 @@ pub(crate) struct Report {
     /// A write waits for disk space.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// The node's [`crate::StateMachine::LATEST_FORMAT_VERSION`]. Releases before 0.3.1 report none.
+    #[serde(default)]
+    pub format_version: u32,
     pub log: LogSummary,
 }

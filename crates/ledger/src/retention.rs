@@ -140,7 +140,11 @@ impl Ledger {
             || (self.feature_level >= FeatureLevel::V4 && self.iterate_best_versions().next().is_some());
         let is_expired = |version: &Version| {
             let may_become_best = has_best_version && self.get_open_evaluations().contains_key(version);
+            // The status recommends a revert to this version.
+            let undoes_outlier =
+                self.feature_level >= FeatureLevel::V4 && self.merged_outliers.contains_key(&version.get_next());
             *version < oldest_version
+                && !undoes_outlier
                 && !self.version_series.contains_version(*version)
                 && !self.held_versions.contains(version)
                 && !may_become_best

@@ -1,6 +1,7 @@
 //! This node's Prometheus metrics, as read at each scrape.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use moefed_ledger::Ledger;
@@ -14,16 +15,24 @@ use prometheus_client::registry::Registry;
 
 use crate::cluster_view::ClusterView;
 use crate::node::NodeContext;
-use crate::probes::{Probe, build_probe};
+use crate::probes::{NodeProbes, Probe, build_probe};
 use crate::request_metrics::SingleLabel;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const READY_HELP: &str = "1 if this node has caught up and has nothing to repair";
 
 /// A metric's name, help text and value.
 type Sample<T> = (&'static str, &'static str, T);
 
 pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
-    let (probe, view) = (build_probe(context).await, context.view.get_current());
+    let (probe, mut view) = (build_probe(context).await, context.view.get_current());
+    // Without a quorum, no leader reports which nodes are down.
+    if !probe.has_quorum && context.ledger.read(Ledger::is_open) {
+        let (probes, view) = (NodeProbes::probe_nodes(context).await, Arc::make_mut(&mut view));
+        view.down_nodes = probes.0.keys().copied().filter(|node| probes.find_probe(*node).is_none()).collect();
+        let unwritable_probes = probes.iterate_probes().filter(|(_, probe)| !probe.report.can_write());
+        view.unwritable_nodes = unwritable_probes.map(|(node, _)| node.id).collect();
+    }
     let mut registry = Registry::with_prefix("moefed");
     context.metrics.register_families(&mut registry);
     let expiries = Family::<SingleLabel, Gauge>::default();
@@ -45,8 +54,19 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
     for (name, help, value) in list_counters(&probe) {
         registry.register(name, help, ConstCounter::new(value));
     }
+    encode_registry(&registry)
+}
+
+/// Returns only what `/readyz` tells anyone, for a caller whose token a node without a ledger cannot check.
+pub(crate) fn encode_not_ready() -> String {
+    let mut registry = Registry::with_prefix("moefed");
+    registry.register("ready", READY_HELP, ConstGauge::new(0.0));
+    encode_registry(&registry)
+}
+
+fn encode_registry(registry: &Registry) -> String {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a string cannot fail");
     text
 }
 
@@ -135,7 +155,7 @@ fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
     let skipped_count = context.ledger.read(|ledger| ledger.get_lost_records().values().flatten().count());
     let lost_count = consensus.archive.lost_count + skipped_count as u64;
     vec![
-        ("ready", "1 if this node has caught up and has nothing to repair", probe.is_ready().into()),
+        ("ready", READY_HELP, probe.is_ready().into()),
         ("ledger_has_quorum", "1 if this node reaches a ledger quorum", probe.has_quorum.into()),
         ("ledger_is_leader", "1 on the ledger leader", consensus.is_leader.into()),
         ("ledger_term", "The ledger's Raft term", consensus.term as f64),

@@ -90,7 +90,7 @@ pub(crate) struct ReplicatedLedger {
 pub(crate) fn convert_consensus_error(error: ConsensusError) -> ApiError {
     let code = match error {
         ConsensusError::CommandTooLarge { .. } => ErrorCode::TooLarge,
-        ConsensusError::AlreadyCreated => ErrorCode::Conflict,
+        ConsensusError::AlreadyCreated | ConsensusError::OutdatedNodes(_) => ErrorCode::Conflict,
         ConsensusError::RecordLost(_) => ErrorCode::Released,
         _ => ErrorCode::Unavailable,
     };

@@ -11,7 +11,7 @@ use moefed_protocol::admin::{ActionRecord, AdminAction};
 use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::backup::{Backup, Restore, RestoreOutcome, create_running_node_error};
 use moefed_protocol::evaluation::MAX_REPORT_AGE;
-use moefed_protocol::{NodeSpec, Version};
+use moefed_protocol::{ErrorCode, NodeSpec, Version};
 
 use super::backup::compute_action_hash;
 use super::history::{KnownAction, get_action_id, get_added_node, get_incarnation, select_effective_actions};
@@ -188,7 +188,12 @@ impl Admin {
             restore.defer_stripe_hashes();
         }
         let request = Request::post_json("/v1/cluster/restore".into(), &restore);
-        Ok(parse_json::<RestoreOutcome>(&request, &self.send_creation_request(&request).await?)?.version)
+        let response = self.send_creation_request(&request).await;
+        let error_code = response.as_ref().err().and_then(ClientError::get_api_code);
+        if restore.version == Version(0) && error_code == Some(ErrorCode::InvalidInput) {
+            self.refuse_first_release("choose the version of a restore").await?;
+        }
+        Ok(parse_json::<RestoreOutcome>(&request, &response?)?.version)
     }
 
     /// Fails if one of `former_nodes` answers and has a ledger.

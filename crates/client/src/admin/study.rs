@@ -81,6 +81,7 @@ impl Admin {
             let message = "none of the previous study's active operators has the configuration's operator_token";
             return Err(ClientError::InvalidInput(message.into()));
         }
+        self.refuse_first_release("continue the versions and revocations of an earlier study").await?;
         spec.accounts = accounts.iter().map(|account| account.spec.clone()).collect();
         previous.account_states = accounts.iter().map(|account| (account.spec.name.clone(), account.state)).collect();
         previous.next_first_version = choose_first_version(previous.final_version, get_unix_millis());

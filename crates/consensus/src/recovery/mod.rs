@@ -274,6 +274,7 @@ impl<M: StateMachine> Recovery<M> {
             is_complete: self.local.storage.log.is_complete(),
             is_archive_partial: !self.local.storage.archive.get_status().is_complete(),
             is_disk_full: self.local.storage.is_disk_full(),
+            format_version: M::LATEST_FORMAT_VERSION,
             log,
         })
     }

@@ -5,7 +5,7 @@ use axum::response::{IntoResponse, Response};
 use http::{HeaderValue, StatusCode, header};
 use moefed_protocol::{ApiError, ErrorCode};
 
-pub(crate) struct HttpError(ApiError);
+pub(crate) struct HttpError(pub(super) ApiError);
 
 pub(super) type HttpResult<T> = Result<T, HttpError>;
 

@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use moefed_ledger::Ledger;
+use moefed_protocol::ErrorCode;
 use moefed_protocol::status::ClusterStatus;
 
 use super::authentication::{Caller, Operator, OperatorOrAuditor, WithoutQuorum};
@@ -34,10 +35,16 @@ pub(super) async fn get_status(
 /// Get this node's Prometheus metrics
 #[utoipa::path(get, path = "/metrics", tag = "operator or auditor", responses((status = 200, body = String)))]
 pub(super) async fn get_metrics(
-    _: Caller<WithoutQuorum<OperatorOrAuditor>>,
+    caller: HttpResult<Caller<WithoutQuorum<OperatorOrAuditor>>>,
     State(context): State<NodeContext>,
-) -> impl IntoResponse {
-    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode_metrics(&context).await)
+) -> HttpResult<impl IntoResponse> {
+    let has_ledger = context.ledger.read(|ledger| ledger.get_layout().is_some());
+    let text = match caller {
+        Ok(_) => metrics::encode_metrics(&context).await,
+        Err(error) if error.0.code == ErrorCode::Unavailable && !has_ledger => metrics::encode_not_ready(),
+        Err(error) => return Err(error),
+    };
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }
 
 /// Check that the process answers
