@@ -60,8 +60,7 @@ fn has_refusal_cause_ended(refusal: &Receipt, input: &SubmissionInput, round: &R
 impl Submitter {
     pub(super) async fn look_up_input(&self, key: InputKey, input: &SubmissionInput) -> Result<InputLookup> {
         let (directory, spooled) = (self.directory.clone(), self.spool.find_submission(key));
-        let read_files = move || Ok::<_, ClientError>((directory.read_input(key)?, directory.read_receipt(key)?));
-        let (record, stored_receipt) = run_blocking(read_files).await?;
+        let (record, stored_receipt) = run_blocking(move || directory.read_input_with_receipt(key)).await?;
         if let Some(stored) = &stored_receipt {
             warn_of_other_encoding(stored, input.encoding);
             let round = match self.rounds.try_refresh_round().await {

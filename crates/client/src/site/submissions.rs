@@ -4,7 +4,8 @@
 //! durable before it is returned.
 //!
 //! The records of old bases are deleted. A fingerprint of each one's counted input stays in a table of bounded size, by
-//! which a repetition of that input recognizes the original receipt in the cluster's `duplicate` refusal.
+//! which a repetition of that input recognizes the original receipt in the cluster's `duplicate` refusal. The receipt of a
+//! refused input stays too, because the cluster would give its repetition another one.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::receipts::fetch_receipt_pages;
 use crate::{ClientOptions, Result};
 
 const SUBMISSIONS_DIRECTORY: &str = "submissions";
+/// The receipts of refused inputs whose bases are pruned.
+const REFUSALS_DIRECTORY: &str = "refusals";
 /// One day of 15-minute rounds. At least this many bases keep their records.
 pub const RETAINED_BASE_COUNT: usize = 96;
 /// The bases that are pruned together: enough to share one fsync, and few enough not to delay a round.
@@ -47,6 +50,10 @@ impl InputKey {
         format!("{}/{}.{extension}", get_base_directory(self.base_version), self.input_hash)
     }
 
+    fn get_refusal_file_name(&self) -> String {
+        format!("{REFUSALS_DIRECTORY}/{}/{}.receipt", self.base_version, self.input_hash)
+    }
+
     fn compute_fingerprint(&self, id: SubmissionId) -> Fingerprint {
         *Hash::compute(&[self.input_hash.0, id.0.0].concat()).0.first_chunk().expect("a hash has 32 bytes")
     }
@@ -70,7 +77,8 @@ pub(super) struct InputRecord {
 
 impl StateDirectory {
     pub(super) fn has_inputs(&self, base_version: Version) -> Result<bool> {
-        Ok(!self.list_directory(&get_base_directory(base_version))?.is_empty())
+        Ok(!self.list_directory(&get_base_directory(base_version))?.is_empty()
+            || !self.list_directory(&format!("{REFUSALS_DIRECTORY}/{base_version}"))?.is_empty())
     }
 
     pub(super) fn read_input(&self, key: InputKey) -> Result<Option<InputRecord>> {
@@ -88,6 +96,14 @@ impl StateDirectory {
 
     pub(super) fn read_receipt(&self, key: InputKey) -> Result<Option<Receipt>> {
         self.read_record(&key.get_file_name("receipt"))
+    }
+
+    /// Returns the record and the receipt of an input. Of a pruned one, only a refusal remains.
+    pub(super) fn read_input_with_receipt(&self, key: InputKey) -> Result<(Option<InputRecord>, Option<Receipt>)> {
+        match (self.read_input(key)?, self.read_receipt(key)?) {
+            (None, None) => Ok((None, self.read_record(&key.get_refusal_file_name())?)),
+            records => Ok(records),
+        }
     }
 
     pub(super) fn write_receipt(&self, key: InputKey, receipt: &Receipt) -> Result<()> {
@@ -166,6 +182,7 @@ impl StateDirectory {
         let has_file = self.list_directory("")?.iter().any(|name| name == FINGERPRINTS_FILE);
         let file = self.open_file(FINGERPRINTS_FILE, if has_file { OpenMode::Existing } else { OpenMode::Create })?;
         for base_version in pruned_bases {
+            self.copy_refusals(*base_version)?;
             if let Some((key, id)) = self.find_counted_input(*base_version)? {
                 let (fingerprint, offset) = (key.compute_fingerprint(id), key.get_fingerprint_offset());
                 self.access_path(FINGERPRINTS_FILE, |_, _| file.write_all_at(&fingerprint, offset))?;
@@ -173,6 +190,16 @@ impl StateDirectory {
         }
         self.access_path("", |file_system, path| file.sync().and_then(|()| file_system.sync_directory(path)))?;
         pruned_bases.iter().try_for_each(|base_version| self.remove_base(*base_version))
+    }
+
+    fn copy_refusals(&self, base_version: Version) -> Result<()> {
+        for key in self.list_keys(base_version, ".receipt")? {
+            if let Some(refusal) = self.read_receipt(key)?.filter(|receipt| receipt.status == Verdict::Refused) {
+                self.create_directory(&format!("{REFUSALS_DIRECTORY}/{base_version}"))?;
+                self.write_record(&key.get_refusal_file_name(), &refusal, Durability::Durable)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the records of `base_version`, and their directory unless it holds other files.

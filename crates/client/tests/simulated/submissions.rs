@@ -155,6 +155,32 @@ fn state_directory_stops_growing_and_a_pruned_input_still_gets_its_receipt() {
 }
 
 #[test]
+fn pruned_input_still_gets_its_refusal() {
+    run_with_cluster(async |cluster| {
+        let north = cluster.create_site("north");
+        let site = north.open().await;
+        for _ in 0..3 {
+            publish_round(&cluster, [0]).await;
+        }
+        let mut refusals = Vec::new();
+        for seed in [1, 2] {
+            refusals.push((seed, site.submit(create_input(0, [3], seed)).await.unwrap()));
+        }
+        for base_version in 3..120 {
+            site.submit(create_input(base_version, [3], 1)).await.unwrap();
+            site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
+        }
+        assert!(site.list_receipts().await.unwrap()[0].base_version > Version(0));
+        north.disk.lose_power();
+        let site = north.reopen(site).await;
+        for (seed, refusal) in refusals {
+            assert_eq!(refusal.reason, Some(RefusalReason::StaleBase));
+            assert_eq!(site.submit(create_input(0, [3], seed)).await.unwrap(), refusal);
+        }
+    });
+}
+
+#[test]
 fn abandoned_submission_gets_a_refusal_and_frees_its_spool_once_its_base_is_stale() {
     run_with_cluster(async |cluster| {
         let north = cluster.create_site("north");
