@@ -11,5 +11,8 @@
   | 7001785 | 48.84 s | 48.91 to 52.52 s, of which 3.3 s are an outage | 0.9 s | 0.8 s |
   | 7008506 | 48.80 s | 48.80 to 53.05 s, all an outage | 2.5 s | 2.6 s |
 
-- **Fix.** None: the nodes behave as documented, to within a tick. The scenario and its checks are unchanged, so such seeds can recur.
+- **Fix.** The nodes behave as documented, to within a tick. The scenario now finds the leader before it sleeps, so the disturbance begins
+  in the 5 s before the deadline. Its checks, limits and distributions are unchanged.
+- **Test.** With the disturbance confined to the last 25 ms, 2 of the 150 seeds from 8000000 failed in this way before the change, and none
+  after it.
 - **Replay.** At that commit, `moefed-determinism --punctuality --first-seed 7008506 --log moefed=trace`.

@@ -60,8 +60,10 @@ pub async fn run_rounds(simulation: Simulation) -> Coverage {
         let deadline = Instant::now() + Duration::from_millis(round.remaining_ms.unwrap());
         let disturb = async {
             if base_version == Version(1) {
+                // A request after the sleep could postpone the disturbance until the next round.
+                let leader = cluster.find_leader().await;
                 sleep_until(deadline - cluster.simulation.choose_duration(5 * SECOND)).await;
-                disturb_nodes(&cluster, disturbance, target).await;
+                disturb_nodes(&cluster, leader, disturbance, target).await;
             }
         };
         let (verdicts, ()) = tokio::join!(biased; run_sites(&cluster, base_version, deadline), disturb);
@@ -132,8 +134,8 @@ async fn run_sites(cluster: &TestCluster, base_version: Version, deadline: Insta
     }
 }
 
-async fn disturb_nodes(cluster: &TestCluster, disturbance: Disturbance, target: Target) {
-    let (leader, node_count) = (cluster.find_leader().await, cluster.options.node_count);
+async fn disturb_nodes(cluster: &TestCluster, leader: u32, disturbance: Disturbance, target: Target) {
+    let node_count = cluster.options.node_count;
     let nodes = match target {
         Target::Leader => vec![leader],
         Target::Follower => vec![(leader + 1) % node_count],
