@@ -12,7 +12,12 @@ API port has the same effect.
 commits, and `sample_load` in `crates/server/src/controller/load.rs` sets `has_down_node` only for silent nodes, not for
 `is_forwarding_stalled` or `is_catching_up`.
 
-**Still open.** No change was tried, for lack of time. `is_forwarding_stalled` cannot count as a down node as it is: a slow or cancelled
-request also sets it, until the next success, so a healthy close could wait 6 s.
+**Fix.** For the close, a node also counts as down if two consecutive reports show a failed or overdue read barrier, or if its API address
+has stopped answering the leader. `is_forwarding_stalled` is not used, because a request that a site cancels also sets it.
+[UA10b](bug-UA10b-lasting-api-outage-of-one-node.md) remains.
 
-**Script.** `tests/known_bugs/recovery/one_way_partition_defers_punctual_sites.py`.
+**Tests.** `tests/known_bugs/recovery/one_way_partition_defers_punctual_sites.py`, and the tests `close_waits_for_the_failover_*` in
+`crates/server/tests/simulated/close_delay.rs`, which failed without the fix.
+
+**Cost.** The leader probes each API address twice a second, up to 20 probes a second in total. A read barrier of over 0.6 s lets
+the uploads in progress delay that round's close by 6 s, as a silence of that length already did.

@@ -40,9 +40,7 @@ async fn detect_leader_change(simulation: Simulation) -> bool {
     cluster.find_leader().await != leader
 }
 
-/// About half of the seeds show the bug.
 #[test]
-#[should_panic(expected = "bug M2")]
 fn uniformly_congested_cluster_keeps_its_leader() {
     for seed in 0..32 {
         assert!(!run_simulation(seed, detect_leader_change), "bug M2: the leader changed with seed {seed}");

@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use moefed_platform::Lane;
 use moefed_protocol::{ErrorCode, NodeId};
 use moefed_rpc::{CallError, Method};
@@ -35,6 +37,14 @@ pub(crate) async fn list_linked_nodes(context: &NodeContext, accepts_connections
         result => result.unwrap_or(false),
     };
     results.into_iter().filter_map(|(node, result)| is_linked(result).then_some(node)).collect()
+}
+
+/// Returns whether each of `nodes` calls this node back within `timeout`.
+pub(crate) async fn are_nodes_linked(context: &NodeContext, nodes: &BTreeSet<NodeId>, timeout: Duration) -> bool {
+    let checks = context.list_nodes().into_iter().filter(|node| nodes.contains(&node.id)).map(|node| async move {
+        context.rpc.call_node(&node, &PING_NODE, &context.config.node_id, timeout).await.unwrap_or(false)
+    });
+    FuturesUnordered::from_iter(checks).all(std::future::ready).await
 }
 
 /// Returns whether `node` answers on both connections that carry requests to a leader.

@@ -225,7 +225,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),
-        load: context.ledger.read(|ledger| context.load.build_report(ledger)),
+        load: context.ledger.read(|ledger| context.load.build_report(ledger, context.ledger.has_stalled_barrier())),
         blocking_replicas: context.shard.list_blocking_replicas(),
     }
 }

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::digest::{DigestInput, StateDigest, is_digest_due};
+use crate::load::BarrierTracker;
 use crate::shard::LedgerView;
 
 /// How long a proposer waits to apply its own committed entry before it answers regardless.
@@ -27,6 +28,8 @@ const BARRIER_DELAY: Duration = Duration::from_millis(50);
 /// A node serves from its local state for this long after a read barrier, which bounds the delay of a revocation.
 const MAX_STATE_AGE: Duration = Duration::from_secs(10);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Lasts until the next periodic barrier is overdue.
+const BARRIER_FAILURE_LIFETIME: Duration = CONFIRMATION_INTERVAL.saturating_add(Duration::from_secs(1));
 const CACHED_BASE_COUNT: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ pub(crate) struct ReplicatedLedger {
     pub latest_digest: Mutex<Option<StateDigest>>,
     /// When the latest successful read barrier of this process began.
     confirmed_at: Mutex<Option<Instant>>,
+    barriers: BarrierTracker,
     /// This node has left the ledger and no longer votes, so no leader will contact it again.
     is_removed: watch::Sender<bool>,
     latest_version: watch::Sender<Version>,
@@ -107,6 +111,7 @@ impl ReplicatedLedger {
             consensus,
             latest_digest: Mutex::default(),
             confirmed_at: Mutex::default(),
+            barriers: BarrierTracker::default(),
             is_removed: watch::Sender::default(),
             latest_version: watch::Sender::default(),
             cached_histories: Mutex::default(),
@@ -180,10 +185,21 @@ impl ReplicatedLedger {
         self.consensus.read(|_, applied_index| applied_index)
     }
 
+    fn get_leader(&self) -> Option<u32> {
+        *self.consensus.subscribe_leader().borrow()
+    }
+
+    pub fn has_stalled_barrier(&self) -> bool {
+        self.barriers.is_stalled(self.get_leader(), BARRIER_FAILURE_LIFETIME)
+    }
+
     pub async fn wait_for_barrier(&self) -> Result<u64, ApiError> {
         // Boxed, so that the future of every handler does not embed the state of a rarely taken path.
         let (started_at, barrier) = (Instant::now(), self.consensus.wait_for_read_barrier().boxed());
-        let index = self.call_leader(barrier).await.map_err(convert_consensus_error)?;
+        let _queue_entry = self.barriers.add_barrier();
+        let result = self.call_leader(barrier).await;
+        self.barriers.record_result(result.is_err(), self.get_leader());
+        let index = result.map_err(convert_consensus_error)?;
         let mut confirmed_at = self.confirmed_at.lock();
         *confirmed_at = confirmed_at.max(Some(started_at));
         Ok(index)

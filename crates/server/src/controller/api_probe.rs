@@ -2,14 +2,17 @@
 //!
 //! The nodes may have no route to those addresses at all, so only a recent change counts as an outage.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use moefed_platform::TransportError;
+use moefed_protocol::NodeSpec;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Controller;
@@ -17,22 +20,28 @@ use super::Controller;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while no address has answered recently.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits the probes of a large cluster to 20 a second, because each may need a TLS handshake.
+const INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The other addresses are probed if the first has not answered within this time.
 const FALLBACK_DELAY: Duration = Duration::from_millis(200);
 
 impl Controller {
     pub(super) async fn run_api_probes(self: Arc<Self>) {
+        let has_route = AtomicBool::new(false);
+        tokio::join!(biased; self.detect_api_outages(&has_route), self.detect_unreachable_addresses(&has_route));
+    }
+
+    /// Sets `has_route` while some address has answered recently.
+    async fn detect_api_outages(&self, has_route: &AtomicBool) {
         let mut answered_at = None;
         loop {
             let read_stored_bytes = || self.map_reports(|report| report.load.stored_bytes);
             let (is_leader, stored_bytes) = (self.is_leader(), read_stored_bytes());
             let has_answer = is_leader && self.probe_api_addresses().await;
-            let max_outage = self.context.ledger.read(|ledger| {
-                let period = ledger.get_max_period();
-                period.saturating_add(ledger.get_settings().get_max_close_delay(period))
-            });
+            let max_outage = self.get_max_api_outage();
             answered_at = has_answer.then(Instant::now).or(answered_at).filter(|time| time.elapsed() < max_outage);
+            has_route.store(answered_at.is_some(), Ordering::Relaxed);
             // A stored chunk shows that sites reach the API, even if an overload has delayed the probe.
             let is_outage = is_leader && !has_answer && answered_at.is_some() && stored_bytes == read_stored_bytes();
             self.is_api_unreachable.store(is_outage, Ordering::Relaxed);
@@ -50,16 +59,49 @@ impl Controller {
         nodes.retain(|node| !view.down_nodes.contains(&node.id) && !node.api_address.is_empty());
         let mut probes = FuturesUnordered::from_iter(nodes.iter().enumerate().map(|(index, node)| async move {
             sleep(if index == 0 { Duration::ZERO } else { FALLBACK_DELAY }).await;
-            let Ok(request) = http::Request::get(format!("https://{}/healthz", node.api_address)).body(Bytes::new())
-            else {
-                return false;
-            };
-            // The API's certificate may be from an authority that this node does not trust.
-            matches!(
-                self.context.peer_filter.unfiltered_transport.send(request).await,
-                Ok(_) | Err(TransportError::Tls(_))
-            )
+            self.probe_api_address(node).await
         }));
         timeout(PROBE_TIMEOUT, probes.by_ref().any(std::future::ready)).await.unwrap_or(false)
+    }
+
+    /// Finds single nodes whose API address has stopped answering.
+    async fn detect_unreachable_addresses(&self, has_route: &AtomicBool) {
+        let mut answer_times = BTreeMap::new();
+        loop {
+            self.wait_until_leader().await;
+            let (up_nodes, mut nodes) = (self.map_reports(|_| ()), self.context.list_nodes());
+            nodes.retain(|node| up_nodes.contains_key(&node.id) && !node.api_address.is_empty());
+            let probes = nodes.iter().map(|node| async move {
+                has_route.load(Ordering::Relaxed)
+                    && timeout(PROBE_TIMEOUT, self.probe_api_address(node)).await == Ok(true)
+            });
+            let results = join_all(probes).await;
+            let max_outage = self.get_max_api_outage();
+            answer_times.retain(|_, time: &mut Instant| time.elapsed() < max_outage);
+            for (node, has_answer) in nodes.iter().zip(results) {
+                answer_times.extend(has_answer.then(|| (node.id, Instant::now())));
+                if let Some(health) = self.health.lock().get_mut(&node.id) {
+                    health.is_api_unreachable =
+                        !has_answer && !health.detector.is_down() && answer_times.contains_key(&node.id);
+                }
+            }
+            sleep(PROBE_INTERVAL.max(INTERVAL_PER_NODE * nodes.len() as u32)).await;
+        }
+    }
+
+    /// Returns for how long after its last answer an address counts as unreachable for the sites too.
+    fn get_max_api_outage(&self) -> Duration {
+        self.context.ledger.read(|ledger| {
+            let period = ledger.get_max_period();
+            period.saturating_add(ledger.get_settings().get_max_close_delay(period))
+        })
+    }
+
+    async fn probe_api_address(&self, node: &NodeSpec) -> bool {
+        let Ok(request) = http::Request::get(format!("https://{}/healthz", node.api_address)).body(Bytes::new()) else {
+            return false;
+        };
+        // The API's certificate may be from an authority that this node does not trust.
+        matches!(self.context.peer_filter.unfiltered_transport.send(request).await, Ok(_) | Err(TransportError::Tls(_)))
     }
 }

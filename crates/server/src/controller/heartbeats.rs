@@ -8,7 +8,7 @@ use moefed_platform::TransportError;
 use moefed_platform::process::spawn;
 use moefed_protocol::NodeSpec;
 use moefed_rpc::CallError;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use super::node_health::NodeHealth;
@@ -101,13 +101,14 @@ impl Controller {
     }
 
     async fn send_heartbeat(self: Arc<Self>, node: NodeSpec, view: Arc<ClusterView>) {
+        let sent_at = Instant::now();
         let result =
             self.context.rpc.call_node(&node, &HEARTBEAT, &HeartbeatRequest::Heartbeat(view), HEARTBEAT_TIMEOUT).await;
         let mut health_by_node = self.health.lock();
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
-            Ok(report) => health.record_report(report),
+            Ok(report) => health.record_report(report, sent_at.elapsed()),
             Err(CallError::Transport(TransportError::Connect(_))) => health.detector.record_refused_connection(),
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),
         }

@@ -11,16 +11,19 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use moefed_protocol::{NodeId, NodeSpec, StripePlacement};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use super::overload_filter::OverloadFilter;
 use crate::failure_detector::TICK_INTERVAL;
-use crate::links::{LINK_TIMEOUT, LIST_LINKS, list_linked_nodes};
+use crate::links::{LINK_TIMEOUT, LIST_LINKS, are_nodes_linked, list_linked_nodes};
 
 /// A leader that finds itself linked with every node within this time causes no check on the other voters.
 const SEARCH_DELAY: Duration = Duration::from_millis(100);
-const RECHECK_TIMEOUT: Duration = Duration::from_millis(100);
+const MIN_RECHECK_TIMEOUT: Duration = Duration::from_millis(100);
+/// A leader that applies no entry for this long while requests to it are stalled gets no allowance for slow links. Its
+/// own link may be full of repeated appends, which only a transfer ends.
+const MAX_LEDGER_STALL: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(350);
 /// Checking the links over a slow one takes most of a second, during which every commit is slow too.
 const UNCHECKED_TRANSFER_INTERVAL: Duration = Duration::from_secs(120);
@@ -33,30 +36,39 @@ impl Controller {
         let mut checked_state = (0, NodeSet::new());
         let mut next_unchecked_transfer_at = Instant::now();
         let mut overload = OverloadFilter::default();
+        let (mut applied_index, mut progressed_at) = (0, Instant::now());
         loop {
             sleep(TICK_INTERVAL).await;
             self.wait_until_leader().await;
             let view = self.context.view.get_current();
             let is_stalled = !self.list_stalled_nodes().is_empty();
+            if std::mem::replace(&mut applied_index, self.context.ledger.get_applied_index()) != applied_index
+                || !is_stalled
+            {
+                progressed_at = Instant::now();
+            }
             let is_blocked = !self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
             // An earlier check excuses a node only while it stays down, and while no stripe needs it.
             checked_state.1.retain(|node| view.down_nodes.contains(node) && !is_blocked);
             if overload.should_keep_leadership(&self.context, &view, &view.down_nodes - &checked_state.1, is_stalled) {
                 continue;
             }
-            let state = (view.term, view.down_nodes.clone());
+            let term = self.context.ledger.consensus.get_status().term;
+            let state = (term, view.down_nodes.clone());
+            // The check of a new leader overlaps with the time that its heartbeats need to show a broken link.
+            let is_new_term = checked_state.0 != term;
             let is_new_failure =
                 std::mem::replace(&mut checked_state, state) != checked_state && !view.down_nodes.is_empty();
             let slow_nodes: NodeSet = view.slow_nodes.iterate_reported().collect();
             let is_slow = slow_nodes.contains(&self.context.config.node_id);
-            if is_new_failure || is_slow || is_blocked || is_stalled {
-                let is_only_slow = view.down_nodes.is_empty() && !is_stalled;
+            if is_new_term || is_new_failure || is_slow || is_blocked || is_stalled {
+                let is_only_slow = is_slow && view.down_nodes.is_empty() && !is_stalled;
                 let successor = if is_only_slow && Instant::now() >= next_unchecked_transfer_at {
                     let voters = self.context.ledger.consensus.list_successors();
                     let successor = voters.into_iter().map(NodeId).find(|node| !slow_nodes.contains(node));
                     successor.inspect(|_| next_unchecked_transfer_at = Instant::now() + UNCHECKED_TRANSFER_INTERVAL)
                 } else {
-                    self.find_successor(&slow_nodes).await
+                    self.find_successor(&slow_nodes, progressed_at.elapsed() >= MAX_LEDGER_STALL).await
                 };
                 if let Some(successor) = successor {
                     tracing::warn!(%successor, is_slow, "transferring the leadership to a faster or better linked voter");
@@ -96,7 +108,7 @@ impl Controller {
         })
     }
 
-    async fn find_successor(&self, slow_nodes: &NodeSet) -> Option<NodeId> {
+    async fn find_successor(&self, slow_nodes: &NodeSet, is_ledger_stalled: bool) -> Option<NodeId> {
         let is_slow = slow_nodes.contains(&self.context.config.node_id);
         let measure_own_links = async {
             let links = list_linked_nodes(&self.context, self.list_stalled_nodes().is_empty()).await;
@@ -130,10 +142,22 @@ impl Controller {
         let get_rank =
             |(node, links): &(NodeId, NodeSet)| (are_replicas_linked(links), links.len(), !slow_nodes.contains(node));
         let (successor, successor_links) = candidates.into_iter().filter(is_better).max_by_key(get_rank)?;
-        // The other voters checked later than this node, and a congestion of all links may have ended in between.
-        let recheck = timeout(RECHECK_TIMEOUT, list_linked_nodes(&self.context, false));
-        let has_recovered = !is_slow && recheck.await.is_ok_and(|links| links.is_superset(&successor_links));
+        // In a congestion of all links, each voter's check succeeds or times out by chance.
+        let missing_links = &successor_links - &own_links;
+        let timeout = if is_ledger_stalled { MIN_RECHECK_TIMEOUT } else { self.compute_recheck_timeout() };
+        let has_recovered = !is_slow && are_nodes_linked(&self.context, &missing_links, timeout).await;
         (!has_recovered).then_some(successor)
+    }
+
+    /// Allows for a new connection and a request in each direction, at the median round trip of the other nodes.
+    fn compute_recheck_timeout(&self) -> Duration {
+        let health_by_node = self.health.lock();
+        let peers = health_by_node.iter().filter(|(node, _)| **node != self.context.config.node_id);
+        let mut round_trips =
+            Vec::from_iter(peers.filter_map(|(_, health)| health.get_current_report().map(|_| health.peak_round_trip)));
+        round_trips.sort_unstable();
+        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        (MIN_RECHECK_TIMEOUT + 4 * median).min(2 * LINK_TIMEOUT)
     }
 
     /// Returns the other voters that have caught up and answer heartbeats.

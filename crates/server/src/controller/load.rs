@@ -25,13 +25,19 @@ impl Controller {
             && !self.is_freeing_space.load(Ordering::Relaxed)
             && !self.is_api_unreachable.load(Ordering::Relaxed);
         let delays = self.map_reports(|report| report.load.has_delayed_chunks);
+        let failover_nodes: Vec<_> = self
+            .health
+            .lock()
+            .iter()
+            .filter_map(|(node, health)| health.requires_failover().then_some(*node))
+            .collect();
         let sample = LoadSample {
             term: view.term,
             period_key,
             period: Duration::from_millis(duration_ms),
             period_age: Duration::from_millis(get_unix_millis().saturating_sub(start_ms).min(2 * duration_ms)),
             condition: if is_available { self.find_worst_condition() } else { Condition::Outage },
-            has_down_node: view.down_nodes.iter().any(|node| self.may_receive_requests(*node)),
+            has_down_node: failover_nodes.iter().any(|node| self.may_receive_requests(*node)),
             is_overloaded: 2 * delays.values().filter(|has_delayed| **has_delayed).count() > delays.len(),
             stored_bytes: self.map_reports(|report| report.load.stored_bytes),
             delayed_bytes: self.map_reports(|report| report.load.delayed_bytes.unwrap_or(report.load.stored_bytes)),
@@ -39,7 +45,7 @@ impl Controller {
         self.context.load.record_sample(sample)
     }
 
-    /// Returns whether sites may still send requests to `node`, which is down.
+    /// Returns whether sites may still send requests to `node`, which cannot serve them.
     fn may_receive_requests(&self, node: NodeId) -> bool {
         self.context.ledger.read(|ledger| {
             ledger.iterate_nodes().any(|record| record.spec.id == node && !record.is_failed)

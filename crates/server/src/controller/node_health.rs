@@ -9,12 +9,21 @@ use tokio::time::Instant;
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::NodeReport;
 
+/// The first report after a node's pause includes the pause in a barrier's age.
+const MIN_STALLED_REPORT_COUNT: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct NodeHealth {
     pub detector: FailureDetector,
     /// Absent until the node answers this leader.
     pub report: Option<NodeReport>,
     pub is_heartbeat_in_flight: bool,
+    /// The longest round trip of a recent heartbeat. It decays by an eighth with each answer.
+    pub peak_round_trip: Duration,
+    /// The consecutive reports of a stalled read barrier.
+    pub stalled_report_count: u32,
+    /// The node's API address has stopped answering the leader, while its peer address still does.
+    pub is_api_unreachable: bool,
     /// The ticks since the last answer of a process that had caught up. A crash loop does not reset it.
     pub unavailable_tick_count: u32,
     /// Since when every answer of the node says that it is catching up.
@@ -46,8 +55,17 @@ impl NodeHealth {
         TICK_INTERVAL * self.unavailable_tick_count
     }
 
-    pub fn record_report(&mut self, report: NodeReport) {
+    /// Returns whether a site that sends a request to this node has to repeat it on another.
+    pub fn requires_failover(&self) -> bool {
+        self.detector.is_down() || self.is_api_unreachable || self.stalled_report_count >= MIN_STALLED_REPORT_COUNT
+    }
+
+    pub fn record_report(&mut self, report: NodeReport, round_trip: Duration) {
         self.detector.record_answer();
+        self.peak_round_trip = round_trip.max(self.peak_round_trip * 7 / 8);
+        // A node that stores chunks late is overloaded, and its queue already counts that delay.
+        let is_stalled = report.load.has_stalled_barrier && !report.load.has_delayed_chunks;
+        self.stalled_report_count = if is_stalled { self.stalled_report_count.saturating_add(1) } else { 0 };
         if !report.consensus.is_catching_up {
             self.unavailable_tick_count = 0;
         }

@@ -16,6 +16,8 @@ const MIN_PEAK_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct OverloadFilter {
+    /// The term in which this node leads, and when it began to.
+    leadership: Option<(u64, Instant)>,
     /// The acknowledged and the pending submissions.
     submission_counts: (usize, usize),
     served_bytes: u64,
@@ -35,13 +37,20 @@ impl OverloadFilter {
         newly_down_nodes: BTreeSet<NodeId>,
         is_stalled: bool,
     ) -> bool {
+        let term = context.ledger.consensus.get_status().term;
+        if self.leadership.is_none_or(|(previous_term, _)| previous_term != term) {
+            (self.leadership, self.linked_at) = (Some((term, Instant::now())), None);
+        }
+        // A new leader has no symptoms at first, even if its links were broken throughout the election.
+        let is_established = self.leadership.is_some_and(|(_, elected_at)| elected_at.elapsed() >= MAX_SILENCE);
         let submission_counts =
             context.ledger.read(|ledger| (ledger.get_acknowledged_count(), ledger.get_pending_count()));
         let served_bytes = context.shard.get_report().served_weights_bytes;
         self.silent_nodes =
             if self.silent_nodes.is_empty() { newly_down_nodes } else { &self.silent_nodes & &newly_down_nodes };
         // Only a site's entry shows that requests arrive: the leader commits its own without inbound connections.
-        if self.silent_nodes.is_empty() && (submission_counts > self.submission_counts || !is_stalled) {
+        if is_established && self.silent_nodes.is_empty() && (submission_counts > self.submission_counts || !is_stalled)
+        {
             self.linked_at = Some(Instant::now());
         }
         let has_byte_limit = view.load.plan.0.is_some_and(|plan| plan.max_upload_bytes.is_some());

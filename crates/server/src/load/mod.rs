@@ -4,6 +4,7 @@
 //! every node, so a successor continues from it. The state is in memory only, and affects timing, never a result.
 //! journal/close-delay.md and journal/load-plan.md have the measurements.
 
+mod barriers;
 mod close;
 mod decoding_shares;
 mod delay;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use self::barriers::BarrierTracker;
 pub(crate) use self::close::should_delay_close;
 use self::decoding_shares::DecodingShares;
 pub(crate) use self::delay::Condition;
@@ -49,6 +51,8 @@ pub(crate) struct LoadReport {
     pub delayed_bytes: Option<u64>,
     /// A chunk has recently waited long for its majority.
     pub has_delayed_chunks: bool,
+    /// A read barrier is overdue or has failed. It is false before release 0.3.1.
+    pub has_stalled_barrier: bool,
     /// Empty until the deadline is near.
     pub uploads: Vec<UploadReport>,
 }
@@ -166,12 +170,13 @@ impl Load {
         }
     }
 
-    pub fn build_report(&self, ledger: &Ledger) -> LoadReport {
+    pub fn build_report(&self, ledger: &Ledger, has_stalled_barrier: bool) -> LoadReport {
         LoadReport {
             condition: self.queue.get_condition(),
             stored_bytes: self.queue.get_stored_bytes(),
             delayed_bytes: Some(self.queue.get_delayed_bytes()),
             has_delayed_chunks: self.queue.has_delayed_chunks(),
+            has_stalled_barrier,
             uploads: self.uploads.list_undecided(ledger),
         }
     }

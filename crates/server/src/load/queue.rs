@@ -57,6 +57,10 @@ impl ServiceQueue {
         QueueEntry(self, index)
     }
 
+    pub(super) fn get_max_age(&self) -> Duration {
+        self.arrival_times.lock().values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
     pub(super) fn has_delayed_chunks(&self) -> bool {
         self.delayed_at.lock().is_some_and(|time| time.elapsed() < DELAY_LIFETIME)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
@@ -122,6 +123,73 @@ fn api_addresses_that_only_the_nodes_have_lost_stop_delaying_the_close() {
             delays_ms.push(record.closed_at_ms.unwrap() - record.due_at_ms.unwrap());
         }
         assert!(delays_ms[0] >= 30_000 && delays_ms[2] == 0, "delays_ms = {delays_ms:?}");
+    });
+}
+
+/// Applies `break_node` to a follower, and submits when a site would that tries it 0.3 s before the deadline.
+fn check_failover_before_deadline(break_node: fn(&TestCluster, u32)) {
+    // The fault's age covers the intervals during and between the follower's periodic read barriers.
+    for fault_lead_ms in (3000..12_000).step_by(1000) {
+        run_with_cluster(create_options(3), async |cluster| {
+            cluster.submit_accepted(0).await;
+            let follower = (cluster.find_leader().await + 1) % 3;
+            sleep_until_before_deadline(&cluster, fault_lead_ms).await;
+            break_node(&cluster, follower);
+            sleep(Duration::from_millis(fault_lead_ms - 300)).await;
+            // The client repeats a request on another node after 1 s without a response.
+            sleep(Duration::from_millis(1100)).await;
+            let other_node = cluster.get_node((follower + 1) % 3);
+            let receipt = RawSubmission::new(&cluster, 1, 0, &[1]).submit(&other_node).await.unwrap();
+            assert_eq!(receipt.status, Verdict::Accepted, "fault_lead_ms = {fault_lead_ms}");
+        });
+    }
+}
+
+#[test]
+fn close_waits_for_the_failover_from_a_node_that_cannot_connect_to_its_peers() {
+    check_failover_before_deadline(|cluster, node| {
+        (0..3).for_each(|peer| cluster.network.block_connections(&format_host(node), &format_host(peer)));
+    });
+}
+
+fn block_api_address(cluster: &TestCluster, node: u32) {
+    let address = cluster.options.create_node_spec(node).api_address;
+    cluster.network.serve(&address, &cluster.get_node(node).process, |_| std::future::pending());
+}
+
+#[test]
+fn close_waits_for_the_failover_from_an_unreachable_api_address() {
+    check_failover_before_deadline(block_api_address);
+}
+
+/// Known issue UA10b. The leader cannot distinguish this address from one that only the nodes have no route to.
+#[test]
+#[should_panic(expected = "P9: the status is Deferred")]
+fn close_waits_for_the_failover_from_an_api_address_that_has_long_been_unreachable() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let leader_index = cluster.find_leader().await;
+        block_api_address(&cluster, (leader_index + 1) % 3);
+        sleep(Duration::from_secs(130)).await;
+        let leader = cluster.get_node(leader_index);
+        RawSubmission::new(&cluster, 0, 0, &[1]).submit(&leader).await.unwrap();
+        sleep_until_before_deadline(&cluster, 300).await;
+        sleep(Duration::from_millis(1100)).await;
+        let status = RawSubmission::new(&cluster, 1, 0, &[1]).submit(&leader).await.unwrap().status;
+        assert!(status == Verdict::Accepted, "P9: the status is {status:?}");
+    });
+}
+
+#[test]
+fn cancelled_requests_delay_no_close() {
+    run_with_cluster(create_options(3), async |cluster| {
+        cluster.submit_accepted(0).await;
+        let follower = cluster.get_node((cluster.find_leader().await + 1) % 3);
+        sleep_until_before_deadline(&cluster, 1500).await;
+        assert!(follower.call("site-1", "GET /readyz", ()).now_or_never().is_none());
+        assert!(RawSubmission::new(&cluster, 1, 0, &[1]).begin(&follower).now_or_never().is_none());
+        sleep(Duration::from_secs(10)).await;
+        let record = cluster.admin.get_round_record(Version(1)).await.unwrap();
+        assert_eq!(record.closed_at_ms, record.due_at_ms);
     });
 }
 

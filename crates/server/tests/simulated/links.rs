@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_protocol::NodeSpec;
+use futures::future::join_all;
+use moefed_protocol::{NodeSpec, Version};
 use moefed_server::Node;
-use moefed_test_cluster::{ClusterOptions, TestCluster, build_node_config, format_host, run_with_cluster, serve_node};
-use tokio::time::{sleep, timeout};
+use moefed_test_cluster::{
+    ClusterOptions, TestCluster, build_node_config, create_input, format_host, run_with_cluster, serve_node,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::monitoring::read_metric;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -181,4 +186,89 @@ fn leader_without_inbound_connections_is_replaced_during_moves_to_an_isolated_no
             assert_ne!(verify_progress(&cluster).await, leader);
         });
     }
+}
+
+/// Runs a round over limited links, so that the next round has a byte limit.
+async fn run_overloaded_round(cluster: &TestCluster) {
+    let hosts = Vec::from_iter((0..cluster.options.node_count).map(format_host));
+    let sites = join_all((0..cluster.options.sites.len()).map(|index| cluster.open_site(index))).await;
+    hosts.iter().for_each(|host| cluster.network.limit_link(host, 300e3));
+    join_all(
+        sites.iter().zip(0..).map(async |(site, seed)| site.submit(create_input(Version(0), seed)).await.unwrap()),
+    )
+    .await;
+    hosts.iter().for_each(|host| cluster.network.limit_link(host, f64::INFINITY));
+    cluster
+        .wait_for_status("a byte limit", |status| status.load.is_some_and(|load| load.max_upload_bytes.is_some()))
+        .await;
+}
+
+fn create_overload_options(site_count: usize) -> ClusterOptions {
+    let mut options = ClusterOptions { node_count: 7, parameter_count: 16 << 10, ..Default::default() };
+    options.sites.truncate(site_count);
+    options.settings.round_duration = Duration::from_secs(20);
+    options
+}
+
+/// Returns whether 40 simultaneous submissions complete within 300 s, which is about three times their usual duration.
+fn complete_severe_overload(trial_index: u64) -> bool {
+    let mut is_complete = false;
+    run_with_cluster(create_overload_options(40), async |cluster| {
+        sleep(Duration::from_millis(10 * trial_index)).await;
+        is_complete = timeout(Duration::from_secs(300), run_overloaded_round(&cluster)).await.is_ok();
+    });
+    is_complete
+}
+
+/// Without a transfer of the leadership no trial completes. Some fail regardless, because of M2b.
+#[test]
+fn leader_whose_link_is_full_of_repeated_appends_is_replaced() {
+    assert!((0..30).any(complete_severe_overload));
+}
+
+/// Known issue M2b. Appends and copies of chunks time out in the links' queues, and their repetitions keep those full.
+#[test]
+#[should_panic(expected = "bug M2b")]
+fn submissions_complete_in_a_severe_congestion_of_all_links() {
+    assert!((0..30).all(complete_severe_overload), "bug M2b: the submissions did not complete");
+}
+
+#[test]
+fn new_leader_with_broken_links_is_replaced_in_time_despite_a_byte_limit() {
+    // The election takes the other 3 s of `PROGRESS_TIMEOUT`.
+    const MAX_FAULTY_TERM: Duration = Duration::from_secs(2);
+    let measure_faulty_term = |trial_index: usize| {
+        let mut term_duration = None;
+        run_with_cluster(create_overload_options(16), async |cluster| {
+            run_overloaded_round(&cluster).await;
+            // The replicas complete their copies.
+            sleep(Duration::from_millis(5000 + 10 * trial_index as u64)).await;
+            let (status, leader) = (cluster.admin.get_status().await.unwrap(), cluster.find_leader().await);
+            assert!(status.load.unwrap().max_upload_bytes.is_some());
+            let (mut voters, learners): (Vec<u32>, Vec<u32>) =
+                (0..7).filter(|node| *node != leader).partition(|node| status.nodes[*node as usize].is_voter);
+            let faulty_voter = voters.remove(trial_index % 4);
+            for node in (0..7).filter(|node| *node != leader) {
+                cluster.network.block_route(&format_host(node), &format_host(leader));
+            }
+            // The voter must not inherit the leader's view, in which every other node is down.
+            cluster.network.block_route(&format_host(leader), &format_host(faulty_voter));
+            for node in learners.iter().chain(&voters[..1]) {
+                cluster.network.block_connections(&format_host(faulty_voter), &format_host(*node));
+            }
+            let is_leader = async |node| read_metric(&cluster.get_node(node), "moefed_ledger_is_leader").await == 1.0;
+            let mut elected_at = None;
+            let wait_for_linked_leader = async {
+                while !join_all(voters.iter().map(|node| is_leader(*node))).await.contains(&true) {
+                    elected_at = elected_at.or(is_leader(faulty_voter).await.then(Instant::now));
+                    sleep(Duration::from_millis(20)).await;
+                }
+            };
+            timeout(2 * PROGRESS_TIMEOUT, wait_for_linked_leader).await.expect("no voter with intact links leads");
+            term_duration = elected_at.map(|time| time.elapsed());
+        });
+        term_duration
+    };
+    let term_duration = (0..40).find_map(measure_faulty_term).expect("the voter with broken links won no election");
+    assert!(term_duration < MAX_FAULTY_TERM, "term_duration = {term_duration:?}");
 }
