@@ -46,8 +46,11 @@ impl DigestComparison {
         let has_majority =
             |digest: &_| 2 * voter_digests.clone().filter(|other| other == digest).count() > voters.len();
         let majority_digest = voter_digests.clone().find(has_majority);
+        // Every correct digest conflicts with that of a diverged node.
+        let undiverged = digests.iter().filter(|(node, _)| !self.diverged_nodes.contains(node));
         // The other nodes may have reported a later digest meanwhile.
-        let known_digests = digests.values().chain([&self.majority_digest]).flatten();
+        let known_digests =
+            undiverged.map(|(_, digest)| digest).chain([&self.majority_digest, &majority_digest]).flatten();
         let is_diverged = |node: &NodeId| match digests[node] {
             Some(digest) if Some(digest) == majority_digest => false,
             Some(digest) if known_digests.clone().any(|other| other.conflicts_with(&digest)) => true,
@@ -72,6 +75,13 @@ mod tests {
     fn digest_that_is_reported_one_tick_after_the_majority_is_compared_with_it() {
         let agreed = compare_digests(&Default::default(), &[Some((7, 1)), None, Some((7, 1))]);
         let next = compare_digests(&agreed, &[Some((9, 3)), Some((7, 2)), Some((9, 3))]);
+        assert_eq!(next.diverged_nodes, [NodeId(1)].into());
+    }
+
+    #[test]
+    fn conflict_with_a_diverged_node_marks_no_other_node() {
+        let diverged = compare_digests(&Default::default(), &[Some((7, 1)), Some((7, 2)), Some((7, 1))]);
+        let next = compare_digests(&diverged, &[Some((9, 3)), Some((9, 4)), Some((7, 1))]);
         assert_eq!(next.diverged_nodes, [NodeId(1)].into());
     }
 
