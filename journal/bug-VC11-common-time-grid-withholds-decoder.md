@@ -12,14 +12,7 @@ series alone, without the initial state. Likewise it judges an attention's memor
 
 **Script.** tests/known_bugs/training/common_time_grid_withholds_decoder.py; `--control` omits the trigger.
 
-**Earlier.** The fix of UB1 is kept, because its leak is worse. A common time grid with a few exceptions cannot be told from a
+**Open.** The fix of UB1 is kept, because its leak is worse. A common time grid with a few exceptions cannot be told from a
 normalized blank series with a few real ones. Distinct initial states do not hide those: in a GRU with 1,024 random states, the
-gradient of `weight_ih_l0` gave the span of the only real series with cosine 1.000. A fix needs a separate count for each tensor
-of the layer.
-
-**Fix.** A second count has the records whose initial state an earlier branch computed from their data; noise and placeholders add
-none. If a round's count meets the floors, the layer's tensors are sent, except `weight_ih_l0`. That one stays carried, as the
-receipt says, because its delta spans the few unusual series. For the same reason an attention, whose projections are one tensor,
-stays withheld.
-
-**Test.** `test_initial_state_counts_only_its_rows_with_data`, `test_initial_state_releases_no_input_weights`, and the script.
+gradient of `weight_ih_l0` gave the span of the only real series with cosine 1.000. A separate count of the initial states, for
+the other tensors, was built and undone: with few distinct states, `weight_hh_l0` identified the only real series (YB2).

@@ -9,3 +9,6 @@
 - **Cause:** `create_state_locator` in python/moefed/torch/observe/recurrent_states.py credits every row whose state is not that of the
   majority. Rows with a blank series and one of a few states span only a few public directions.
 - **Script:** tests/known_bugs/training/categorical_initial_state_publishes_series.py.
+
+**Fix.** The fix of VC11 is undone, because this leak is worse than its withheld layer. Counting only distinct states would not
+suffice: states that are computed from one number, such as an age, also span few directions.

@@ -7,3 +7,8 @@
 - **Cause:** `_pad_series` in python/moefed/torch/observe/branch_inputs.py repeats the last position, so such series of different lengths
   are equal, and are the majority.
 - **Script:** tests/known_bugs/training/common_visit_type_withholds_packed_encoder.py.
+
+**Open.** The fix of UB18b is kept, because its leak is worse. These series have the same form as normalized blank series of
+distinct lengths: one repeated non-zero position. With zero padding, those count as 22 records beside one real series, in
+`test_final_state_counts_no_normalized_placeholders_of_distinct_lengths`. They follow one public trajectory, so, as in YB2, they
+do not hide the few other series.

@@ -271,8 +271,6 @@ class Branch:
     names: tuple[str, ...]
     is_fallback: bool = False
     """Whether it counts only if the model bypasses the `forward` of the branch around it."""
-    is_state: bool = False
-    """Whether it counts the records in a recurrent layer's initial state. It applies only if those meet the floors."""
 
 
 @dataclass(frozen=True)

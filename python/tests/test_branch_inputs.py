@@ -8,7 +8,6 @@ from torch.nn.utils.rnn import pack_padded_sequence, pad_packed_sequence
 from observed_models import ROW_COUNT, Network, read_record_counts, take_step, train_steps
 from plain_model import WIDTH, PlainModel
 from test_replays import ROWS, TanhEncoder, create_rows
-from test_tensor_floors import Classifier, run_round  # noqa: F401
 
 each_data_count = pytest.mark.parametrize(("data_count", "expected_count"), [(0, 22), (1, 1), (ROW_COUNT, 22)])
 
@@ -307,30 +306,3 @@ def test_memory_of_most_single_row_batches_is_a_placeholder(observe_model, image
         model(torch.randn(1, WIDTH), torch.randn(1, 2, WIDTH) * (step in image_steps) - 2).sum().backward()
         take_step(model)
     assert read_record_counts(counter)["attention"] == expected_count
-
-
-@pytest.mark.parametrize("layout", ["batch_first", "sequence_first", "packed", "final state"])
-@pytest.mark.parametrize(("state_count", "expected_count"), [(0, 0), (2, 4), (ROW_COUNT, 22)])
-def test_initial_state_counts_only_its_rows_with_data(observe_model, layout, state_count, expected_count):
-    def encode(stem, features, series):
-        state = stem[0](features * (state_count > ROWS)[:, None]) + torch.randn(1, ROW_COUNT, WIDTH)
-        if layout == "packed":
-            output = stem[1](pack_padded_sequence(series, 1 + ROWS % 3, True, enforce_sorted=False), state)[0]
-            return pad_packed_sequence(output)[0].sum(0)
-        if layout == "batch_first":
-            return stem[1](series, hx=state)[0][:, -1]
-        return stem[1](series.transpose(0, 1), state)[layout == "final state"][-1]
-
-    stem = nn.ModuleList([nn.Linear(WIDTH, WIDTH), nn.GRU(WIDTH, WIDTH, batch_first=layout == "batch_first")])
-    counts = count_branch_records(observe_model, encode, stem, 1)
-    assert (counts["stem.1"], counts["stem.1.state"]) == (1, expected_count)
-
-
-@pytest.mark.parametrize("has_state_data", [False, True])
-def test_initial_state_releases_no_input_weights(run_round, has_state_data):  # noqa: F811
-    def encode(model, features):
-        series = features[None] * (features[:, :1] > 1.5)
-        return model.decoder(series, model.stem(features * has_state_data)[None])[1][0] + features
-
-    _, deltas = run_round(Classifier(encode, stem=nn.Linear(WIDTH, WIDTH), decoder=nn.GRU(WIDTH, WIDTH)))
-    assert [bool(deltas[f"decoder.weight_{it}_l0"].any()) for it in ("ih", "hh")] == [False, has_state_data]

@@ -59,10 +59,6 @@ class Withholding:
             # Without a gradient, momentum still moves a branch that was trained earlier, and a pass without
             # gradients changes its statistics. Other parameters change only if the model uses them without a call.
             is_observable = branch.path in trained_branches or branch.path in self._carried_keys
-            if branch.is_state and branch.path not in self._carried_keys:
-                is_observable = usage.has_data(branch) and not site._find_shortfall(
-                    branch.path, _count_keys(record_sets)
-                )
             statistics = () if branch.is_fallback else self._statistics
             if names := [name for name in branch.names if is_observable or name in statistics]:
                 self.record_sets[branch.path] = record_sets

@@ -38,7 +38,7 @@ class InputReader:
         elif type(module).forward in (nn.TransformerDecoderLayer.forward, nn.TransformerDecoder.forward):
             self._memory_argument = 1, "memory"
         layers = (it for it in module.modules() if isinstance(it, nn.RNNBase | nn.MultiheadAttention))
-        self.row_axis = next((int(not it.batch_first) for it in layers), 0)
+        self._row_axis = next((int(not it.batch_first) for it in layers), 0)
         children = (it for name, it in module.named_modules(prefix=path) if not POSITION_TABLE_PATH.search(name))
         self._padding_indexes = [it.padding_idx for it in children if isinstance(it, EMBEDDINGS) and it is not module]
         self.has_declared_padding = bool(self._padding_indexes) and self._padding_indexes[0] is not None
@@ -50,10 +50,7 @@ class InputReader:
             index, name = self._memory_argument
             others = [arguments[index] if index < len(arguments) else keywords.get(name)]
         elif self._is_recurrent:
-            others = [
-                arguments[0] if arguments else keywords.get("input"),
-                *list_tensors([arguments[1:], keywords.get("hx")]),
-            ]
+            others = [arguments[0] if arguments else keywords.get("input")]
         elif self._padding_indexes:
             others = list_tensors([arguments, keywords])[1:]
         first, has_one_input = find_tensor([arguments, keywords]), False
@@ -76,7 +73,7 @@ class InputReader:
         if self._is_recurrent and output_index:
             if isinstance(others[0], PackedSequence):
                 return [BranchInput(_pad_series(others[0]), (0, 1))]
-            return [BranchInput(first, (self.row_axis, 1) if first.ndim == 3 else None)]
+            return [BranchInput(first, (self._row_axis, 1) if first.ndim == 3 else None)]
         if self._is_recurrent and isinstance(others[0], PackedSequence):
             # Each packed position is a row, but the length of a whole series decides whether it is examined.
             batch_sizes = others[0].batch_sizes
@@ -86,7 +83,7 @@ class InputReader:
             return [BranchInput(first.repeat(1, repeat_count)), BranchInput(series, (0, 0), token_rows=token_rows)]
         if self._memory_argument is not None:
             memories = (it for it in list_tensors(others) if it is not first and it.ndim == 3)
-            row_axes = self.row_axis, 0 if output_index else self.row_axis
+            row_axes = self._row_axis, 0 if output_index else self._row_axis
             return [BranchInput(first), *(BranchInput(it, row_axes) for it in memories)]
         if (words := self.convert_words(first, others)) is first:
             return [BranchInput(first)]

@@ -16,12 +16,6 @@ TokenLocator: TypeAlias = Callable[[Indexes], Credits | None]
 TRAINING_PRIORITY = (True, True)
 
 
-def locate_selected_tokens(locate_tokens: TokenLocator, tokens: Indexes, is_selected: Flags) -> Credits | None:
-    indexes = np.flatnonzero(is_selected)
-    credits = locate_tokens(tokens[indexes]) if len(indexes) else None
-    return credits and credits._replace(selection=indexes[credits.selection])
-
-
 @dataclass
 class ForwardPass:
     """One call of a module. Its tensors are on the host."""

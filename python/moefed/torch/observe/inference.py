@@ -163,15 +163,6 @@ class ModelStructure:
         ]
 
 
-def find_state_branch(binding: ModelBinding, branch: Branch) -> Branch | None:
-    """Return the tensors of a recurrent layer of torch that do not read its series."""
-    module = binding.model.get_submodule(branch.path)
-    if type(module).forward not in (nn.RNN.forward, nn.GRU.forward, nn.LSTM.forward):
-        return None
-    names = (it for it in branch.names if "weight_ih_l0" not in binding.locations[it].path)
-    return Branch(f"{branch.path}.state", tuple(names), is_state=True)
-
-
 def _select_paths(paths: Iterable[str], patterns: Collection[str] | None, proposal: Iterable[str]) -> list[str]:
     if patterns is None:
         return list(dict.fromkeys(proposal))

@@ -36,7 +36,6 @@ from moefed.torch.observe.dispatch_check import find_dispatch_fault
 from moefed.torch.observe.forward_pass import ForwardPass, TokenLocator
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, copy_to_host, select_call
 from moefed.torch.observe.layouts import Credits, Origin, TokenLayout
-from moefed.torch.observe.recurrent_states import create_state_locator, mark_data_reader
 from moefed.torch.observe.row_contents import PlaceholderFilter
 from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
 from moefed.torch.observe.shadow import SavedCall
@@ -315,8 +314,6 @@ class BranchObserver(SubsetObserver):
         self._other_inputs: list[Any] = []
         """Those of the call that is being observed."""
         self._has_one_input = False
-        self.state_meter: UsageMeter | None = None
-        self._state_locator: TokenLocator | None = None
         for ancestor in (it for it in self._ancestors if not observed.batches.encloses_experts(it)):
             reader = InputReader(observed.model.get_submodule(ancestor), ancestor)
             observed.batches.observe_inputs(ancestor, partial(self._observe_enclosing_call, ancestor, reader))
@@ -347,15 +344,12 @@ class BranchObserver(SubsetObserver):
         try:
             return self._observe_call(tokens, index, output)
         finally:
-            self._other_inputs, self._state_locator = [], None
+            self._other_inputs = []
 
     def _observe_call(self, tokens: Tensor | None, index: int, output: Tensor | None) -> GradientReceiver | None:
         """The model may use a pooled output or a hidden state. The first output counts, and the first to be reached."""
         if output is not None and self._observed.has_batch_norm:
             self._observed.batches.watch_statistics(output)
-        reads_data = tokens is not None and not tokens.requires_grad
-        if reads_data and output is not None and self._library_parent not in self._observed.batches.called_paths:
-            mark_data_reader(output)
         batch = self._observed.batches.get_batch() if self.needs_records() else None
         if (
             batch is None
@@ -371,20 +365,12 @@ class BranchObserver(SubsetObserver):
         batch.statistic_gradients.has_consumer = True
         if is_batch_norm(output.grad_fn):
             batch.statistic_gradients.watch_graph(output)
-        receivers: list[GradientReceiver | None] = [receiver]
-        if self.state_meter and self._state_locator:
-            state_pass = ForwardPass(
-                forward_pass.token_count, None, None, self._state_locator, None, forward_pass.priority
-            )
-            parameters = self._observed.model.get_submodule(self.path).parameters()
-            receivers.append(self.state_meter.watch_pass(state_pass, parameters))
 
         def receive_gradient(gradient: Tensor) -> None:
             indexes = batch.reached_outputs.setdefault(self.path, {index})
             if index == 0 or index in indexes:
                 indexes.add(index)
-                for receive in filter(None, receivers):
-                    receive(batch.statistic_gradients.exclude_statistics(gradient))
+                receiver(batch.statistic_gradients.exclude_statistics(gradient))
                 batch.gradient_flags[self.path, call_index] = forward_pass.gradient_flags
 
         return receive_gradient
@@ -396,13 +382,13 @@ class BranchObserver(SubsetObserver):
         find_match = sources.create_matcher(layout, None if layout.is_whole_batch(shape, count) else inputs, count)
         is_packed = any(isinstance(it, PackedSequence) for it in self._other_inputs)
 
-        def locate_tokens(tokens: Indexes, resolves_equal_inputs: bool = is_packed) -> Credits | None:
+        def locate_tokens(tokens: Indexes) -> Credits | None:
             match = find_match(tokens)
             credits = None
             if match and layout.is_divisible(match.token_count):
                 credits = match.locate_tokens(layout, Origin("branch input", sources.path))
             origin = Origin("branch", self.path, index)
-            if credits is None or (resolves_equal_inputs and len(credits.keys) < len(tokens)):
+            if credits is None or (is_packed and len(credits.keys) < len(tokens)):  # Equal positions are ambiguous.
                 candidates = credits, layout.locate_tokens(origin, count, shape, projection, tokens)
                 credits = max(filter(None, candidates), key=lambda it: len(it.keys), default=None)
             if credits is None and is_called_alone:
@@ -413,10 +399,6 @@ class BranchObserver(SubsetObserver):
         is_called_alone = not (batch.is_replay or (batch.is_running(self.path) and len(batch.record_keys)))
         if inputs is None or batch.is_replay:
             return locate_tokens
-        if self.state_meter and self.state_meter.needs_records(has_positions=True):
-            (series, *states), row_axis = self._other_inputs, 1 if index else self._reader.row_axis
-            locate_all_tokens = partial(locate_tokens, resolves_equal_inputs=True)
-            self._state_locator = create_state_locator(locate_all_tokens, series, states, output, row_axis)
         branch_inputs = self._reader.list_inputs(inputs, self._other_inputs, index)
         locator: TokenLocator = locate_tokens
         for placeholders, branch_input in zip(self._filters, branch_inputs, strict=False):

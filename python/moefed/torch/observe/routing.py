@@ -23,7 +23,7 @@ from moefed.torch.model.binding import Location, ModelBinding
 from moefed.torch.observe.batches import BatchTracker, is_within
 from moefed.torch.observe.description import ModelDescription, find_declared
 from moefed.torch.observe.hooks import HookSet, call_observer, create_handle
-from moefed.torch.observe.inference import ModelStructure, find_state_branch, find_vocabularies
+from moefed.torch.observe.inference import ModelStructure, find_vocabularies
 from moefed.torch.observe.observers import (
     BranchObserver,
     DispatcherObserver,
@@ -318,12 +318,9 @@ class TokenCounter:
         for branch in branches:
             self._probed.branches.add(self._model.get_submodule(branch.path))
             meter = self._add_meter(branch, 1)
-            observer = BranchObserver(
-                observed, branch.path, meter, sources, self._structure.find_counting_parent(branch.path)
+            self._observers.append(
+                BranchObserver(observed, branch.path, meter, sources, self._structure.find_counting_parent(branch.path))
             )
-            if state_branch := find_state_branch(self._binding, branch):
-                observer.state_meter = self._add_meter(state_branch, 1)
-            self._observers.append(observer)
         for path, module in self._model.named_modules():
             if isinstance(module, Embedding) and path in self._proposed_position_tables:
                 self._probed.position_tables.add(module)

@@ -17,7 +17,7 @@ from torch import Tensor
 from moefed.torch.model.sharding import is_sharded
 from moefed.torch.observe.batches import Batch
 from moefed.torch.observe.branch_inputs import BranchInput
-from moefed.torch.observe.forward_pass import TokenLocator, locate_selected_tokens
+from moefed.torch.observe.forward_pass import TokenLocator
 from moefed.torch.observe.graph_uses import is_repeated_parameter, list_node_metadata
 from moefed.torch.observe.hooks import copy_to_host
 from moefed.torch.observe.layouts import Credits
@@ -33,8 +33,6 @@ MIN_PLACEHOLDER_LENGTH = 8
 PIXEL_DTYPES = (torch.uint8, torch.int16, torch.uint16)
 SOURCE_ROW_KEY = "moefed.source_row"
 """In the metadata of a branch's output node, the first row of its input, if that input needs no gradient."""
-DATA_FLAGS_KEY = "moefed.data_flags"
-"""In the metadata of the output node of a branch that reads data, the host flags of the placeholders that it found."""
 PLACEHOLDERS_KEY = "moefed.placeholders"
 """In the metadata of the output node of a branch with one input, the `_EnclosingInputs` that later branches inherit."""
 
@@ -136,7 +134,7 @@ class PlaceholderFilter:
             elif name == padded_name:
                 data_flags.append(~rows.any(1).to(input_rows[0].device))
         if data_flags:
-            flags = [torch.stack(data_flags).any(0), *map(find_placeholders, input_rows)]
+            flags = [torch.stack(data_flags).any(0), *map(_find_placeholders, input_rows)]
             is_uniform = _intersect_flags([(rows == rows[:1]).all() for rows in input_rows])
             is_needed = (row_count == 1 or not self._has_data) and path not in batch.opaque_input_paths
             has_value = is_needed and has_long_rows and len(tensors) == 1
@@ -175,10 +173,10 @@ class PlaceholderFilter:
         inherited = [it for it in self._enclosing_inputs.get(batch, {}).values() if len(it.is_placeholder) == len(rows)]
         sources = [] if branch_input.other_inputs else _inherit_placeholders(inputs, len(rows))
         inherited = sources + inherited
-        own_flags = ~rows.any(1) if is_short else find_placeholders(rows) | self._is_parameter(inputs, rows)
+        own_flags = ~rows.any(1) if is_short else _find_placeholders(rows) | self._is_parameter(inputs, rows)
         for other in branch_input.other_inputs:
             other_rows = other.detach().movedim(axis, 0).reshape(len(rows), -1).to(rows).nan_to_num()
-            own_flags, rows = own_flags & find_placeholders(other_rows), torch.cat([rows, other_rows], 1)
+            own_flags, rows = own_flags & _find_placeholders(other_rows), torch.cat([rows, other_rows], 1)
         device_flags = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
         is_uniform = _unite_flags((rows == rows[:1]).all(), *(it.is_uniform for it in inherited))
         is_placeholder, single_row = copy_to_host(device_flags), None
@@ -196,8 +194,6 @@ class PlaceholderFilter:
                 self._updates.queue.add_task(
                     partial(self._observe_single_row, batch, single_row, is_placeholder), inputs.device
                 )
-        if output.grad_fn is not None and not inputs.requires_grad:
-            cast(dict[str, list[Tensor]], output.grad_fn.metadata).get(DATA_FLAGS_KEY, []).append(is_placeholder)
         if has_one_input and output.grad_fn is not None:
             metadata = cast(dict[str, _EnclosingInputs], output.grad_fn.metadata)
             metadata[PLACEHOLDERS_KEY] = _EnclosingInputs(device_flags, is_uniform, single_row)
@@ -211,7 +207,9 @@ class PlaceholderFilter:
                 return locate_tokens(tokens)
             flags = np.append(False, flags[1:]) if is_new_value else flags  # Each distinct value is one record.
             row_indexes = tokens // (token_count // grid.numel()) if token_rows is None else token_rows[tokens]
-            return locate_selected_tokens(locate_tokens, tokens, ~flags[row_indexes % len(flags)])
+            indexes = np.flatnonzero(~flags[row_indexes % len(flags)])
+            credits = locate_tokens(tokens[indexes]) if len(indexes) else None
+            return credits and credits._replace(selection=indexes[credits.selection])
 
         return locate_data_tokens
 
@@ -297,7 +295,7 @@ def _trace_source_rows(inputs: Tensor, first_row: Tensor, output: Tensor) -> lis
     return [row]
 
 
-def find_placeholders(rows: Tensor) -> Tensor:
+def _find_placeholders(rows: Tensor) -> Tensor:
     """A row that is the majority has the median sum."""
     half_count = len(rows) // 2
     is_median = (rows == rows[rows.sum(1).argsort()[half_count : half_count + 1]]).all(1)
