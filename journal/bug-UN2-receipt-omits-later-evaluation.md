@@ -8,7 +8,8 @@
 **Cause.** The ledger copies the receipt's epsilon from the manifest, which `prepare_private_step` in
 crates/client/src/site/private_release.rs spools before the evaluation exists.
 
-**Not fixed.** No change was tried. Overriding the value in `submit` would contradict the stored receipt. The ledger could instead
-use the site's witnessed epsilon, from feature level 4.
+**Fix.** From feature level 4, the receipt has the greater of that value and the site's witnessed epsilon at the commit.
 
-**Test.** `test_receipt_includes_an_evaluation_that_follows_the_step` in python/tests/test_private_rates.py, expected to fail.
+**Test.** `test_receipt_includes_an_evaluation_that_follows_the_step` in python/tests/test_private_rates.py.
+
+**Cost.** None. A receipt is final, so it omits an evaluation after its commit.

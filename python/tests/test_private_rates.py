@@ -124,7 +124,6 @@ def test_step_does_not_depend_on_lora_alpha(start_cluster, monkeypatch):
     assert norms[0] == pytest.approx(norms[1], rel=0.01)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="UN2: the step's manifest precedes the evaluation")
 def test_receipt_includes_an_evaluation_that_follows_the_step(start_cluster, monkeypatch):
     monkeypatch.setattr("moefed.torch.loop.private.round.PrivateRound._wait_for_release", lambda _: None)
     cluster = start_cluster(model := ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use moefed_protocol::admin::Role;
 use moefed_protocol::instructions::{Reservation, partition_reserved_experts};
 use moefed_protocol::privacy::{MergedNoise, SitePrivacy};
-use moefed_protocol::{ApiError, Manifest, TokenCounts, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Manifest, TokenCounts, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::state::create_conflict;
@@ -15,6 +15,8 @@ use crate::{Ledger, Outcome, Response};
 
 /// The factor by which a round's noise may exceed the planned one if the largest contributors miss the round.
 const ABSENCE_TOLERANCE: f64 = 3.0;
+/// A client of feature level 4 limits its own noise to this multiple of the planned one: `MAX_OWN_NOISE_STEPS` in Python.
+const MAX_OWN_NOISE_FACTOR: f32 = 2.5;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PrivacyState {
@@ -71,6 +73,12 @@ impl Ledger {
         &self.privacy.sites
     }
 
+    /// An evaluation that follows a step is charged after its manifest is spooled, and witnessed before its commit.
+    pub(crate) fn get_receipt_epsilon(&self, site: &str, declared_epsilon: f64) -> f64 {
+        let witnessed = self.privacy.sites.get(site).filter(|_| self.feature_level >= FeatureLevel::V4);
+        witnessed.map_or(declared_epsilon, |privacy| privacy.max_epsilon.max(declared_epsilon))
+    }
+
     pub(crate) fn witness_charges(&mut self, site: String, privacy: SitePrivacy) -> Response {
         self.accounts.check_role(&site, Role::Site)?;
         let SitePrivacy { charge_count, charge_id, max_epsilon, .. } = privacy;
@@ -97,7 +105,11 @@ impl Ledger {
 
     /// Counts only private steps. Another site counts if it took part in the last round and continues beyond the open
     /// one, into which a late step of `caller` would be deferred.
-    pub fn estimate_merged_noise(&self, caller: &str) -> MergedNoise {
+    ///
+    /// A much noisier site lowers its own rate, so its deviation is capped, except for a caller without that limit.
+    pub fn estimate_merged_noise(&self, caller: &str, caller_level: FeatureLevel) -> MergedNoise {
+        let own_step = self.privacy.last_steps.get(caller).filter(|_| caller_level >= FeatureLevel::V4);
+        let max_deviation = own_step.map_or(f32::MAX, |step| MAX_OWN_NOISE_FACTOR * step.gradient_deviation);
         let reservations: &[Reservation] = self.get_round(self.open_round).map_or(&[], |round| &round.reservations);
         let (mut experts, mut shared) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (site, step) in &self.privacy.last_steps {
@@ -114,14 +126,16 @@ impl Ledger {
                 shared.push(Contributor::new(is_caller, step.tokens.get_total(), deviation));
             }
         }
-        let experts = experts.into_iter().filter_map(|(expert, sites)| Some((expert, estimate_deviation(sites)?)));
-        MergedNoise { experts: experts.collect(), shared: estimate_deviation(shared) }
+        let experts =
+            experts.into_iter().filter_map(|(expert, sites)| Some((expert, estimate_deviation(sites, max_deviation)?)));
+        MergedNoise { experts: experts.collect(), shared: estimate_deviation(shared, max_deviation) }
     }
 }
 
 /// A small site's noise is safe only while larger sites outweigh it. The estimate therefore allows for the absence of
 /// the larger half of the other sites, and of at least two.
-fn estimate_deviation(mut contributors: Vec<Contributor>) -> Option<f32> {
+fn estimate_deviation(mut contributors: Vec<Contributor>, max_deviation: f32) -> Option<f32> {
+    contributors.iter_mut().for_each(|it| it.deviation = it.deviation.min(max_deviation));
     let merge_deviations = |contributors: &[Contributor]| {
         let variances = contributors.iter().map(|it| (it.token_count as f64 * f64::from(it.deviation)).powi(2));
         variances.sum::<f64>().sqrt() / contributors.iter().map(|it| it.token_count as f64).sum::<f64>()

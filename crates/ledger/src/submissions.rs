@@ -230,7 +230,10 @@ impl Ledger {
             original: None,
             outlier: None,
             encoding: self.submissions[&id].manifest.encoding,
-            max_epsilon: self.submissions[&id].manifest.get_noise().map(|noise| noise.max_epsilon),
+            max_epsilon: self.submissions[&id]
+                .manifest
+                .get_noise()
+                .map(|noise| self.get_receipt_epsilon(site, noise.max_epsilon)),
         };
         let history = self.get_history_mut(site, base_version);
         history.acknowledged = Some(receipt.clone());

@@ -43,7 +43,7 @@ fn estimate_deviation(patient_counts: &[u32], remaining_steps: u32) -> f32 {
     harness.close_round().unwrap();
     harness.apply(harness.create_publication(moefed_protocol::Version(1))).unwrap();
     let site = harness.create_manifest(0, 1).site.clone();
-    harness.ledger.estimate_merged_noise(&site).experts[&ExpertIndex(0)]
+    harness.ledger.estimate_merged_noise(&site, moefed_protocol::FeatureLevel::LATEST).experts[&ExpertIndex(0)]
 }
 
 #[test]

@@ -31,5 +31,5 @@ pub(super) async fn witness_charges(
         .credential
         .propose_operation(&context, Operation::WitnessCharges { site: caller.name.to_string(), privacy })
         .await?;
-    Ok(Json(context.ledger.read(|ledger| ledger.estimate_merged_noise(&caller.name))))
+    Ok(Json(context.ledger.read(|ledger| ledger.estimate_merged_noise(&caller.name, caller.feature_level))))
 }
