@@ -10,4 +10,4 @@
 
 **Costs and limits.** One append for each rank and step. QB6c remains.
 
-**Test.** `test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank[True]`.
+**Test.** `test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank[shared]`.

@@ -6,7 +6,8 @@
 
 **Cause.** That rank cannot write its step log. It logs a warning.
 
-**Open.** The fix of QB6b does not cover it. Sending each entry to the first rank needs a message in every optimizer step, whereas
-ranks exchange messages only within calls of the site. That was not built.
+**Fix.** The rank creates the directory on its own host. QB6d remains.
 
-**Test.** `test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank[False]`, expected to fail.
+**Test.** `test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank[local]`.
+
+**Cost.** Each host keeps an owner-only file with its ranks' token counts.

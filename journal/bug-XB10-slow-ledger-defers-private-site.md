@@ -8,3 +8,5 @@
   python/moefed/torch/loop/private/round.py). The delay clock in crates/server/src/load counts only held begins, chunks and commits, so the
   cluster appears healthy and closes at the deadline.
 - **Script:** tests/known_bugs/privacy/slow_ledger_defers_private_site.py.
+- **Tried:** The handlers of the witness and of the report held an entry of the service queue during their ledger writes. The case still
+  failed in its one run, 6.6 s after the deadline, so the change was undone. The remaining cause was not found.

@@ -7,3 +7,5 @@
 - **Cause:** The release time is not stored. `resume_submissions` in python/moefed/torch/loop/session.py sends the witness, the step and the
   reports at once.
 - **Script:** tests/known_bugs/privacy/restart_reveals_end_of_passes.py.
+- **Why it is open:** No change was tried. Waiting for a stored release time is not enough: a site without a spool syncs and witnesses at
+  once, and one with a spool would not. The restarted loop would have to imitate a whole round without witnessing its last charge.

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import shutil
 import subprocess
 import time
 from collections import Counter
@@ -344,7 +345,7 @@ def test_trainer_gives_each_rank_the_string_identifiers_of_a_stream(start_cluste
     run_ranks(2, train_on_stream, start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=frozen"))
 
 
-def resume_from_checkpoint(job, has_state_directory):
+def resume_from_checkpoint(job, storage):
     def run_process(checkpoint=None):
         model = DistributedDataParallel(create_plain_model(1))
         with moefed.torch.Site(job.kits[0], model) as site:
@@ -354,17 +355,19 @@ def resume_from_checkpoint(job, has_state_directory):
             run_step(model, "modules", [job.rank])
             return model.state_dict(), training_round.get_token_counts()
 
-    if job.rank and not has_state_directory:  # As on a host without that file system.
+    if job.rank and storage != "shared":  # As on a host without that file system.
         routing.StepLog = lambda _, *arguments: StepLog(job.directory / "absent", *arguments)
     checkpoint, token_counts = run_process()
+    if job.rank and storage == "ephemeral":
+        shutil.rmtree(job.directory / "absent")
     torch.save((token_counts, run_process(checkpoint)[1]), job.directory / f"counts-{job.rank}")
 
 
-QB6C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB6c: that rank stores no counts")
+QB6D = pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB6d: that rank's counts are lost with its disk")
 
 
-@pytest.mark.parametrize("has_state_directory", [True, pytest.param(False, marks=QB6C)])
-def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, has_state_directory):
-    run_ranks(2, resume_from_checkpoint, cluster, has_state_directory)
+@pytest.mark.parametrize("storage", ["shared", "local", pytest.param("ephemeral", marks=QB6D)])
+def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, storage):
+    run_ranks(2, resume_from_checkpoint, cluster, storage)
     first_counts, resumed_counts = torch.load(cluster.directory / "counts-0")
     assert resumed_counts == {expert: 2 * first_counts[expert] for expert in range(6)}

@@ -46,6 +46,9 @@ class StepLog:
         """A failed write does not interrupt the training."""
         data = (b"" if self._end_offset else self._header) + sample_hash + counts.astype(COUNT_DTYPE).tobytes()
         try:
+            if not self._end_offset:
+                # Only the first rank's host has opened the site.
+                self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
             with open(self._path, "ab", opener=partial(os.open, mode=0o600)) as file:
                 if file.tell() != self._end_offset:
                     file.truncate(self._end_offset)
