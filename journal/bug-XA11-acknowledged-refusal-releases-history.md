@@ -14,3 +14,12 @@ same size. `DiskAdmission` in `crates/server/src/disk_admission.rs` never clears
 reading, `write_failed_at` outlasts a successful retry in the same way.
 
 **Script.** `tests/known_bugs/nodes/acknowledged_refusal_releases_history.py`.
+
+**Fix.** A node keeps each site's latest refusal with its submission id, and drops it once the ledger knows that submission. A failed write
+counts only while a submission is pending, a round is closing, or a lost chunk awaits its upload.
+
+**Test.** Case XA11, and `full_disks::failed_write_releases_no_history_after_its_submission_is_acknowledged`.
+`upload_whose_first_chunk_is_slow_is_not_evicted_and_history_yields_instead` depended on the bug: its upload had space only because of the
+other site's obsolete refusal. It now repeats chunks that get 507, and also checks that history is released only then.
+
+**Cost.** A slow upload whose reserved space went to another site gets 507 until the release, about 1 s later.

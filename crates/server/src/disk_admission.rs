@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_ledger::Ledger;
-use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, SubmissionId};
+use moefed_ledger::{Ledger, SubmissionLookup};
+use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, SubmissionId, Version};
 use moefed_store::get_record_bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -27,6 +27,8 @@ pub(crate) type BytesByNode = BTreeMap<NodeId, u64>;
 pub(crate) struct DiskRefusal {
     pub refused_at: Instant,
     pub site: String,
+    id: SubmissionId,
+    base_version: Version,
     pub required_bytes: BytesByNode,
 }
 
@@ -41,7 +43,7 @@ struct PendingSubmission {
 #[derive(Default)]
 pub(crate) struct DiskAdmission {
     pending_submissions: Mutex<BTreeMap<SubmissionId, PendingSubmission>>,
-    last_refusal: Mutex<Option<DiskRefusal>>,
+    refusals_by_site: Mutex<BTreeMap<String, DiskRefusal>>,
 }
 
 impl PendingSubmission {
@@ -72,18 +74,15 @@ fn subtract_bytes(free_bytes: &mut BTreeMap<NodeId, i64>, required_bytes: &Bytes
 }
 
 impl DiskAdmission {
-    pub fn get_last_refusal(&self) -> Option<DiskRefusal> {
-        self.last_refusal.lock().clone()
-    }
-
-    /// The refusal of a site with a pending submission does not hide the recent refusal of a site without one.
-    fn record_refusal(&self, ledger: &Ledger, refusal: DiskRefusal) {
+    /// Returns the latest refusal of a submission that has not begun since. The refusal of a site with a pending
+    /// submission does not hide the recent refusal of a site without one.
+    pub fn get_last_refusal(&self, ledger: &Ledger) -> Option<DiskRefusal> {
+        let mut refusals = self.refusals_by_site.lock();
+        refusals
+            .retain(|site, it| ledger.look_up_submission(site, it.id, it.base_version) == SubmissionLookup::Unknown);
         let has_priority =
             |it: &DiskRefusal| it.refused_at.elapsed() < REFUSAL_LIFETIME && !has_pending_submission(ledger, &it.site);
-        let mut last_refusal = self.last_refusal.lock();
-        if has_priority(&refusal) || !last_refusal.as_ref().is_some_and(has_priority) {
-            *last_refusal = Some(refusal);
-        }
+        refusals.values().max_by_key(|it| (has_priority(it), it.refused_at)).cloned()
     }
 
     /// Must be called at every tick, so that an old submission does not count as recent.
@@ -114,7 +113,13 @@ impl DiskAdmission {
 
     /// Fails unless a majority of each stripe's replicas has disk space for its part of `manifest`, which must be valid,
     /// and for the submissions that began too recently for `view` to reflect them.
-    pub fn check_disk_space(&self, ledger: &Ledger, view: &ClusterView, manifest: &Manifest) -> Result<(), ApiError> {
+    pub fn check_disk_space(
+        &self,
+        ledger: &Ledger,
+        view: &ClusterView,
+        id: SubmissionId,
+        manifest: &Manifest,
+    ) -> Result<(), ApiError> {
         self.track_pending_submissions(ledger);
         let (mut free_bytes, required_bytes) = (view.unreserved_bytes.clone(), count_required_bytes(ledger, manifest));
         if !has_pending_submission(ledger, &manifest.site) {
@@ -138,10 +143,9 @@ impl DiskAdmission {
         if placements.all(|placement| placement.has_majority(|node| !free_bytes.contains_key(&node))) {
             return Ok(());
         }
-        self.record_refusal(
-            ledger,
-            DiskRefusal { refused_at: Instant::now(), site: manifest.site.clone(), required_bytes },
-        );
+        let (site, base_version) = (manifest.site.clone(), manifest.base_version);
+        let refusal = DiskRefusal { refused_at: Instant::now(), site: site.clone(), id, base_version, required_bytes };
+        self.refusals_by_site.lock().insert(site, refusal);
         let names: Vec<_> =
             free_bytes.keys().filter_map(|node| ledger.get_node(*node)).map(|spec| &*spec.name).collect();
         let message =

@@ -189,7 +189,8 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         context.recent_syncs.record_pause();
     }
     let period = context.ledger.read(|ledger| ledger.get_max_period());
-    let (refusal, usage) = (context.admission.disk.get_last_refusal(), context.shard.replica.store.get_usage());
+    let refusal = context.ledger.read(|ledger| context.admission.disk.get_last_refusal(ledger));
+    let usage = context.shard.replica.store.get_usage();
     let space_refusal_age = refusal.as_ref().map(|refusal| refusal.refused_at.elapsed());
     let (mut shard, consensus) = (context.shard.get_report(), context.ledger.consensus.get_status());
     if consensus.archive.missing_count > 0 {

@@ -235,7 +235,7 @@ impl<'a> Submission<'a> {
         ledger.validate_manifest(manifest)?;
         if ledger.is_base_acceptable(self.site, self.base_version) {
             let view = self.context.view.get_current();
-            self.context.admission.disk.check_disk_space(ledger, &view, manifest)?;
+            self.context.admission.disk.check_disk_space(ledger, &view, self.id, manifest)?;
         }
         Ok(())
     }

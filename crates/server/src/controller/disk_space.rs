@@ -50,6 +50,7 @@ struct DiskSample {
     stalled_submissions: BTreeSet<SubmissionId>,
     applied_index: u64,
     has_stalled_write: bool,
+    has_lost_chunks: bool,
 }
 
 impl DiskSample {
@@ -69,6 +70,7 @@ impl DiskSample {
             stalled_submissions: report.stalled_submissions.clone(),
             applied_index: report.consensus.applied_index,
             has_stalled_write: report.has_stalled_write(),
+            has_lost_chunks: !report.shard.lost_chunks.is_empty(),
         })
     }
 
@@ -133,7 +135,10 @@ impl DiskMonitor {
         };
         let is_recent = |age: Duration| age < REFUSAL_LIFETIME.min(max_age);
         let mut alternatives = vec![self.compute_deficits(|_, sample| sample.report.publication_deficit_bytes)];
-        if self.write_failed_at.is_some_and(|failed_at| is_recent(failed_at.elapsed())) {
+        let may_repeat_write = ledger.get_pending_count() > 0
+            || ledger.get_closing_round().is_some()
+            || self.samples.values().any(|sample| sample.has_lost_chunks);
+        if may_repeat_write && self.write_failed_at.is_some_and(|failed_at| is_recent(failed_at.elapsed())) {
             let pending_count = ledger.get_pending_count().max(1) as u64;
             let get_submission_bytes =
                 |sample: &DiskSample| sample.refused_record_bytes.max(sample.report.upload_bytes / pending_count);

@@ -8,7 +8,7 @@ use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, Verdict, Version};
-use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, format_host, run_with_cluster};
+use moefed_test_cluster::{ClusterOptions, TestCluster, TestNode, create_input, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
 use crate::membership::add_node;
@@ -368,6 +368,19 @@ fn uploads_that_stop_after_one_chunk_cost_no_history() {
     });
 }
 
+/// Repeats each upload that gets `DiskFull`, for 5 s in total. The submission must stay pending.
+async fn upload_chunks_with_retries(submission: &RawSubmission, node: &TestNode) {
+    let upload_chunks = async {
+        for index in 0..submission.chunks.len() {
+            while let Err(error) = submission.upload_chunk(node, index).await {
+                assert_eq!(error.code, ErrorCode::DiskFull);
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+    };
+    timeout(Duration::from_secs(5), upload_chunks).await.unwrap();
+}
+
 #[test]
 fn upload_whose_first_chunk_is_slow_is_not_evicted_and_history_yields_instead() {
     run_with_cluster(create_options(), async |cluster| {
@@ -385,6 +398,9 @@ fn upload_whose_first_chunk_is_slow_is_not_evicted_and_history_yields_instead() 
         let (reply, other_receipt) =
             tokio::join!(node.call("site-1", &endpoint, Body::from_stream(body)), other_submission);
         reply.unwrap();
+        assert!(cluster.admin.audit(Version(3)).await.unwrap().matches);
+        upload_chunks_with_retries(&submission, &node).await;
+        assert_eq!(cluster.admin.audit(Version(3)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
         cluster.close_and_verify_round(&[other_receipt.unwrap(), submission.submit(&node).await.unwrap()]).await;
     });
 }
@@ -475,5 +491,29 @@ fn stalled_write_beside_a_full_node_releases_no_history() {
         let result = timeout(Duration::from_secs(20), cluster.submit_accepted(0)).await;
         assert_eq!(list_versions(&cluster).await, expected_versions);
         assert!(result.is_err(), "the full node has stored the submission");
+    });
+}
+
+#[test]
+fn failed_write_releases_no_history_after_its_submission_is_acknowledged() {
+    let mut options = create_options();
+    options.settings.retained_rounds = 50;
+    run_with_cluster(options, async |cluster| {
+        for _ in 0..3 {
+            publish_round(&cluster, &ALL_EXPERTS).await;
+        }
+        limit_chunk_bytes(&cluster, MODEL_BYTES + 2 * STRIPE_BYTES).await;
+        let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 1, 3, &ALL_EXPERTS));
+        submission.begin(&node).await.unwrap();
+        // The nodes delete their caches after the first reduction.
+        for _ in 0..2 {
+            set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + STRIPE_BYTES / 2);
+            sleep(Duration::from_secs(3)).await;
+        }
+        upload_chunks_with_retries(&submission, &node).await;
+        submission.commit(&node).await.unwrap();
+        assert!(cluster.admin.audit(Version(1)).await.is_err());
+        sleep(Duration::from_secs(6)).await;
+        assert!(cluster.admin.audit(Version(2)).await.unwrap().matches);
     });
 }
