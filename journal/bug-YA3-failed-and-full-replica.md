@@ -13,3 +13,9 @@ refuses submissions for lack of space counts towards the majority. `free_space_f
 such a stripe also waits `replace_node_after` instead of 30 s for a target that is down.
 
 **Script.** `tests/known_bugs/nodes/failed_and_full_replica_block_submissions.py`.
+
+**Fix.** A full replica does not count towards the majority that makes a replacement non-urgent.
+
+**Test.** Case YA3.
+
+**Cost.** None.

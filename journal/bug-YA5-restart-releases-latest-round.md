@@ -11,3 +11,9 @@ round are released, all stripes move, and the second site gets 507 in later roun
 replaceable after 30 s. `is_awaiting_target` waits only for a node that does not hold the stripe.
 
 **Script.** `tests/known_bugs/nodes/restart_makes_replacement_release_history.py`.
+
+**Fix.** A second replica that is down makes the replacement urgent only after 30 s. Until then, its stripes cause no release.
+
+**Test.** Case YA5.
+
+**Cost.** If that replica stays down, submissions wait 30 s longer for a replacement that needs a release.

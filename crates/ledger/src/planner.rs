@@ -271,8 +271,13 @@ impl Planner {
                 return Some(replica_move);
             }
             if self.nodes[&outgoing].is_failed {
-                let is_urgent = !stripe.has_majority(|node| self.is_up(node));
-                if !self.nodes.keys().any(|node| self.is_awaiting_target(index, *node, space, is_urgent)) {
+                let is_absent = |node| self.nodes[&node].is_failed || self.replaceable_nodes.contains(&node);
+                let is_urgent = !stripe.has_majority(|node| !is_absent(node) && !space.is_node_full(node));
+                let is_awaiting_replica =
+                    !is_urgent && stripe.replicas.iter().any(|node| !self.is_up(*node) && !is_absent(*node));
+                if !is_awaiting_replica
+                    && !self.nodes.keys().any(|node| self.is_awaiting_target(index, *node, space, is_urgent))
+                {
                     space.record_blocked_replacement(index, targets, is_urgent);
                     space.has_blocked_repair = true;
                 }

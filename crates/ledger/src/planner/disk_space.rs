@@ -112,6 +112,12 @@ impl DiskSpace {
         self.budgets.get(&node).is_some_and(|budget| budget.space.has_recent_link_failure)
     }
 
+    /// Returns whether the node has long lacked space, or has none for even one stripe's chunks of a round.
+    pub(super) fn is_node_full(&self, node: NodeId) -> bool {
+        self.should_unload_node(node)
+            || self.budgets.get(&node).is_some_and(|it| it.space.spare_bytes < self.growth_bytes)
+    }
+
     pub(super) fn should_unload_node(&self, node: NodeId) -> bool {
         let budget = self.budgets.get(&node).filter(|budget| budget.is_current);
         budget.is_some_and(|it| Some(it.space.spare_bytes + it.outgoing_bytes) < it.space.unmet_demand_bytes)
