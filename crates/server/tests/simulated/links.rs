@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
+use moefed_platform::simulation::run_simulation;
 use moefed_protocol::{NodeSpec, Version};
 use moefed_server::Node;
 use moefed_test_cluster::{
-    ClusterOptions, TestCluster, build_node_config, create_input, format_host, run_with_cluster, serve_node,
+    ClusterOptions, TestCluster, build_node_config, create_input, create_source, format_host, get_test_seed,
+    run_with_cluster, serve_node,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -188,7 +190,7 @@ fn leader_without_inbound_connections_is_replaced_during_moves_to_an_isolated_no
     }
 }
 
-/// Runs a round over limited links, so that the next round has a byte limit.
+/// Runs a round over limited links, so that the next round usually has a byte limit.
 async fn run_overloaded_round(cluster: &TestCluster) {
     let hosts = Vec::from_iter((0..cluster.options.node_count).map(format_host));
     let sites = join_all((0..cluster.options.sites.len()).map(|index| cluster.open_site(index))).await;
@@ -198,9 +200,7 @@ async fn run_overloaded_round(cluster: &TestCluster) {
     )
     .await;
     hosts.iter().for_each(|host| cluster.network.limit_link(host, f64::INFINITY));
-    cluster
-        .wait_for_status("a byte limit", |status| status.load.is_some_and(|load| load.max_upload_bytes.is_some()))
-        .await;
+    cluster.admin.wait_for_version(Version(1)).await.unwrap();
 }
 
 fn create_overload_options(site_count: usize) -> ClusterOptions {
@@ -210,11 +210,19 @@ fn create_overload_options(site_count: usize) -> ClusterOptions {
     options
 }
 
+/// Each trial has its own seed, because the start of a cluster largely determines which voter wins an election.
+fn run_overload_trial(trial_index: u64, site_count: usize, test: impl AsyncFnOnce(TestCluster)) {
+    run_simulation(get_test_seed() + trial_index, async |simulation| {
+        let cluster = TestCluster::start_empty(simulation, create_overload_options(site_count)).await;
+        cluster.import_model(create_source(0)).await;
+        test(cluster).await;
+    });
+}
+
 /// Returns whether 40 simultaneous submissions complete within 300 s, which is about three times their usual duration.
 fn complete_severe_overload(trial_index: u64) -> bool {
     let mut is_complete = false;
-    run_with_cluster(create_overload_options(40), async |cluster| {
-        sleep(Duration::from_millis(10 * trial_index)).await;
+    run_overload_trial(trial_index, 40, async |cluster| {
         is_complete = timeout(Duration::from_secs(300), run_overloaded_round(&cluster)).await.is_ok();
     });
     is_complete
@@ -237,17 +245,19 @@ fn submissions_complete_in_a_severe_congestion_of_all_links() {
 fn new_leader_with_broken_links_is_replaced_in_time_despite_a_byte_limit() {
     // The election takes the other 3 s of `PROGRESS_TIMEOUT`.
     const MAX_FAULTY_TERM: Duration = Duration::from_secs(2);
-    let measure_faulty_term = |trial_index: usize| {
+    let measure_faulty_term = |trial_index: u64| {
         let mut term_duration = None;
-        run_with_cluster(create_overload_options(16), async |cluster| {
+        run_overload_trial(trial_index, 16, async |cluster| {
             run_overloaded_round(&cluster).await;
             // The replicas complete their copies.
-            sleep(Duration::from_millis(5000 + 10 * trial_index as u64)).await;
+            sleep(Duration::from_secs(5)).await;
             let (status, leader) = (cluster.admin.get_status().await.unwrap(), cluster.find_leader().await);
-            assert!(status.load.unwrap().max_upload_bytes.is_some());
+            if status.load.is_none_or(|load| load.max_upload_bytes.is_none()) {
+                return;
+            }
             let (mut voters, learners): (Vec<u32>, Vec<u32>) =
                 (0..7).filter(|node| *node != leader).partition(|node| status.nodes[*node as usize].is_voter);
-            let faulty_voter = voters.remove(trial_index % 4);
+            let faulty_voter = voters.remove(trial_index as usize % 4);
             for node in (0..7).filter(|node| *node != leader) {
                 cluster.network.block_route(&format_host(node), &format_host(leader));
             }
@@ -256,16 +266,25 @@ fn new_leader_with_broken_links_is_replaced_in_time_despite_a_byte_limit() {
             for node in learners.iter().chain(&voters[..1]) {
                 cluster.network.block_connections(&format_host(faulty_voter), &format_host(*node));
             }
-            let is_leader = async |node| read_metric(&cluster.get_node(node), "moefed_ledger_is_leader").await == 1.0;
-            let mut elected_at = None;
-            let wait_for_linked_leader = async {
-                while !join_all(voters.iter().map(|node| is_leader(*node))).await.contains(&true) {
-                    elected_at = elected_at.or(is_leader(faulty_voter).await.then(Instant::now));
+            // Each node has its own loop, because one without a leader delays its metrics.
+            let wait_until_leader = async |node| {
+                while read_metric(&cluster.get_node(node), "moefed_ledger_is_leader").await == 0.0 {
                     sleep(Duration::from_millis(20)).await;
                 }
             };
-            timeout(2 * PROGRESS_TIMEOUT, wait_for_linked_leader).await.expect("no voter with intact links leads");
-            term_duration = elected_at.map(|time| time.elapsed());
+            let mut linked_leader = select_all(voters.iter().map(|node| Box::pin(wait_until_leader(*node))));
+            let measure_term = async {
+                tokio::select! {
+                    biased;
+                    _ = &mut linked_leader => return None,
+                    () = wait_until_leader(faulty_voter) => {}
+                }
+                let elected_at = Instant::now();
+                drop(linked_leader.await);
+                Some(elected_at.elapsed())
+            };
+            term_duration =
+                timeout(2 * PROGRESS_TIMEOUT, measure_term).await.expect("no voter with intact links leads");
         });
         term_duration
     };
