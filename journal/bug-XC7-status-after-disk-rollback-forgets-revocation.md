@@ -10,3 +10,8 @@
   action. That is meant for a cluster that an earlier release created again, but it also deletes the only record of the actions that a
   rolled-back ledger of the same incarnation has lost. The copy does not store `incarnation_id`, which would distinguish the two.
 - **Script:** tests/known_bugs/operations/status_after_disk_rollback_forgets_revocation.py.
+- **Fix:** The copy stores `incarnation_id`. If the cluster has the same id or shares an earlier action, each action that it has lost becomes
+  an entry of the history before the copy is replaced. A later action on the same subject supersedes that entry.
+- **Cost and limits:** `study start` refuses a backup that lacks such an action. Nodes before 0.3.1 report no id, so with them the cluster
+  must share an action with the copy.
+- **Test:** Case XC7.

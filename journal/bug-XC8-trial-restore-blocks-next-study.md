@@ -7,3 +7,5 @@
 - **Cause:** `find_backup_defect` in crates/client/src/admin/study.rs compares the backup's version with `get_known_version`, which includes
   the trial's `HistoryEntry::Restore`, although a complete copy of the backup's own log was made after that entry.
 - **Script:** tests/known_bugs/operations/trial_restore_blocks_next_study.py.
+- **Fix:** The check ignores the entries that precede a complete copy of the log of the backup's incarnation.
+- **Test:** Case XC8.

@@ -17,6 +17,8 @@ cluster.stop_nodes()
 shutil.copytree(data_directory, snapshot_directory)
 cluster.start_nodes()
 cluster.run_command("account", "revoke", "s0", directory=other_directory, check=True)
+for command in ("suspend", "resume"):
+    cluster.run_command("account", command, "s1", directory=other_directory, check=True)
 # `moefed status` copies the revocation.
 wait_until_ready(cluster)
 cluster.stop_nodes()
@@ -25,7 +27,10 @@ snapshot_directory.rename(data_directory)
 cluster.start_nodes()
 if not IS_CONTROL:
     wait_until_ready(cluster)
+    # The rolled-back resumption must not undo this later suspension.
+    cluster.run_command("account", "suspend", "s1", check=True)
 cluster.wipe_nodes()
 cluster.print_command("backup", "restore", "backup", check=True)
 states = {account["name"]: account["state"] for account in cluster.request_json("account", "list")["accounts"]}
-report_result(states["s0"] != "revoked", f"the revoked site is {states['s0']} after the restore")
+expected = states | {"s0": "revoked", "s1": "active" if IS_CONTROL else "suspended"}
+report_result(states != expected, f"the states after the restore are {states}, expected {expected}")

@@ -36,6 +36,11 @@ pub struct ActionLogCopy {
     /// The inventory's accounts when `accounts` was stored.
     #[serde(default)]
     pub provisioned_accounts: Vec<AccountSpec>,
+    /// The cluster's random id, or 0 if an earlier release created it without one. Nodes before 0.3.1 report neither.
+    #[serde(default)]
+    pub incarnation_id: Option<u64>,
+    #[serde(default)]
+    pub has_lost_record: bool,
 }
 
 impl ActionLogCopy {
@@ -71,6 +76,9 @@ pub struct SentAction {
     /// The log of `incarnation` had at least this length before the action was sent.
     #[serde(default)]
     pub min_action_index: u64,
+    /// The action was in the log, whoever sent it, and a rollback of the nodes' disks has removed it.
+    #[serde(default)]
+    pub is_rolled_back: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -161,6 +169,14 @@ impl OperatorHistory {
         action_versions.chain(log_versions).fold(self.get_restored_version(), Version::max)
     }
 
+    /// Like [`Self::get_known_version`], without the entries that precede a complete copy of the log of `incarnation`.
+    /// A higher version in those is one of a cluster that an earlier release's `cluster init` has replaced.
+    pub(super) fn find_version_since(&self, incarnation: Version) -> Version {
+        let entry_count = self.logs.get(&incarnation).map_or(0, |log| log.entry_count);
+        let entries = self.entries.iter().skip(entry_count).cloned().collect();
+        Self { entries, logs: self.logs.clone(), nodes: Vec::new() }.get_known_version()
+    }
+
     /// Returns the last time at which the history had every action of the cluster.
     pub fn get_completion_time_ms(&self) -> Option<u64> {
         self.logs.values().filter_map(|log| log.completed_at_ms).max()
@@ -242,14 +258,18 @@ impl OperatorHistory {
         let restores = Vec::from_iter(self.iterate_restores());
         for (entry_index, entry) in self.entries.iter().enumerate() {
             let action = match entry {
-                HistoryEntry::Sent(sent) if !self.is_resolved_by_copy(sent) => KnownAction {
-                    record: &sent.record,
-                    is_confirmed: sent.deadline_ms.is_none(),
-                    first_version: sent.first_version,
-                    incarnation: sent.incarnation,
-                    position: LogPosition::Following { time_ms: sent.record.time_ms },
-                    min_action_index: sent.min_action_index,
-                },
+                HistoryEntry::Sent(sent)
+                    if !self.is_resolved_by_copy(sent) && !self.is_superseded_after_rollback(sent) =>
+                {
+                    KnownAction {
+                        record: &sent.record,
+                        is_confirmed: sent.deadline_ms.is_none(),
+                        first_version: sent.first_version,
+                        incarnation: sent.incarnation,
+                        position: LogPosition::Following { time_ms: sent.record.time_ms },
+                        min_action_index: sent.min_action_index,
+                    }
+                }
                 HistoryEntry::Unpositioned(record) => {
                     let copies = self.logs.iter().map(|(incarnation, log)| (log.entry_count, *incarnation));
                     let bounds = copies.chain(restores.iter().copied()).filter(|(count, _)| *count > entry_index);
@@ -291,6 +311,20 @@ impl OperatorHistory {
         let mut records = self.logs.range(first_incarnation..).flat_map(|(_, log)| log.records.values());
         sent.deadline_ms.is_some()
             && (completed_at_ms > sent.deadline_ms || records.any(|record| record.request_id == sent.record.request_id))
+    }
+
+    /// A rolled-back action is repeated after those of the log, so it would undo a later one on the same subject.
+    fn is_superseded_after_rollback(&self, sent: &SentAction) -> bool {
+        let log = self.logs.get(&sent.incarnation).filter(|_| sent.is_rolled_back);
+        let mut records = log.into_iter().flat_map(|log| log.records.range(sent.min_action_index..));
+        records.any(|(_, record)| has_same_subject(&record.action, &sent.record.action))
+    }
+
+    /// Returns whether `action` is one of a cluster that an earlier release's `cluster init` has replaced: it precedes a
+    /// complete copy of the first incarnation's log, which lacks it.
+    fn is_of_replaced_cluster(&self, action: &KnownAction) -> bool {
+        matches!((action.incarnation, action.position), (Version(0), LogPosition::Preceding { .. }))
+            && self.logs.get(&Version(0)).is_some_and(|log| !log.has_lost_record)
     }
 
     /// Returns each action once, oldest first.
@@ -335,7 +369,9 @@ impl OperatorHistory {
         let provisioned_hashes = provisioned.iter().map(|spec| (spec.name.clone(), spec.token_hash)).collect();
         let mut accounts: BTreeMap<_, _> = provisioned.into_iter().map(create_entry).collect();
         let (mut logs, log_start) = (self.logs.iter().peekable(), LogPosition::Copied { action_index: 0 });
-        for action in select_effective_actions(&self.list_actions(None)) {
+        let mut actions = self.list_actions(None);
+        actions.retain(|action| !self.is_of_replaced_cluster(action));
+        for action in select_effective_actions(&actions) {
             // Repeating the actions that a log's accounts already reflect leads to the same accounts.
             let position = (action.incarnation, action.position);
             while let Some((_, log)) = logs.next_if(|(incarnation, _)| (**incarnation, log_start) <= position) {
@@ -367,6 +403,27 @@ impl OperatorHistory {
         let mut keys: BTreeSet<_> = members.iter().map(get_key).collect();
         let nodes = self.nodes.iter().cloned().chain(saved_nodes).chain(added_nodes);
         nodes.filter(|node| keys.insert(get_key(node))).collect()
+    }
+}
+
+fn has_same_subject(first: &AdminAction, second: &AdminAction) -> bool {
+    use AdminAction::*;
+    match (first, second) {
+        (
+            SetAccountState { name, .. } | RotateToken { name, .. },
+            SetAccountState { name: other, .. } | RotateToken { name: other, .. },
+        ) => name == other,
+        (
+            PinVersion { version } | UnpinVersion { version },
+            PinVersion { version: other } | UnpinVersion { version: other },
+        ) => version == other,
+        (UpdateSettings { .. }, UpdateSettings { .. })
+        | (RevertModel { .. }, RevertModel { .. })
+        | (FinishStudy | ResumeRounds, FinishStudy | ResumeRounds) => true,
+        (AddAccounts { accounts }, AddAccounts { accounts: others }) => {
+            others.iter().all(|other| accounts.iter().any(|account| account.name == other.name))
+        }
+        _ => false,
     }
 }
 

@@ -67,15 +67,19 @@ impl Admin {
         let round = self.get_round_with_restores().await?;
         let incarnation = get_incarnation(&round.restores);
         let mut log = self.access_history(move |store| store.read_log(incarnation)).await?.unwrap_or_default();
-        // A `cluster init` or a `study start` of an earlier release can reuse the version of an incarnation.
+        let incarnation_id = round.layout_hash.map(|_| round.incarnation_id.unwrap_or(0));
+        // A `cluster init` or a `study start` of an earlier release can reuse the version of an incarnation, and a
+        // rollback of the disks truncates its log.
         if let Some(last_id) = log.last_action_id
             && let page = self.fetch_action_page(log.action_count.saturating_sub(1)).await?
             && page.first().is_none_or(|record| record.as_ref().is_some_and(|record| get_action_id(record) != last_id))
             && self.get_round_with_restores().await?.restores == round.restores
         {
+            self.save_rolled_back_actions(&log, incarnation_id).await?;
             log = self.access_history(move |store| store.remove_log(incarnation).map(|()| Default::default())).await?;
         }
         (log.first_version, log.latest_version, log.restores) = (round.first_version, round.version, round.restores);
+        log.incarnation_id = incarnation_id.or(log.incarnation_id);
         let lacks_accounts = incarnation > Version(0) && log.accounts.iter().all(|it| it.token_hash.is_none());
         // An auditor cannot list the accounts, and still copies the actions.
         let mut accounts = if lacks_accounts { self.list_accounts().await.ok() } else { None };
@@ -90,6 +94,7 @@ impl Admin {
             }
             for record in page {
                 log.last_action_id = record.as_ref().map(get_action_id);
+                log.has_lost_record |= record.is_none();
                 // An operator may close every round, and a restore has no use for those records.
                 let record = record.filter(|record| !matches!(record.action, AdminAction::CloseRound { .. }));
                 log.records.extend(record.map(|record| (log.action_count, record)));
@@ -100,6 +105,35 @@ impl Admin {
                 return Ok(());
             }
         }
+    }
+
+    /// Writes an entry for each action of `log` that the cluster lacks, if it is the same cluster: it has the same
+    /// `incarnation_id`, or an earlier action of `log`.
+    async fn save_rolled_back_actions(&self, log: &ActionLogCopy, incarnation_id: Option<u64>) -> Result<()> {
+        let mut common_count = 0;
+        for (&action_index, record) in log.records.iter().rev() {
+            if let Some(Some(current)) = self.fetch_action_page(action_index).await?.first()
+                && get_action_id(current) == get_action_id(record)
+            {
+                common_count = action_index + 1;
+                break;
+            }
+        }
+        if common_count == 0 && (incarnation_id.is_none() || incarnation_id != log.incarnation_id) {
+            return Ok(());
+        }
+        for (_, record) in log.records.range(common_count..).filter(|(_, record)| record.action.outlasts_restore()) {
+            let sent = SentAction {
+                record: record.clone(),
+                incarnation: get_incarnation(&log.restores),
+                first_version: log.first_version,
+                deadline_ms: None,
+                min_action_index: common_count,
+                is_rolled_back: true,
+            };
+            self.write_action(sent).await?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::update_history`], for a command whose own result does not depend on it. A later call continues it.
@@ -132,6 +166,7 @@ impl Admin {
             // The action is not in flight, so any later copy of a log resolves it.
             deadline_ms: Some(time_ms),
             min_action_index: 0,
+            is_rolled_back: false,
         };
         self.write_action(attempt).await?;
         let result = response.await;
@@ -163,6 +198,7 @@ impl Admin {
             record: ActionRecord { request_id, operator, time_ms, action, version: None },
             incarnation,
             min_action_index: log.map_or(0, |log| log.action_count),
+            is_rolled_back: false,
             first_version: round.first_version,
             deadline_ms: Some(get_unix_millis().saturating_add(timeout.as_millis() as u64)),
         };

@@ -7,6 +7,7 @@ use moefed_protocol::Version;
 use moefed_protocol::admin::{Account, AccountState, PreviousStudy, Role};
 use moefed_protocol::backup::choose_first_version;
 
+use super::history::get_incarnation;
 use super::{Admin, BackupDirectory, ClusterSpec, OperatorHistory};
 use crate::{ClientError, Result, StripeSource};
 
@@ -99,7 +100,7 @@ impl Admin {
             format!("it is of cluster {}, but the configuration is for {}", ledger.cluster_id, connection.cluster_id)
         } else if !ledger.is_finished {
             format!("its study was not finished; {REMEDY}")
-        } else if has_later_action || history.get_known_version() > ledger.version {
+        } else if has_later_action || history.find_version_since(get_incarnation(&ledger.restores)) > ledger.version {
             format!("an operator's action, a restore or another study has followed it; {REMEDY}")
         } else {
             return Ok(None);
