@@ -10,6 +10,8 @@ scrape_configs:
       credentials_file: /etc/prometheus/moefed-token
     tls_config:
       ca_file: /etc/prometheus/moefed-ca.pem
+      # The host of public_address, which every node's certificate names. Without a public_address, remove this key.
+      server_name: moefed.meridale.example
     static_configs:
       - targets:
           - node-0.meridale.example:7443

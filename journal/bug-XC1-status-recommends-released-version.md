@@ -8,5 +8,5 @@
   keeps r - 1 only up to r + 2 if it is odd. `iterate_unrequired_versions` does not require the predecessor of a round in `merged_outliers`.
 - **Script:** tests/known_bugs/operations/status_recommends_released_version.py.
 - **Fix:** At feature level 4, the version before a reported round does not expire.
-- **Cost and limits:** At most four more versions are retained. Full disks can still release them, so that rounds continue.
+- **Cost and limits:** One more version is retained for each reported round. Full disks can still release them, so that rounds continue.
 - **Test:** Case XC1.

@@ -8,3 +8,6 @@
 - **Cause:** `list_counters` in crates/server/src/metrics.rs exports only the shard's `corrupt_blob_count`. The damage that
   crates/consensus/src/storage/archive_inventory.rs finds has no counter.
 - **Script:** tests/known_bugs/operations/damaged_archive_raises_no_alert.py.
+- **Fix:** `moefed_corrupt_blobs_total` also counts the archive records that fail their checksum.
+- **Limits:** Store records that the recovery skips at a start are only logged, because an interrupted write looks the same.
+- **Test:** Case XC10.

@@ -7,3 +7,7 @@
 - **Cause:** `create_backup` in crates/ledger/src/backup.rs omits `merged_outliers`, and `from_restore` in crates/ledger/src/restore.rs does
   not rebuild it. Its expiry in crates/ledger/src/outliers.rs compares round numbers, which a restore raises by about 10^12.
 - **Script:** tests/known_bugs/operations/restore_forgets_merged_outlier.py.
+- **Fix:** At feature level 4, a backup holds the reported outliers, and their expiry does not count the numbers that a restore skips. If the
+  version before an outlier is not retained, the status recommends a backup of it instead of a revert.
+- **Cost:** A backup's index gains `merged_outliers`.
+- **Test:** Case XC11.

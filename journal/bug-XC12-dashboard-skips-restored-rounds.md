@@ -7,3 +7,5 @@
 - **Cause:** `fetchRecords` in crates/server/src/dashboard/assets/sources.js continues at the restore's `reverted_to`, instead of at the
   backup's version in `restores` of `GET /v1/round`.
 - **Script:** tests/known_bugs/operations/dashboard_skips_restored_rounds.py.
+- **Fix:** The history continues at the version that `restores` lists for that round.
+- **Test:** Case XC12.

@@ -6,3 +6,5 @@
 - **Cause:** deploy/prometheus.yml connects to each node's own address without `server_name` in `tls_config`, and docs/operator-guide.md
   does not mention that key.
 - **Script:** tests/known_bugs/operations/prometheus_rejects_public_certificate.py.
+- **Fix:** The example sets `server_name` to the host of the `public_address` in deploy/cluster.toml, and the guide names that key.
+- **Test:** Case XC13.

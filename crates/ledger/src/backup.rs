@@ -70,6 +70,10 @@ impl Ledger {
             other_best_versions,
             search_first_versions: self.list_search_first_versions(),
             open_metrics: BTreeMap::new(),
+            merged_outliers: (self.merged_outliers.range(..=self.latest_version))
+                .filter(|_| self.feature_level >= FeatureLevel::V4)
+                .map(|(round, sites)| (*round, sites.clone()))
+                .collect(),
             known_nodes: self.list_known_nodes(),
             site_privacy: self.privacy.sites.clone(),
             site_sizes: (self.feature_level >= FeatureLevel::V3).then(|| self.site_sizes.clone()),

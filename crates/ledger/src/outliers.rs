@@ -255,7 +255,13 @@ impl Ledger {
 
     /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported.
     fn remove_expired_outliers(&mut self, closing_round: Version) {
-        let is_recent = |round: &Version| round.0 + REPORTED_ROUND_COUNT > closing_round.0;
+        let is_recent = |round: &Version| {
+            // Only a backup from feature level 4 on carries an outlier across a restore.
+            let restores = self.restores.range(round.get_next()..);
+            let skipped_count: u64 =
+                restores.map(|(version, backup_version)| version.0.saturating_sub(backup_version.0)).sum();
+            round.0 + skipped_count + REPORTED_ROUND_COUNT > closing_round.0
+        };
         let recent_rounds = self.merged_outliers.iter().filter(|(round, _)| is_recent(round));
         let recent_sites = recent_rounds.flat_map(|(_, sites)| sites.keys().cloned());
         let mut reported_sites = BTreeSet::from_iter(recent_sites.filter(|_| self.feature_level >= FeatureLevel::V4));

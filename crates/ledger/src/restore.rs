@@ -127,6 +127,7 @@ impl Ledger {
             restore.damaged_records.iter().filter(|(key, _)| ledger.missing_archive_keys.contains(*key));
         ledger.lost_records = Arc::new(damaged_records.map(|(key, hash)| (key.clone(), Some(*hash))).collect());
         ledger.privacy.sites = backup.site_privacy.clone();
+        ledger.merged_outliers = backup.merged_outliers.clone();
         ledger.former_nodes = restore.former_nodes.clone();
         ledger.repeat_actions(&restore.later_actions, archive);
         match &backup.site_sizes {

@@ -19,7 +19,7 @@ use crate::evaluation::BestVersion;
 use crate::layout::LayoutSpec;
 use crate::magnitude::SiteSizes;
 use crate::privacy::SitePrivacy;
-use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, Version};
 
 /// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
 pub const LOST_RECORD: &[u8] = b"lost";
@@ -78,6 +78,10 @@ pub struct Backup {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub site_sizes: Option<SiteSizes>,
+    /// By round and site, the merged outliers that the status reports. From feature level 4 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub merged_outliers: BTreeMap<Version, BTreeMap<String, Outlier>>,
     /// The members and the former nodes. From feature level 4 on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub known_nodes: Vec<NodeSpec>,

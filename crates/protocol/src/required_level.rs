@@ -95,6 +95,10 @@ declare_variant_levels!(Encoding { V1: [Lossless, Raw, Bf16, Int8], V2: [Quantiz
 
 declare_field_levels!(Magnitude { V2: [largest_delta, rms, group_rms] });
 
+declare_variant_levels!(OutlierMeasure { V4: [TokenCount, Rms, GroupRms] });
+
+declare_field_levels!(Outlier { V4: [measure, value, reference, factor] });
+
 declare_field_levels!(SiteSizes { V3: [sites, references], V4: [reference_rates, initial_rates] });
 
 declare_field_levels!(SiteSize { V3: [latest, is_acknowledged, age, has_earlier_round, usual], V4: [learning_rate] });
@@ -195,7 +199,7 @@ declare_field_levels!(Backup {
     ],
     V2: [best_version],
     V3: [site_privacy, first_version, is_finished, site_sizes],
-    V4: [other_best_versions, search_first_versions, known_nodes, open_metrics],
+    V4: [other_best_versions, search_first_versions, merged_outliers, known_nodes, open_metrics],
 });
 
 declare_field_levels!(Restore {

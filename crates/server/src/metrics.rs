@@ -197,7 +197,11 @@ fn list_counters(probe: &Probe) -> Vec<Sample<u64>> {
         ("received_chunk_bytes", "Chunk bytes that this replica stored", shard.received_chunk_bytes),
         ("served_weights_bytes", "Weight bytes that this replica served", shard.served_weights_bytes),
         ("repaired_blobs", "Chunks and weights restored on this node", shard.repaired_blob_count),
-        ("corrupt_blobs", "Stored chunks and weights that failed their checksum", shard.corrupt_blob_count),
+        (
+            "corrupt_blobs",
+            "Stored chunks, weights and archive records that failed their checksum",
+            shard.corrupt_blob_count + probe.report.consensus.archive.corrupt_count,
+        ),
         ("hash_mismatches", "Weights that differed from another replica's", shard.hash_mismatch_count),
     ]
 }

@@ -130,11 +130,14 @@ fn list_blocking_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterVi
 fn describe_merged_outliers(ledger: &Ledger) -> Vec<String> {
     let mut outliers = ledger.list_merged_outliers().into_iter();
     let mut problems = Vec::from_iter(outliers.by_ref().take(MAX_LISTED_COUNT).map(|(site, (round, outlier))| {
+        let previous_version = round.get_previous().unwrap_or_default();
+        let remedy = match ledger.get_version(previous_version) {
+            Some(_) => format!("`moefed model revert --version {previous_version}`"),
+            None => format!("version {previous_version} is not retained, but a revert to an earlier one or a restore"),
+        };
         format!(
             "Site {site} sent an outlier before enough other sites had submitted, so version {round} contains it: \
-             {outlier}. Ask it to check its training; `moefed model revert --version {}` undoes it (runbook \
-             MoefedOutlierMerged).",
-            round.0 - 1
+             {outlier}. Ask it to check its training; {remedy} undoes it (runbook MoefedOutlierMerged)."
         )
     }));
     if outliers.len() > 0 {

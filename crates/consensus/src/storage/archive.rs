@@ -33,6 +33,9 @@ pub struct ArchiveStatus {
     pub lost_count: u64,
     /// The keys of the first lost records.
     pub lost_keys: Vec<Arc<str>>,
+    /// The records that have failed their checksum in this process. Only the node's own metrics use it.
+    #[serde(skip)]
+    pub corrupt_count: u64,
 }
 
 impl ArchiveStatus {
@@ -285,6 +288,7 @@ impl Archive {
             record_count: inventory.required_count,
             unchecked_count: inventory.unchecked_count,
             missing_count: (inventory.missing.len() - inventory.lost.len()) as u64,
+            corrupt_count: inventory.corrupt_count,
             lost_count: inventory.lost.len() as u64,
             lost_keys: inventory.lost.values().take(MAX_REPORTED_KEY_COUNT).cloned().collect(),
         }

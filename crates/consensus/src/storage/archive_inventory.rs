@@ -51,6 +51,7 @@ pub(super) struct ArchiveInventory {
     /// Files that may hold any record, because an I/O error interrupted their indexing. They are never compacted.
     pub unindexed_files: BTreeSet<Arc<str>>,
     pub required_count: u64,
+    pub corrupt_count: u64,
     /// The stored records that the first scrub of this process has yet to read.
     pub unchecked_count: u64,
     /// Set when a record becomes [`Damage::NotFound`], until the directory is listed.
@@ -117,6 +118,7 @@ impl ArchiveInventory {
                 let file = &*location.file_name;
                 tracing::warn!(file, ?damage, "an archive record is unreadable; asking the peers for it");
             }
+            self.corrupt_count += u64::from(matches!(damage, Some(Damage::Corrupt)));
             self.needs_listing |= matches!(damage, Some(Damage::NotFound(_)));
             self.update_entry(hash, |entry| entry.damage = damage);
         }

@@ -37,9 +37,15 @@ async function fetchRounds(rounds, suffix) {
 const listRounds = (lastRound, count) =>
   Array.from({ length: Math.min(count, lastRound) }, (_, index) => lastRound - index);
 
+/** Returns the version of the backup if `record` is that of a restore. */
+async function fetchBackupVersion(record) {
+  if (!Number.isInteger(record?.reverted_to)) return null;
+  return (await fetchJson("round")).restores?.[record.round] ?? record.reverted_to;
+}
+
 /**
  * Returns in `rows` one page of the history and the selected round, and the selections of the adjacent pages.
- * The round after skipped numbers is a restore, which names the version that it continues, or a later study's first.
+ * The round after skipped numbers is a restore, which continues its backup's version, or a later study's first.
  */
 async function fetchRecords(before) {
   const [lastRound, { open_round: openRound }] = [getLastPageRound(before), getStatus()];
@@ -47,7 +53,7 @@ async function fetchRecords(before) {
   const rows = await fetchRounds([...new Set([...rounds, readSelection().round ?? lastRound])]);
   const oldest = rows.findLast(({ round }) => rounds.includes(round));
   const hasRound = async (round) => round >= 1 && round <= openRound && (await fetchRounds([round])).length > 0;
-  const olderRound = (await hasRound(oldest?.round - 1)) ? oldest.round - 1 : oldest?.reverted_to;
+  const olderRound = (await hasRound(oldest?.round - 1)) ? oldest.round - 1 : await fetchBackupVersion(oldest);
   const hasNewerPage = lastRound + PAGE_LENGTH < openRound && (await hasRound(lastRound + 1));
   return {
     rows: rows.sort((left, right) => right.round - left.round),
