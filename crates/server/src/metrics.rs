@@ -19,6 +19,7 @@ use crate::probes::{NodeProbes, Probe, build_probe};
 use crate::request_metrics::SingleLabel;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const QUORUM_HELP: &str = "1 if this node reaches a ledger quorum";
 const READY_HELP: &str = "1 if this node has caught up and has nothing to repair";
 
 /// A metric's name, help text and value.
@@ -61,6 +62,7 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
 pub(crate) fn encode_not_ready() -> String {
     let mut registry = Registry::with_prefix("moefed");
     registry.register("ready", READY_HELP, ConstGauge::new(0.0));
+    registry.register("ledger_has_quorum", QUORUM_HELP, ConstGauge::new(0.0));
     encode_registry(&registry)
 }
 
@@ -156,7 +158,7 @@ fn list_node_gauges(context: &NodeContext, probe: &Probe) -> Vec<Sample<f64>> {
     let lost_count = consensus.archive.lost_count + skipped_count as u64;
     vec![
         ("ready", READY_HELP, probe.is_ready().into()),
-        ("ledger_has_quorum", "1 if this node reaches a ledger quorum", probe.has_quorum.into()),
+        ("ledger_has_quorum", QUORUM_HELP, probe.has_quorum.into()),
         ("ledger_is_leader", "1 on the ledger leader", consensus.is_leader.into()),
         ("ledger_term", "The ledger's Raft term", consensus.term as f64),
         ("ledger_applied_index", "The last applied log index", consensus.applied_index as f64),

@@ -58,10 +58,19 @@ pub(super) async fn create_cluster(
     check_membership(&context, &genesis.cluster_id, &genesis.nodes)?;
     // A caller that omits `next_first_version` computes the default itself, so that one is kept.
     if let Some(previous) = genesis.previous_study.as_mut().filter(|previous| previous.next_first_version > Version(0))
-        && let recorded_version = read_recorded_version(&context).await
-        && previous.next_first_version <= recorded_version
     {
-        previous.next_first_version = choose_first_version(recorded_version, get_unix_millis());
+        let recorded_version = read_recorded_version(&context).await;
+        if previous.next_first_version <= recorded_version {
+            previous.next_first_version = choose_first_version(recorded_version, get_unix_millis());
+        }
+        // A repeated request must give the same `genesis`, although the recorded version is the new study's by then.
+        let final_version =
+            context.ledger.read(|ledger| ledger.get_restores().get(&ledger.get_first_version()).copied());
+        let final_version = final_version.unwrap_or(recorded_version);
+        // The caller has no record of this restore, which may have discarded every round that the caller has not seen.
+        if final_version > previous.final_version {
+            previous.restores.insert(final_version, std::mem::replace(&mut previous.final_version, final_version));
+        }
     }
     context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
     tracing::info!(cluster = context.config.cluster_id, "cluster created");
