@@ -7,3 +7,4 @@
 - **Cause:** `write_restores` in crates/client/src/site/restores.rs raises only the entry of the current study's `first_version`, and only
   if the site was in the incarnation directly before it.
 - **Script:** tests/known_bugs/operations/repeated_init_refuses_receipts_of_seen_rounds.py.
+- **Why it is open:** No fix has been attempted yet.

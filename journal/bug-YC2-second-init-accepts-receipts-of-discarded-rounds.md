@@ -9,3 +9,6 @@
   mark if neither side knows a restore. The node knows of it from `restored-version.json`, but `create_cluster` in
   crates/server/src/api/administration.rs uses that only for the first version.
 - **Script:** tests/known_bugs/operations/second_init_accepts_receipts_of_discarded_rounds.py.
+- **Fix:** If the node's recorded version exceeds the request's final version, the new ledger lists it as a restore of that final version.
+- **Test:** Case YC2.
+- **Limits:** A node without `restored-version.json` does not know that restore either (N20c).

@@ -8,3 +8,4 @@
   records none, while `final_version` is the restored version. `write_restores` in crates/client/src/site/restores.rs then drops the site's
   stored entry of that restore.
 - **Script:** tests/known_bugs/operations/second_init_forgets_restore_of_earlier_release.py.
+- **Why it is open:** No fix has been attempted yet.

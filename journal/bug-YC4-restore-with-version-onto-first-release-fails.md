@@ -6,3 +6,4 @@
 - **Cause:** `begin_restore` in crates/client/src/admin/restore.rs calls `refuse_first_release` only for version 0, but `import_backup`
   needs an endpoint that 0.1.0 lacks. That release also ignores `later_actions`, so the restore should be refused.
 - **Script:** tests/known_bugs/operations/restore_with_version_onto_first_release_fails.py.
+- **Why it is open:** No fix has been attempted yet.

@@ -7,3 +7,5 @@
 - **Cause:** A regression of XC6. `encode_not_ready` in crates/server/src/metrics.rs answers with `moefed_ready` alone. The failed scrape
   used to raise MoefedNodeDown after 2 minutes. The response lacks `moefed_ledger_has_quorum 0`.
 - **Script:** tests/known_bugs/operations/lost_ledgers_raise_no_quorum_alert.py.
+- **Fix:** That response also has `moefed_ledger_has_quorum 0`.
+- **Test:** Case YC5.
