@@ -11,3 +11,5 @@ version 56, a revert past round 40 discards 21 good rounds, against a limit of 1
 drops it at the mistaken revert.
 
 **Script.** `tests/known_bugs/nodes/undone_revert_thins_republished_version.py`.
+
+**Fix.** The rule of XA5 also covers the history before the last revert. Two mistaken reverts in a row still release the version.

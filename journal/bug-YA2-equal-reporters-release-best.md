@@ -11,3 +11,5 @@ released. The report of s1 makes version 4 the worst, and the best is version 2,
 the leader, although any reporter that the leader lacks can reverse their order.
 
 **Script.** `tests/known_bugs/nodes/full_disks_release_best_with_equal_reporters.py`.
+
+**Fix.** The best version with a reporter that an open result lacks is a candidate too.

@@ -12,3 +12,5 @@ submission was accepted.
 stay open until a publication, which the shortage prevents, and no last resort releases them.
 
 **Script.** `tests/known_bugs/nodes/open_candidates_fill_disks_permanently.py`.
+
+**Fix.** Once no round and no other version is releasable, full disks release the open candidates. A stop of all rounds would be worse.

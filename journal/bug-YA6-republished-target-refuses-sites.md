@@ -11,3 +11,5 @@ undone with `--version 7`. The first two of six sites are refused as `outlier`.
 not follow a republished version to its revert's target.
 
 **Script.** `tests/known_bugs/nodes/revert_to_republished_version_refuses_sites.py`.
+
+**Fix.** The references of a version that a revert published are those of that revert's target.

@@ -11,3 +11,5 @@ ever better versions, but the best stays version 0.
 counts the remaining reporters only afterwards. That version can never win, and no other is considered.
 
 **Script.** `tests/known_bugs/nodes/departed_reporter_blocks_better_versions.py`.
+
+**Fix.** A version with enough participating reporters takes precedence in the selection of `sparse_best`.

@@ -11,3 +11,5 @@
 commit and at the close.
 
 **Script.** `tests/known_bugs/recovery/replaced_rate_hides_outlier.py`.
+
+**Fix.** The replaced rate counts at a commit only if the site's RMS is at most twice its previous, acknowledged one.

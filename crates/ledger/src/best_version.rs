@@ -101,9 +101,12 @@ impl BestVersions {
         !self.is_ancestor(version, Version(u64::MAX))
     }
 
-    /// Returns the target of the revert that published `version`, unless a later revert has undone it.
+    /// Returns the target of the revert that published `version`, if the latest weights descend from it, or did
+    /// before the last revert.
     pub fn find_revert_target(&self, version: Version) -> Option<Version> {
-        self.reverts.get(&version).copied().filter(|_| !self.is_reverted(version))
+        let target = *self.reverts.get(&version)?;
+        let last_replaced_version = self.reverts.keys().next_back()?.get_previous()?;
+        (!self.is_reverted(version) || self.is_ancestor(version, last_replaced_version)).then_some(target)
     }
 
     /// Returns whether the last revert's target had been undone by an earlier one.
@@ -195,14 +198,14 @@ impl Ledger {
 
     /// Returns `best`, unless a better version below `end_version` has enough reporters among the participating sites.
     fn promote_sparse_best(&self, criterion: &str, best: Score, end_version: Version) -> BestVersion {
-        let count_remaining =
-            |score: &Score| score.values.keys().filter(|site| self.is_site_participating(site)).count() as u32;
-        let sparse_best = self.find_sparse_best(criterion, &best, end_version).filter(|sparse| {
-            let remaining_count = count_remaining(&best);
-            let has_quorum = !has_too_few_reporters(count_remaining(sparse), remaining_count, self.feature_level);
-            has_quorum && remaining_count > 0
-        });
-        sparse_best.unwrap_or(best).summary
+        let sparse_best = self.find_sparse_best(criterion, &best, end_version);
+        sparse_best.filter(|sparse| self.has_remaining_quorum(sparse, &best)).unwrap_or(best).summary
+    }
+
+    fn has_remaining_quorum(&self, sparse: &Score, best: &Score) -> bool {
+        let [sparse_count, best_count] = [sparse, best]
+            .map(|score| score.values.keys().filter(|site| self.is_site_participating(site)).count() as u32);
+        best_count > 0 && !has_too_few_reporters(sparse_count, best_count, self.feature_level)
     }
 
     fn is_site_participating(&self, site: &str) -> bool {
@@ -220,14 +223,18 @@ impl Ledger {
         search.final_scores.get(&search.sparse_best.filter(|version| self.versions.contains_key(version))?)
     }
 
-    /// Returns the best of the retained `scores` that lose to `best` only for their few reporters.
+    /// Returns the best of the retained `scores` that lose to `best` only for their few reporters. Those with enough
+    /// reporters among the participating sites take precedence.
     fn select_sparse_best<'a>(
         &self,
         criterion: &str,
         best: &Score,
         scores: impl Iterator<Item = &'a Score>,
     ) -> Option<Score> {
-        self.select_best(criterion, scores.filter(|score| self.is_sparse_improvement(criterion, score, best)).cloned())
+        let scores = scores.filter(|score| self.is_sparse_improvement(criterion, score, best)).cloned();
+        let (eligible_scores, other_scores): (Vec<_>, Vec<_>) =
+            scores.partition(|score| self.has_remaining_quorum(score, best));
+        [eligible_scores, other_scores].into_iter().find_map(|scores| self.select_best(criterion, scores.into_iter()))
     }
 
     fn is_sparse_improvement(&self, criterion: &str, score: &Score, best: &Score) -> bool {
@@ -307,7 +314,7 @@ impl Ledger {
         let versions = searches.flat_map(|it| {
             [self.find_search_result(it), it.final_best, it.reverted_best, it.earlier_reverted_best, it.sparse_best]
         });
-        summaries.map(|best| best.version).chain(versions.flatten()).chain(self.list_candidate_versions())
+        summaries.map(|best| best.version).chain(versions.flatten())
     }
 
     fn find_search_result(&self, search: &Search) -> Option<Version> {

@@ -17,6 +17,8 @@ use crate::outlier_rule::{
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
+/// A site whose RMS has grown by at most this factor can have trained at its previous `learning_rate`.
+const MAX_UNCHANGED_RMS_RATIO: f32 = 2.0;
 /// The sites' default for `noise_step` in `training_config`.
 const DEFAULT_NOISE_STEP: f64 = 0.007;
 /// The noise of a site that trains alone, with momentum, in multiples of `noise_step`.
@@ -50,8 +52,12 @@ impl Ledger {
     pub(crate) fn find_outlier(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<Outlier> {
         let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
         let usual = self.site_sizes.find_usual_size(site, size);
-        let compare_size =
-            |peers| self.compare_with_peers(&self.scale_peers(peers, base_version, size), size, usual, 0.0);
+        let is_unchanged = self.site_sizes.sites.get(site).is_some_and(|previous| {
+            previous.is_acknowledged && size.rms <= MAX_UNCHANGED_RMS_RATIO * previous.latest.rms
+        });
+        let compare_size = |peers| {
+            self.compare_with_peers(&self.scale_peers(peers, base_version, size, is_unchanged), size, usual, 0.0)
+        };
         if let Break(outlier) = self.judge_submission(site, is_same_kind, compare_size) {
             return outlier;
         }
@@ -127,12 +133,19 @@ impl Ledger {
 
     /// Scales the peers of a submission without noise to the highest `learning_rate` of a retained round since its
     /// `base_version`. The operator may have withdrawn one of `initial_rates` as harmful, so such a rate counts only if
-    /// the round of `base_version` had it throughout and merged submissions.
-    fn scale_peers(&self, peers: Peers, base_version: Version, size: &SubmissionSize) -> Peers {
+    /// the round of `base_version` had it throughout and merged submissions, and `may_continue_rate` is set.
+    fn scale_peers(
+        &self,
+        peers: Peers,
+        base_version: Version,
+        size: &SubmissionSize,
+        may_continue_rate: bool,
+    ) -> Peers {
         let rounds = self.rounds.range(base_version.get_next()..);
         let rates = rounds.filter_map(|(_, round)| find_learning_rate(&round.training_config));
-        let max_rate =
-            rates.reduce(f64::max).map(|rate| rate.max(self.find_continued_rate(base_version).unwrap_or(0.0)));
+        let max_rate = rates
+            .reduce(f64::max)
+            .map(|rate| rate.max(self.find_continued_rate(base_version).filter(|_| may_continue_rate).unwrap_or(0.0)));
         match max_rate.zip(self.find_oldest_rate()) {
             Some((max_rate, oldest_rate)) if !size.has_noise() => peers.scale_to_rate(max_rate, oldest_rate),
             _ => peers,
@@ -234,7 +247,8 @@ impl Ledger {
             if peers.is_empty() {
                 peers = Peers::select(sizes, site, |_| true);
             }
-            let peers = self.scale_peers(peers, record.manifest.base_version, &size);
+            // The commit has replaced the site's previous RMS.
+            let peers = self.scale_peers(peers, record.manifest.base_version, &size, true);
             let outlier = self.compare_with_peers(&peers, &size, None, 0.0)?;
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))
@@ -274,7 +288,9 @@ impl Ledger {
     pub(crate) fn revert_sizes(&mut self, target: Version) {
         self.merged_outliers.retain(|round, _| *round <= target);
         if self.feature_level >= FeatureLevel::V4 && self.evaluations.best_versions.has_last_revert_undone_another() {
-            restore_references(&mut self.site_sizes, target);
+            let reverts = &self.evaluations.best_versions.reverts;
+            let targets = std::iter::successors(Some(target), |version| reverts.get(version).copied());
+            restore_references(&mut self.site_sizes, targets.take(reverts.len() + 1).last().unwrap_or(target));
         }
         record_revert(&mut self.site_sizes, target);
         self.record_initial_rate();

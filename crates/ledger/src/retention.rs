@@ -98,12 +98,21 @@ impl Ledger {
 
     /// Returns the oldest base within `max_staleness` that nothing requires, unless the close of the open round or an
     /// eviction may free space. A site that is one round late always keeps its base.
+    ///
+    /// Once nothing else is releasable, it returns a recent version that only further reports could make the best. Its
+    /// metrics become final only through publications, which the shortage prevents.
     pub fn find_releasable_fresh_base(&self) -> Option<Version> {
         let is_allowed = self.feature_level >= FeatureLevel::V4
             && !self.is_waiting_for_close()
             && self.list_evictable_submissions().is_empty();
         let end_version = self.latest_version.get_previous().filter(|_| is_allowed)?;
-        self.iterate_unrequired_versions(end_version).find(|version| *version >= self.get_min_fresh_base())
+        let candidates = self.list_candidate_versions();
+        let (candidates, others): (Vec<_>, Vec<_>) =
+            self.iterate_unrequired_versions(end_version).partition(|version| candidates.contains(version));
+        if others.is_empty() && self.find_releasable_round().is_none() {
+            return candidates.into_iter().find(|version| *version >= self.get_min_reportable_version());
+        }
+        others.into_iter().find(|version| *version >= self.get_min_fresh_base())
     }
 
     pub(crate) fn release_fresh_base(&mut self, version: Version) -> Response {
@@ -136,8 +145,7 @@ impl Ledger {
         self.thin_version_series();
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
-        let has_best_version = self.find_current_result().is_some()
-            || (self.feature_level >= FeatureLevel::V4 && self.iterate_best_versions().next().is_some());
+        let has_best_version = self.find_current_result().is_some() || !self.list_candidate_versions().is_empty();
         let is_expired = |version: &Version| {
             let may_become_best = has_best_version && self.get_open_evaluations().contains_key(version);
             // The status recommends a revert to this version.
@@ -154,9 +162,11 @@ impl Ledger {
         }
     }
 
-    /// Yields the stale versions that nothing requires.
+    /// Yields the stale versions that nothing requires, and that cannot become the best.
     fn iterate_optional_versions(&self) -> impl Iterator<Item = Version> {
-        self.iterate_unrequired_versions(self.get_min_fresh_base().min(self.latest_version))
+        let candidates = self.list_candidate_versions();
+        let versions = self.iterate_unrequired_versions(self.get_min_fresh_base().min(self.latest_version));
+        versions.filter(move |version| !candidates.contains(version))
     }
 
     /// Yields the retained versions below `end_version` that no pin, best mean, revert, round or submission requires.

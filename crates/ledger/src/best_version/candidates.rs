@@ -12,7 +12,7 @@ const MAX_SEARCHED_REVERT_COUNT: usize = 8;
 
 impl Ledger {
     /// Returns each search's candidates now, before the last revert that undid one, and among all reverted versions.
-    pub(super) fn list_candidate_versions(&self) -> BTreeSet<Version> {
+    pub(crate) fn list_candidate_versions(&self) -> BTreeSet<Version> {
         let lineage = &self.evaluations.best_versions;
         let mut candidates = BTreeSet::new();
         for criterion in BTreeSet::from_iter(self.iterate_backup_criteria()) {
@@ -39,7 +39,8 @@ impl Ledger {
     }
 
     /// An open version can lose its lead to any version with more reporters, and to a final one. The selection is
-    /// therefore repeated for each reporter count, without the open versions that have fewer.
+    /// therefore repeated for each reporter count, without the open versions that have fewer, and among the versions
+    /// with a reporter that an open result lacks.
     fn select_candidates(
         &self,
         criterion: &str,
@@ -55,9 +56,14 @@ impl Ledger {
         for min_count in BTreeSet::from_iter(scores.iter().map(|score| get_count(score))) {
             let scores = scores.iter().copied().filter(|score| get_count(score) >= min_count);
             let Some(best) = self.reduce_scores(criterion, scores.clone().cloned()) else { continue };
+            let can_overtake = |score: &&Score| {
+                get_count(&best) < u32::MAX && score.values.keys().any(|site| !best.values.contains_key(site))
+            };
+            let runner_up = self.reduce_scores(criterion, scores.clone().filter(can_overtake).cloned());
             let sparse_scores = scores.filter(|score| self.is_sparse_improvement(criterion, score, &best));
             let sparse_best = self.reduce_scores(criterion, sparse_scores.cloned());
-            candidates.extend(sparse_best.into_iter().chain([best]).map(|score| score.summary.version));
+            candidates
+                .extend(sparse_best.into_iter().chain(runner_up).chain([best]).map(|score| score.summary.version));
         }
         candidates
     }
