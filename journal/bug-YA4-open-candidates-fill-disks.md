@@ -14,3 +14,6 @@ stay open until a publication, which the shortage prevents, and no last resort r
 **Script.** `tests/known_bugs/nodes/open_candidates_fill_disks_permanently.py`.
 
 **Fix.** Once no round and no other version is releasable, full disks release the open candidates. A stop of all rounds would be worse.
+
+**Changed case.** It first left 2 MiB free. Even all history then barely covered the shortage: the control failed in 8 of 10 runs, also on
+builds from before XA1. It now leaves 4 MiB, with which it fails without the fix and its control passes.

@@ -26,7 +26,7 @@ for loss, site_count in [(4.0, 5), (3.0, 4), (2.0, 3), (1.0, 3)]:
 assert get_best_version(cluster) == 4
 time.sleep(6)  # The nodes delete released chunks every 5 s.
 for node in cluster.nodes:
-    (node.disk / "other-file").write_bytes(bytes(node.get_free_bytes() - 2 * harness.MIB))
+    (node.disk / "other-file").write_bytes(bytes(node.get_free_bytes() - 4 * harness.MIB))
 receipt = cluster.submit_deltas("s0", EXPERTS, timeout=30)
 status = cluster.get_status()
 harness.exit_with_result(
