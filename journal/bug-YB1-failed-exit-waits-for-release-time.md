@@ -7,3 +7,6 @@
 - **Cause:** `_send_reports_at_exit` in python/moefed/torch/loop/site.py reads `sys.last_value`, which Python does not set for `SystemExit`,
   so every such exit counts as normal.
 - **Script:** tests/known_bugs/privacy/failed_exit_waits_for_release_time.py.
+- **Fix:** The `atexit` handler sends the metrics only if the main thread's outermost frame ended with a return instruction.
+- **Test:** Case YB1, and `unclosed-failure` and `unclosed-signal` in python/tests/test_exit_after_evaluation.py.
+- **Cost:** XD1b: `sys.exit(0)` with an open `Site` also leaves the metrics to the next `iterate_rounds`, with a warning.

@@ -9,3 +9,7 @@
   threshold, before `commit_charge`. `evaluate_version` in python/moefed/torch/loop/private/round.py does not check the names in `bounds`
   with the earlier ones before the passes.
 - **Script:** tests/known_bugs/privacy/metric_limit_error_is_uncharged.py.
+- **Fix:** Before the passes, the names in `bounds` are counted with the version's charged metrics. An invalid name had the same defect,
+  and `check_bounds` now refuses it.
+- **Test:** Case YB3, and `test_invalid_metric_name_is_refused_before_any_pass`.
+- **Cost:** A name beyond the limit is refused even if its metric would have been withheld. Python repeats the protocol's two limits.

@@ -8,3 +8,7 @@
 - **Cause:** `fetch_reverted_experts` in python/moefed/torch/loop/working_set.py starts with a `republished_version` of 0, and treats every
   outdated expert as reverted, even if its cached version is later than the revert.
 - **Script:** tests/known_bugs/privacy/new_site_downloads_twice_after_old_revert.py.
+- **Fix:** A site whose cache holds no expert records the latest revert as handled, before its first download.
+- **Test:** Case YB5.
+- **Cost and limit:** One more query before that download. The cache stores no version for an expert, so one that the loop did not fill,
+  as after an upgrade or a separate sync, may precede the revert, and its outdated experts are still downloaded once.

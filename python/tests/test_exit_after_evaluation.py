@@ -41,17 +41,36 @@ PROGRAMS = {
     "failure": (WITH_BLOCK + "sys.exit(3)", 3, False),
     "signal": (WITH_BLOCK + "signal.raise_signal(signal.SIGTERM)", 0, False),
     "unclosed-error": ("evaluate_version(open_site()); 1 / 0", 1, False),
+    "unclosed-failure": ("evaluate_version(open_site()); raise SystemExit(3)", 3, False),
+    "unclosed-signal": ("evaluate_version(open_site()); signal.raise_signal(signal.SIGTERM)", 0, False),
 }
 
 
-@pytest.mark.parametrize(("program", "expected_status", "is_sent"), PROGRAMS.values(), ids=PROGRAMS)
-def test_charged_metrics_are_sent_after_a_normal_exit(start_cluster, program, expected_status, is_sent):
+def run_program(start_cluster, program, expected_status):
     cluster = start_cluster(ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
     command = [sys.executable, "-c", PROLOGUE + program, cluster.get_site_config(0)]
     result = subprocess.run(
         command, cwd=Path(__file__).parent, capture_output=True, text=True, timeout=3 * TIMEOUT_SECONDS
     )
     assert result.returncode == expected_status, result.stderr
+    return cluster, result
+
+
+@pytest.mark.parametrize(("program", "expected_status", "is_sent"), PROGRAMS.values(), ids=PROGRAMS)
+def test_charged_metrics_are_sent_after_a_normal_exit(start_cluster, program, expected_status, is_sent):
+    cluster, result = run_program(start_cluster, program, expected_status)
     assert bool(cluster.run_command("metrics")["versions"]) == is_sent, result.stderr
     assert set(result.stdout.split()) == ({"parent"} if is_sent else set())
     assert ("charged but not sent" in result.stderr) != is_sent
+
+
+class UnsentMetricsError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=UnsentMetricsError, strict=True, reason="XD1b: an atexit handler cannot read the exit status")
+def test_open_site_sends_charged_metrics_after_exit_status_zero(start_cluster):
+    cluster, result = run_program(start_cluster, "evaluate_version(open_site()); sys.exit(0)", 0)
+    if not cluster.run_command("metrics")["versions"]:
+        assert "charged but not sent" in result.stderr
+        raise UnsentMetricsError

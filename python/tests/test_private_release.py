@@ -193,6 +193,16 @@ def test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged(cluste
         assert path.read_bytes() == budgets
 
 
+@pytest.mark.parametrize("name", ["mean error", "_error", "e" * 65, ""])
+def test_invalid_metric_name_is_refused_before_any_pass(cluster, model, name):
+    compute_metrics = Mock(return_value={name: 0.5})
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        with pytest.raises(moefed.InvalidInputError, match="must have 1 to 64 characters"):
+            training_round.evaluate_patients(dict.fromkeys(range(50)), compute_metrics, {name: (0, 1)})
+    compute_metrics.assert_not_called()
+
+
 def test_charged_report_that_the_cluster_refuses_does_not_end_the_loop(start_cluster, model, caplog):
     with moefed.torch.Site(start_cluster(model, "--backbone=shared").get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())

@@ -133,6 +133,8 @@ class ClusterSession:
             self.client.measure_uplink()  # While the rate is too low, no step is sent that would measure it.
         self.planner.measure_unknown_uplink()
         missing_experts = self.client.list_missing_experts()
+        if len(missing_experts) == len(self.client.layout.experts):
+            self.history.record_empty_cache(self.client.get_round())
         self.client.weights_format = self._select_weights_format(missing_experts)
         snapshot = self.client._sync_experts(missing_experts, self._select_min_version(last_version))
         snapshot, round_info = self._skip_ending_round(snapshot, last_version)

@@ -21,7 +21,7 @@ from moefed.layout import Layout
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
-from moefed.torch.loop.private.exits import is_normal_exit
+from moefed.torch.loop.private.exits import find_exit_exception, find_main_frame, is_normal_exit
 from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.round import Bounds, PrivateRound
@@ -118,6 +118,7 @@ class Site:
 
         self._last_private_round: PrivateRound | None = None
         self._process_id, self._outer_exception = os.getpid(), sys.exception()
+        self._main_frame = find_main_frame()
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
             check_same_kit(ranks, config_path)
@@ -152,7 +153,7 @@ class Site:
             self._send_last_reports(None if sys.exception() is self._outer_exception else sys.exception())
 
     def _send_reports_at_exit(self) -> None:
-        self._send_last_reports(getattr(sys, "last_value", None))
+        self._send_last_reports(find_exit_exception(self._main_frame))
 
     def _send_last_reports(self, exception: BaseException | None) -> None:
         private_round, self._last_private_round = self._last_private_round, None

@@ -34,6 +34,12 @@ class RoutingHistory:
         self._reverted_experts: set[int] = set(fields.get("reverted_experts", []))
         """The cache may hold these from before `_republished_version`."""
 
+    def record_empty_cache(self, round_info: RoundInfo) -> None:
+        """No later download precedes `round_info.version`, so no revert up to that version can have undone it."""
+        if self._republished_version < round_info.republished_version <= round_info.version:
+            self._republished_version, self._reverted_experts = round_info.republished_version, set()
+            self._write_record()
+
     def fetch_reverted_experts(self, snapshot: Snapshot, republished_version: int) -> bool:
         """Replace the cached experts that a revert or a restore may have undone. Return whether there were any."""
         if self._republished_version < republished_version <= snapshot.version:

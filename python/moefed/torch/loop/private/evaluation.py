@@ -3,6 +3,7 @@
 import hashlib
 import json
 import math
+import re
 from collections.abc import Iterable, Mapping
 from typing import TypeAlias
 
@@ -29,6 +30,9 @@ MIN_VALUE_DEVIATIONS = 4.5
 ABSENCE_MARGIN_DEVIATIONS = 1.5
 """Any other is withheld if the evidence of missing values is significant, and exceeds that of values by this margin."""
 INPUTS_FORMAT_VERSION = 1
+# The limits of `MetricReport`. `charge_report` applies them only to the metrics that the noisy sums have selected.
+MAX_METRIC_COUNT = 64
+METRIC_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_./@-]{0,63}")
 
 
 def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
@@ -38,6 +42,12 @@ def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
         ranges = {}
     if not ranges or not all(-1e100 < low < high < 1e100 for low, high in ranges.values()):
         raise InvalidInputError(f"bounds is {bounds!r:.80}, expected a finite (low, high) for each metric's name")
+    for name in ranges:
+        if not METRIC_NAME_PATTERN.fullmatch(name if isinstance(name, str) else str(name)):
+            raise InvalidInputError(
+                f'metric name {name!r:.80} must have 1 to 64 characters from A-Z, a-z, 0-9 and "-_./@", and begin with '
+                "a letter or digit"
+            )
     return ranges
 
 
@@ -115,10 +125,21 @@ class EvaluationInputs:
         self._entries = fields["entries"] if fields.get("version") == version else {}
         """By the metrics' names, the hash and the means that were reported."""
 
+    def _list_charged_results(self) -> list[dict[str, float]]:
+        reports = json.loads(self._site._native_site.list_charged_reports())
+        return [it["metrics"] for it in reports if it["version"] == self._version]
+
+    def check_metric_count(self) -> None:
+        """Count every name in `bounds`, so that the uncharged error does not depend on the patients."""
+        if (metric_count := len(set(self._names).union(*self._list_charged_results()))) > MAX_METRIC_COUNT:
+            raise InvalidInputError(
+                f"with the names in bounds, the site has {metric_count} metrics for version {self._version}, expected "
+                f"at most {MAX_METRIC_COUNT}"
+            )
+
     def find_charged_means(self) -> dict[str, float] | None:
         """Return the result of an earlier evaluation of the version under the same names, whatever its patients."""
-        reports = json.loads(self._site._native_site.list_charged_reports())
-        results: list[dict[str, float]] = [it["metrics"] for it in reports if it["version"] == self._version]
+        results = self._list_charged_results()
         if self._key not in self._entries:
             if any(other.keys() >= set(self._names) for _, other in self._entries.values()):
                 return None  # A report with these names would be a part of that evaluation.

@@ -406,7 +406,8 @@ class PrivateRound:
                 "load_experts() at the start of the round"
             )
         inputs = EvaluationInputs(self._session.client, version, bounds, ranks)
-        means = inputs.find_charged_means()
+        if (means := inputs.find_charged_means()) is None:
+            inputs.check_metric_count()
         if self._release_at is None:
             self._plan_upload({})
         if means is None:
