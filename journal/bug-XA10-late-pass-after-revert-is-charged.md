@@ -11,3 +11,5 @@ the step, from epsilon 1.2426 to 1.4522, and it is refused as `stale_base`.
 but not `republished_version`.
 
 **Script.** `tests/known_bugs/privacy/late_pass_after_revert_is_charged.py`.
+
+**Fix.** It also predicts a refusal for a base below `republished_version`.

@@ -182,6 +182,19 @@ def test_campaigns_spend_their_shares_through_restarts_and_reverts_and_then_idle
     assert run_steps(1, create_patients(300)) > 5.5
 
 
+def test_campaign_is_skipped_after_one_that_spent_the_whole_budget(cluster, model, monkeypatch):
+    monkeypatch.setattr("moefed.torch.loop.private.estimates.MIN_COUNT_DEVIATIONS", 5)
+    patients = create_patients(3)
+    set_training_config(cluster, budget_share=1)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        while (receipt := take_step(site, patients, model.compute_loss)).is_acknowledged:
+            cluster.close_round()
+    assert "campaign has no step" in receipt.next_step
+    set_training_config(cluster, campaign=1)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert "Too few patients have any budget left" in take_step(site, patients, model.compute_loss).next_step
+
+
 def test_revert_discards_the_momentum_and_a_late_quantized_step_is_deferred(cluster, model):
     patients, policy = create_patients(60), moefed.torch.UploadPolicy(encoding="quantized", max_experts=2)
     set_training_config(cluster, max_rate=1)

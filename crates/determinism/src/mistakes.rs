@@ -68,12 +68,12 @@ pub async fn correct_mistakes(admin: &Admin) -> Result<(), ClientError> {
 }
 
 /// Undoes an unconditional change of the settings that was still in transit at the correction, and so has restored a
-/// mistake. It corrects no other settings. Never returns unless a request fails.
+/// mistake. It corrects each such change once. Never returns unless a request fails.
 pub async fn correct_delayed_updates(world: Arc<World>, admin: Admin) -> Result<(), ClientError> {
     loop {
         sleep(CORRECTION_INTERVAL).await;
         let settings = admin.get_round().await?.settings;
-        if world.history.lock().unconditional_settings.contains(&settings) {
+        if world.history.lock().unconditional_settings.extract_if(.., |it| *it == settings).next().is_some() {
             tracing::info!("an unconditional update has replaced the corrected settings");
             correct_mistakes(&admin).await?;
         }

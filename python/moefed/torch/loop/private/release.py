@@ -48,6 +48,8 @@ class OverrunTracker:
         if self._latest is None:
             return False
         round_info, release_at = self._latest
+        if base_version < round_info.republished_version:
+            return True
         round_number = round_info.open_round + (release_at < time.monotonic())
         round_number += max(0, math.ceil(self.link_seconds / round_info.duration_seconds - MAX_RESERVED_SHARE))
         return round_info.final_version is not None or round_number > base_version + 1 + round_info.max_staleness
