@@ -7,3 +7,6 @@
 - **Cause:** After a release, `_plan_upload` in python/moefed/torch/loop/private/round.py starts its window at the current time, which
   follows `assign_ranks` and any loading by the script. By the code, the fix of XB4 also sends a witness request at that time.
 - **Script:** tests/known_bugs/privacy/evaluation_after_submit_reveals_listing_time.py.
+- **Fix:** After a release, `evaluate_version` starts the window and sends the witness request before it lists the patients.
+- **Test:** Case YB6.
+- **Cost and limit:** The listing now counts against the window of a third of a round. Loading before the call is YB6b.

@@ -106,10 +106,13 @@ class PrivateRound:
         names = [name for name, it in tensors.items() if it.dtype in DTYPE_NAMES and not isinstance(it, Parameter)]
         return binding.read_parts(names) if names else {}
 
-    def _plan_charge(self, kind: str, ranks: dict[bytes, int], settings: StepSettings) -> _native.Charge | None:
-        self._check_model_is_public()
+    def _require_witness(self) -> None:
         if self._merged_noise is None:
             self._merged_noise = json.loads(self._client.witness_charges())
+
+    def _plan_charge(self, kind: str, ranks: dict[bytes, int], settings: StepSettings) -> _native.Charge | None:
+        self._check_model_is_public()
+        self._require_witness()
         terms = {
             "kind": kind,
             "base_version": self._snapshot.version,
@@ -399,12 +402,17 @@ class PrivateRound:
         _log_absence(self._session.client.name, explanation)
 
     def evaluate_version(self, bounds: Bounds) -> dict[str, float] | None:
-        bounds, version, ranks = check_bounds(bounds), self._snapshot.version, self._passes.assign_ranks()
+        bounds, version = check_bounds(bounds), self._snapshot.version
         if outside_count := len(self._session.client.layout.experts) - len(self._session.working_set):
             raise InvalidInputError(
                 f"{outside_count} experts are outside the working set, so the model is not version {version}; call "
                 "load_experts() at the start of the round"
             )
+        if self._has_released and self._release_at is None:
+            # The duration of `assign_ranks` depends on the patients, so it must delay no window and no request.
+            self._plan_upload({})
+            self._require_witness()
+        ranks = self._passes.assign_ranks()
         inputs = EvaluationInputs(self._session.client, version, bounds, ranks)
         if (means := inputs.find_charged_means()) is None:
             inputs.check_metric_count()
