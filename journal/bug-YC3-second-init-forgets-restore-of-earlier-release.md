@@ -8,4 +8,7 @@
   records none, while `final_version` is the restored version. `write_restores` in crates/client/src/site/restores.rs then drops the site's
   stored entry of that restore.
 - **Script:** tests/known_bugs/operations/second_init_forgets_restore_of_earlier_release.py.
-- **Why it is open:** No fix has been attempted yet.
+- **Fix:** The site keeps a stored restore that the cluster does not report, if the next reported entry continues from that restore's version
+  or a higher one. A site that never saw the restore is YC3b.
+- **Limit:** If the site also missed a second restore by 0.3.0 that brought those rounds back, it keeps listing them as refused.
+- **Test:** Case YC3.

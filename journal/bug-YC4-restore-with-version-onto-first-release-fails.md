@@ -6,4 +6,5 @@
 - **Cause:** `begin_restore` in crates/client/src/admin/restore.rs calls `refuse_first_release` only for version 0, but `import_backup`
   needs an endpoint that 0.1.0 lacks. That release also ignores `later_actions`, so the restore should be refused.
 - **Script:** tests/known_bugs/operations/restore_with_version_onto_first_release_fails.py.
-- **Why it is open:** No fix has been attempted yet.
+- **Fix:** With `--version`, the command checks the nodes' release before it creates the ledger. That costs one status request.
+- **Test:** Case YC4.

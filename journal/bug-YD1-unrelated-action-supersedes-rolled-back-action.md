@@ -7,3 +7,5 @@
 - **Cause:** `has_same_subject` in crates/client/src/admin/history.rs lets any state change or rotation supersede any other of that account.
   `save_rolled_back_actions` in recording.rs also overwrites the directory's own entries with `is_rolled_back`, so the rule applies to them.
 - **Script:** tests/known_bugs/operations/unrelated_action_supersedes_rolled_back_action.py.
+- **Fix:** That of XC7b. Also, a later suspension or resumption supersedes a rolled-back revocation only if a rolled-back rotation had ended it.
+- **Test:** Case YD1.

@@ -317,7 +317,23 @@ impl OperatorHistory {
     fn is_superseded_after_rollback(&self, sent: &SentAction) -> bool {
         let log = self.logs.get(&sent.incarnation).filter(|_| sent.is_rolled_back);
         let mut records = log.into_iter().flat_map(|log| log.records.range(sent.min_action_index..));
-        records.any(|(_, record)| has_same_subject(&record.action, &sent.record.action))
+        records.any(|(_, record)| match (&sent.record.action, &record.action) {
+            // Only a rotation ends a revocation. A rolled-back one would then reset the later state to `Active`.
+            (
+                AdminAction::SetAccountState { name, state: AccountState::Revoked },
+                AdminAction::SetAccountState { name: other, state: AccountState::Active | AccountState::Suspended },
+            ) => name == other && self.has_rolled_back_rotation(name, sent.record.time_ms),
+            (rolled_back, later) => has_same_subject(later, rolled_back),
+        })
+    }
+
+    /// Returns whether a rollback has removed a token rotation of account `name` that followed `after_time_ms`.
+    fn has_rolled_back_rotation(&self, name: &str, after_time_ms: u64) -> bool {
+        self.entries.iter().any(|entry| {
+            let HistoryEntry::Sent(SentAction { record, is_rolled_back: true, .. }) = entry else { return false };
+            record.time_ms > after_time_ms
+                && matches!(&record.action, AdminAction::RotateToken { name: other, .. } if other == name)
+        })
     }
 
     /// Returns whether `action` is one of a cluster that an earlier release's `cluster init` has replaced: it precedes a
@@ -409,9 +425,11 @@ impl OperatorHistory {
 fn has_same_subject(first: &AdminAction, second: &AdminAction) -> bool {
     use AdminAction::*;
     match (first, second) {
+        (SetAccountState { name, .. }, SetAccountState { name: other, .. }) => name == other,
+        // A rotation ends a revocation, but is independent of a suspension.
         (
-            SetAccountState { name, .. } | RotateToken { name, .. },
-            SetAccountState { name: other, .. } | RotateToken { name: other, .. },
+            SetAccountState { name, state: AccountState::Revoked } | RotateToken { name, .. },
+            SetAccountState { name: other, state: AccountState::Revoked } | RotateToken { name: other, .. },
         ) => name == other,
         (
             PinVersion { version } | UnpinVersion { version },

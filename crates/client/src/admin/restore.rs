@@ -183,6 +183,10 @@ impl Admin {
             )));
         }
         self.check_former_nodes(&restore.former_nodes, &restore.nodes).await?;
+        // Release 0.1.0 refuses version 0 itself, but would create a ledger with any other.
+        if restore.version != Version(0) {
+            self.refuse_first_release("import a backup's records from this release's `moefed`").await?;
+        }
         let mut restore = restore.clone();
         if restore.backup.stripe_hashes.values().map(Vec::len).sum::<usize>() > MAX_INLINE_HASH_COUNT {
             restore.defer_stripe_hashes();

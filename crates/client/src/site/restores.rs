@@ -43,6 +43,12 @@ impl StateDirectory {
         if stored.last_key_value() >= restores.last_key_value() {
             return Ok(());
         }
+        // The cluster may descend from a restore that it has no record of. The next entry then continues its versions.
+        for (&version, &backup_version) in stored.iter().rev() {
+            if restores.range(version..).next().is_some_and(|(_, final_version)| *final_version >= version) {
+                restores.entry(version).or_insert(backup_version);
+            }
+        }
         let previous_incarnation = restores.range(..first_version).next_back().map(|(version, _)| version);
         let was_in_previous_incarnation =
             high_water_mark < first_version && stored.keys().next_back() == previous_incarnation;
