@@ -8,6 +8,6 @@
   complete copy of the log lacks. `update_history` in crates/client/src/admin/recording.rs stores the cluster's accounts only for
   incarnations above 0.
 - **Script:** tests/known_bugs/operations/second_init_applies_trial_revocation.py.
-- **Fix:** `list_accounts` ignores an unpositioned action that a later complete copy of the first incarnation's log lacks. If that log has a
-  lost record, the action may be that one, and still applies.
-- **Test:** Case XC9.
+- **Tried and undone:** `list_accounts` ignored an unpositioned action that a later complete copy of the log lacks. A rollback of the disks
+  under 0.3.0 leaves the same history, and a tester's revocation was then dropped. A revived token is worse than a revoked active site.
+- **Test:** Case XC9, expected to fail.

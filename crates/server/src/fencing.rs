@@ -33,6 +33,8 @@ const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
 const MARKER_PATH: &str = "ledger/superseded";
 /// A former node's record of the version in the notice that it got.
 const FORMER_NODE_MARKER_PATH: &str = "ledger/replaced";
+/// A member's record of that version. It stays when the ledger moves aside, and applies while any incarnation is rejected.
+const MIN_VERSION_PATH: &str = "min-restored-version";
 /// The nodes of the configuration with which the ledger was last found consistent.
 const CONFIRMED_NODES_PATH: &str = "ledger/configured-nodes";
 
@@ -65,6 +67,14 @@ pub(crate) async fn check_former_nodes(context: &NodeContext, restore: &Restore)
 pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Version) -> Result<(), ApiError> {
     if restored_version > Version(0) && is_older_than_restore(context, restored_version) {
         return Err(create_superseded_error(restored_version));
+    }
+    if let Some(version) = context.peer_filter.min_restored_version.get()
+        && is_older_than_restore(context, *version)
+    {
+        return Err(ApiError::unavailable(format!(
+            "this node has joined a cluster from before the restore as version {version}, according to the file \
+             {MIN_VERSION_PATH} in its data directory"
+        )));
     }
     context.peer_filter.check_not_superseded()
 }
@@ -171,6 +181,7 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     }
     // A node without a ledger may be leaving the later incarnation, unless it has rejected its own before.
     if !has_no_ledger || find_resumed_incarnation(&context).is_some() {
+        write_data_file(&context, MIN_VERSION_PATH, encode_message(&version)).await?;
         record_rejected_incarnation(&context).await?;
     }
     let marker_path = context.config.data_directory.join(MARKER_PATH);
@@ -204,9 +215,24 @@ pub(crate) async fn accept_resumed_incarnation(context: &NodeContext) {
     let mut incarnations = context.peer_filter.rejected_incarnations.clone();
     incarnations.remove(&resumed_id);
     if context.peer_filter.check_not_superseded().is_ok()
-        && let Err(error) = write_rejected_incarnations(context, incarnations).await
+        && let Err(error) = write_data_file(context, MIN_VERSION_PATH, encode_message(&Version(0)))
+            .await
+            .and(write_rejected_incarnations(context, incarnations).await)
     {
         tracing::warn!(%error, "this node cannot rejoin its cluster if it loses its ledger before its next start");
+    }
+}
+
+/// Must return before the node serves requests. Like the rejected incarnations, an unreadable file is ignored.
+pub(crate) async fn load_min_restored_version(context: &NodeContext) {
+    if context.peer_filter.rejected_incarnations.is_empty() || find_resumed_incarnation(context).is_some() {
+        return;
+    }
+    let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(MIN_VERSION_PATH));
+    match run_blocking(move || decode_message(&disk.read_file(&path)?).map_err(io::Error::other)).await {
+        Ok(Version(0)) => {}
+        Ok(version) => _ = context.peer_filter.min_restored_version.set(version),
+        Err(error) => tracing::warn!(%error, "cannot read {MIN_VERSION_PATH}"),
     }
 }
 
@@ -217,9 +243,13 @@ async fn record_rejected_incarnation(context: &NodeContext) -> Result<(), ApiErr
 }
 
 async fn write_rejected_incarnations(context: &NodeContext, incarnations: BTreeSet<u64>) -> Result<(), ApiError> {
-    let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(REJECTED_INCARNATIONS_PATH));
-    let written = run_blocking(move || disk.write_file_atomically(&path, &encode_message(&incarnations))).await;
-    written.map_err(|error| ApiError::unavailable(format!("cannot write {REJECTED_INCARNATIONS_PATH}: {error}")))
+    write_data_file(context, REJECTED_INCARNATIONS_PATH, encode_message(&incarnations)).await
+}
+
+async fn write_data_file(context: &NodeContext, name: &str, contents: Vec<u8>) -> Result<(), ApiError> {
+    let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(name));
+    let written = run_blocking(move || disk.write_file_atomically(&path, &contents)).await;
+    written.map_err(|error| ApiError::unavailable(format!("cannot write {name}: {error}")))
 }
 
 /// An unreadable file does not prevent the start, because it matters only until the node has joined an incarnation.

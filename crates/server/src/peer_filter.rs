@@ -27,6 +27,8 @@ pub(crate) struct PeerFilter {
     pub superseding_version: OnceLock<Version>,
     /// The incarnations that this node has left after a restore. Their majority may still run and contact it.
     pub rejected_incarnations: BTreeSet<u64>,
+    /// The restore after which this node last left an incarnation. It serves from no older one that it joins.
+    pub min_restored_version: OnceLock<Version>,
     /// When a restored cluster of another incarnation first contacted this node.
     pub first_notice_at: OnceLock<tokio::time::Instant>,
     pub removed_names: Mutex<BTreeSet<String>>,
@@ -56,6 +58,7 @@ impl PeerFilter {
             read_incarnation: OnceLock::new(),
             superseding_version: OnceLock::new(),
             rejected_incarnations,
+            min_restored_version: OnceLock::new(),
             first_notice_at: OnceLock::new(),
             removed_names: Mutex::default(),
             added_nodes: Mutex::default(),

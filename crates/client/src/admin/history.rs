@@ -336,13 +336,6 @@ impl OperatorHistory {
         })
     }
 
-    /// Returns whether `action` is one of a cluster that an earlier release's `cluster init` has replaced: it precedes a
-    /// complete copy of the first incarnation's log, which lacks it.
-    fn is_of_replaced_cluster(&self, action: &KnownAction) -> bool {
-        matches!((action.incarnation, action.position), (Version(0), LogPosition::Preceding { .. }))
-            && self.logs.get(&Version(0)).is_some_and(|log| !log.has_lost_record)
-    }
-
     /// Returns each action once, oldest first.
     pub(super) fn list_actions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
         let (mut actions, mut ids) = (self.list_positions(backup), BTreeSet::new());
@@ -385,9 +378,7 @@ impl OperatorHistory {
         let provisioned_hashes = provisioned.iter().map(|spec| (spec.name.clone(), spec.token_hash)).collect();
         let mut accounts: BTreeMap<_, _> = provisioned.into_iter().map(create_entry).collect();
         let (mut logs, log_start) = (self.logs.iter().peekable(), LogPosition::Copied { action_index: 0 });
-        let mut actions = self.list_actions(None);
-        actions.retain(|action| !self.is_of_replaced_cluster(action));
-        for action in select_effective_actions(&actions) {
+        for action in select_effective_actions(&self.list_actions(None)) {
             // Repeating the actions that a log's accounts already reflect leads to the same accounts.
             let position = (action.incarnation, action.position);
             while let Some((_, log)) = logs.next_if(|(incarnation, _)| (**incarnation, log_start) <= position) {

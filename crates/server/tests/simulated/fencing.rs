@@ -17,15 +17,27 @@ use crate::backup::create_backup;
 
 #[test]
 fn member_that_moved_its_data_aside_does_not_rejoin_the_former_majority() {
-    assert_member_rejects_former_majority(false);
+    assert_member_rejects_former_majority(OldLedger::MovedAside);
 }
 
 #[test]
 fn member_whose_old_ledger_was_moved_back_rejects_the_former_majority_after_the_next_notice() {
-    assert_member_rejects_former_majority(true);
+    assert_member_rejects_former_majority(OldLedger::MovedBack);
 }
 
-fn assert_member_rejects_former_majority(is_old_ledger_moved_back: bool) {
+#[test]
+fn member_with_the_disk_of_a_third_incarnation_does_not_serve_with_the_former_majority() {
+    assert_member_rejects_former_majority(OldLedger::OfThirdIncarnation);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OldLedger {
+    MovedAside,
+    MovedBack,
+    OfThirdIncarnation,
+}
+
+fn assert_member_rejects_former_majority(old_ledger: OldLedger) {
     run_with_cluster(ClusterOptions { node_count: 6, ..Default::default() }, async |cluster| {
         let partition_nodes = |first_indexes: &[u32], second_indexes: &[u32]| {
             cluster.network.heal_partitions();
@@ -62,8 +74,11 @@ fn assert_member_rejects_former_majority(is_old_ledger_moved_back: bool) {
         cluster.disks[3].restore_snapshot(&old_disk);
         start_member(3).await;
         cluster.get_node(3).process.wait_for_exit().await;
-        if is_old_ledger_moved_back {
-            let path = build_node_config(NodeId(3), members.clone()).data_directory.join("rejected-incarnations");
+        let path = build_node_config(NodeId(3), members.clone()).data_directory.join("rejected-incarnations");
+        if old_ledger == OldLedger::OfThirdIncarnation {
+            cluster.disks[3].write_file_atomically(&path, &moefed_record::encode_message(&vec![1u64])).unwrap();
+        }
+        if old_ledger == OldLedger::MovedBack {
             let rejected_incarnations = cluster.disks[3].read_file(&path).unwrap();
             cluster.disks[3].restore_snapshot(&old_disk);
             cluster.disks[3].write_file_atomically(&path, &rejected_incarnations).unwrap();
@@ -80,6 +95,11 @@ fn assert_member_rejects_former_majority(is_old_ledger_moved_back: bool) {
             assert_eq!(read_version().await, None, "P4: restored_version = {restored_version}");
         }
         partition_nodes(&[0, 1, 2], &[4, 5]);
+        if old_ledger == OldLedger::OfThirdIncarnation {
+            // It has joined the former majority, so the next notice restarts it again.
+            cluster.get_node(3).process.wait_for_exit().await;
+            start_member(3).await;
+        }
         wait_until_ready(&admin).await;
         assert_eq!(read_version().await, Some(restored_version));
     });
