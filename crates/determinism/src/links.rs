@@ -62,22 +62,10 @@ fn has_majorities(status: &ClusterStatus, excluded: &BTreeSet<String>) -> bool {
     has_majority(&voters) && stripes.all(|stripe| has_majority(&stripe.replicas))
 }
 
-/// Returns a status in which no move only awaits its commit, which would outdate the stripe's replicas. Moves that still
-/// copy data remain, and must not complete onto a node with broken links.
-async fn wait_for_committed_moves(admin: &Admin) -> Result<ClusterStatus, ClientError> {
-    loop {
-        let status = admin.get_status().await?;
-        if status.nodes.iter().filter_map(|node| node.shard.as_ref()).all(|report| report.completed_moves.is_empty()) {
-            return Ok(status);
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-}
-
 /// Breaks links of the leader, of another node or of both, such that the other nodes remain a connected majority. The
 /// links stay broken until every site has contributed to a published round.
 pub async fn check_progress(world: &Arc<World>, admin: &Admin) -> Result<(), ClientError> {
-    let status = wait_for_committed_moves(admin).await?;
+    let status = admin.get_status().await?;
     let leader = status.ledger_leader.clone().filter(|_| world.simulation.choose_bool(0.8));
     let mut nodes = BTreeSet::new();
     for node in leader.into_iter().chain([world.choose_item(&status.nodes).name]) {

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
@@ -132,14 +134,22 @@ impl Controller {
         let mut moves_by_node = self.map_reports(|report| report.shard.completed_moves.clone());
         let confirmations = self.context.list_nodes().into_iter().filter_map(|node| {
             let moves = moves_by_node.remove(&node.id).filter(|moves| !moves.is_empty())?;
-            Some(async move {
-                // Release 0.1.0 refuses the request, which is an answer too.
-                let result =
-                    self.context.rpc.call_node(&node, &PING_NODE, &self.context.config.node_id, PROBE_TIMEOUT).await;
-                if matches!(result, Ok(true) | Err(CallError::Refused(_))) { moves } else { Vec::new() }
-            })
+            Some(async move { if self.is_node_linked(node.id).await { moves } else { Vec::new() } })
         });
         join_all(confirmations).await.concat()
+    }
+
+    /// This leader always reaches itself, so it must be linked with another node.
+    async fn is_node_linked(&self, node: NodeId) -> bool {
+        let own_id = self.context.config.node_id;
+        let mut peers = self.context.list_nodes();
+        peers.retain(|peer| if node == own_id { peer.id != own_id } else { peer.id == node });
+        let checks = peers.into_iter().map(|peer| async move {
+            // Release 0.1.0 refuses the request, which is an answer too.
+            let result = self.context.rpc.call_node(&peer, &PING_NODE, &own_id, PROBE_TIMEOUT).await;
+            matches!(result, Ok(true) | Err(CallError::Refused(_)))
+        });
+        FuturesUnordered::from_iter(checks).any(std::future::ready).await
     }
 
     fn list_updates(&self, ledger: &Ledger, mut completed_moves: Vec<(StripeIndex, u64)>) -> Vec<Operation> {
