@@ -9,6 +9,7 @@ from safetensors.torch import save_model
 from moefed.testing import LocalCluster
 from observed_models import create_counter
 from plain_model import PlainModel, create_plain_model
+from port_reservations import reserve_ports_of_stopped_clusters
 
 torch.set_num_threads(1)
 
@@ -16,7 +17,7 @@ torch.set_num_threads(1)
 @pytest.fixture
 def start_cluster(tmp_path):
     """Return a function that starts this test's cluster from a checkpoint's path or from a module."""
-    with ExitStack() as stack:
+    with ExitStack() as stack, reserve_ports_of_stopped_clusters():
 
         def start(model, *options, has_floors=False, **keywords):
             options += () if has_floors or "--public-data" in options else ("--public-data",)
