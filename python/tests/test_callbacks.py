@@ -175,3 +175,25 @@ def test_lightning_keeps_explicit_epochs_and_validates_after_a_slow_first_batch(
         trainer = lightning.Trainer(default_root_dir=tmp_path, callbacks=callbacks, **options)
         trainer.fit(module, torch.utils.data.DataLoader(ROWS, 32), torch.utils.data.DataLoader(ROWS[:4], 4))
     assert (trainer.global_step, module.clock.seconds // 100) == (expected_step_count, 1)
+
+
+@pytest.mark.parametrize(
+    ("select_dataset", "limits"),
+    [
+        pytest.param(lambda epoch: ROWS, {"limit_train_batches": 5}, id="same dataset"),
+        pytest.param(lambda epoch: ROWS[64:] if epoch else ROWS[:64], {}, id="two datasets"),
+    ],
+)
+def test_lightning_continues_the_pass_of_a_reloaded_loader(start_cluster, tmp_path, select_dataset, limits):
+    cluster, module = start_cluster(create_plain_model(seed=0), has_floors=True), RecordingModule()
+    module.train_dataloader = lambda: torch.utils.data.DataLoader(select_dataset(module.current_epoch), 16)
+    module.configure_optimizers = lambda: torch.optim.AdamW(module.parameters())
+    options = {"accelerator": "cpu", "barebones": True, "max_epochs": 2, "reload_dataloaders_every_n_epochs": 1}
+    with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+        for limit, training_round in zip((192, 384), site.iterate_rounds(), strict=False):
+            training_round.has_time_left = lambda background, limit=limit: len(module.rows) < limit
+            callbacks = [moefed.torch.lightning.DeadlineCallback(training_round, id_column="mrn")]
+            lightning.Trainer(default_root_dir=tmp_path, callbacks=callbacks, **options, **limits).fit(module)
+            training_round.submit()
+            cluster.close_round()
+    assert set(module.rows) == set(range(320))

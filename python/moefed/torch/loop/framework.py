@@ -7,7 +7,8 @@ A framework begins each run anew: with the first rows of the same order, the sam
 import math
 import random
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,26 +18,29 @@ from torch.utils.data import BatchSampler, DistributedSampler, RandomSampler, Se
 
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
+from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.training_round import TrainingRound
 
 DEFAULT_ID_COLUMN = "patient_id"
+PassFactory = Callable[[int, bool], DataPass]
+"""Takes `row_count` and `is_shuffled`."""
 
 
 class _PassSampler:
     """Replaces the sampler of `batch_sampler`, which yields each row once, with the site's pass."""
 
-    def __init__(self, training_round: TrainingRound, batch_sampler: Any, batch_count: int, shard_count: int) -> None:
+    def __init__(self, get_pass: PassFactory, batch_sampler: Any, batch_count: int, shard_count: int) -> None:
         """An outer sampler deals the batches to `shard_count` ranks, each of which receives `batch_count`."""
         self._batch_sampler, self.original = batch_sampler, batch_sampler.sampler
         is_distributed = isinstance(self.original, DistributedSampler)
         self._rank: int = self.original.rank if is_distributed else 0
         self._rank_count: int = self.original.num_replicas if is_distributed else 1
-        self.data_pass = training_round._start_pass(
+        self.data_pass = get_pass(
             len(self.original.dataset if is_distributed else self.original),
             self.original.shuffle if is_distributed else isinstance(self.original, RandomSampler),
         )
         self._step_row_count = batch_sampler.batch_size * self._rank_count * shard_count
-        self._remaining_batch_count = batch_count
+        self._remaining_batch_count = batch_count - self.data_pass.trained_row_count // self._step_row_count
         batch_sampler.sampler = self
 
     def __len__(self) -> int:
@@ -61,7 +65,7 @@ class _PassSampler:
         self._batch_sampler.sampler = self.original
 
 
-def _replace_sampler(training_round: TrainingRound, loader: Any) -> _PassSampler | None:
+def _replace_sampler(get_pass: PassFactory, loader: Any) -> _PassSampler | None:
     """Return None for a stream, and for a sampler with a purpose of its own, such as a weighted one."""
     outer_sampler = getattr(loader, "batch_sampler", None)
     # With several ranks, accelerate wraps it in a `BatchSamplerShard`.
@@ -77,7 +81,7 @@ def _replace_sampler(training_round: TrainingRound, loader: Any) -> _PassSampler
     if not (is_permutation or type(sampler) in (SequentialSampler, DistributedSampler)) or len(loader) == 0:
         return None
     shard_count = 1 if getattr(outer_sampler, "split_batches", True) else loader.batch_sampler.num_processes
-    return _PassSampler(training_round, batch_sampler, len(loader), shard_count)
+    return _PassSampler(get_pass, batch_sampler, len(loader), shard_count)
 
 
 class FrameworkRun:
@@ -87,9 +91,10 @@ class FrameworkRun:
         self, training_round: TrainingRound, background: bool, loaders: Iterable[Any], optimizers: Iterable[Optimizer]
     ) -> None:
         self._training_round, self._background = training_round, background
-        samplers = [_replace_sampler(training_round, loader) for loader in loaders]
-        self._samplers = [sampler for sampler in samplers if sampler is not None]
-        self._has_own_order = len(self._samplers) < len(samplers)
+        self._samplers: dict[int, _PassSampler] = {}
+        """By the index of the loader."""
+        self._datasets: list[object] = []
+        self.replace_loaders(loaders)
         self._seed_generators()
         previous_optimizers, training_round.rank.optimizers = training_round.rank.optimizers, tuple(optimizers)
         for optimizer, previous in zip(training_round.rank.optimizers, previous_optimizers, strict=False):
@@ -98,6 +103,28 @@ class FrameworkRun:
         self._batch_count = 0
         # The first call starts the measurement of a step.
         self._has_time_left = training_round.has_time_left(background=background)
+
+    def replace_loaders(self, loaders: Iterable[Any]) -> None:
+        """Call it before the framework iterates `loaders`, if it has rebuilt them for an epoch."""
+        self._restore_samplers()
+        samplers, datasets = {}, []
+        for index, loader in enumerate(loaders):
+            datasets.append(dataset := getattr(loader, "dataset", None))
+            if (sampler := _replace_sampler(partial(self._get_pass, index, dataset), loader)) is not None:
+                samplers[index] = sampler
+        self._samplers, self._datasets = samplers, datasets
+
+    def _get_pass(self, index: int, dataset: object, row_count: int, is_shuffled: bool) -> DataPass:
+        """Return the pass of the previous loader at `index` if it has the same rows, and otherwise a new one."""
+        if index in self._samplers and self._datasets[index] is dataset:
+            data_pass = self._samplers[index].data_pass
+            if (data_pass.row_count, data_pass.is_shuffled) == (row_count, is_shuffled):
+                return data_pass
+        return self._training_round._start_pass(row_count, is_shuffled)
+
+    def _restore_samplers(self) -> None:
+        for sampler in self._samplers.values():
+            sampler.restore_original()
 
     def _seed_generators(self) -> None:
         # A whole pass changes its seed in every round, even if the version is the same or the process is new.
@@ -113,7 +140,7 @@ class FrameworkRun:
             # The first batch includes the start of the loader and any compilation, so it counts only while it is alone.
             self._started_at = self._batch_ended_at
         self._batch_count, self._batch_ended_at = self._batch_count + 1, time.monotonic()
-        for sampler in self._samplers:
+        for sampler in self._samplers.values():
             sampler.count_batch()
 
     def has_time_for_step(self) -> bool:
@@ -133,9 +160,8 @@ class FrameworkRun:
         self._training_round.rank.validation_seconds = time.monotonic() - self._batch_ended_at
 
     def finish_run(self) -> None:
-        for sampler in self._samplers:
-            sampler.restore_original()
-        if self._has_own_order and not self._has_time_left:
+        self._restore_samplers()
+        if len(self._samplers) < len(self._datasets) and not self._has_time_left:
             LOGGER.warning(
                 "the deadline ended a pass over a stream or a custom sampler, which the next round cannot continue; "
                 "unless its order is random, the site trains on the same rows in every round"
