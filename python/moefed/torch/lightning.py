@@ -40,17 +40,18 @@ class DeadlineCallback(Callback):
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_count, self._validation_limit = trainer.global_step, trainer.limit_val_batches
         self._has_validation = trainer.enable_validation
-        self._fetcher: Any = trainer.fit_loop._data_fetcher
-        loaders = self._fetcher.combined_loader.flattened
+        fetcher: Any = trainer.fit_loop._data_fetcher
+        self._fetcher, loaders = fetcher, fetcher.combined_loader.flattened
         self._run = FrameworkRun(self._training_round, self._background, loaders, trainer.optimizers)
         # The loaders' workers began to read before any hook could replace the samplers.
-        iter(self._fetcher)
+        iter(fetcher)
 
     def on_train_epoch_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         # `reload_dataloaders_every_n_epochs` replaces the fetcher. Lightning restarts its iterator after this hook.
-        if trainer.fit_loop._data_fetcher is not self._fetcher:
-            self._fetcher = trainer.fit_loop._data_fetcher
-            self._run.replace_loaders(self._fetcher.combined_loader.flattened)
+        fetcher: Any = trainer.fit_loop._data_fetcher
+        if fetcher is not self._fetcher:
+            self._fetcher = fetcher
+            self._run.replace_loaders(fetcher.combined_loader.flattened)
 
     def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
         if has_id_column(batch, self._id_column):
