@@ -286,6 +286,8 @@ class Vocabulary:
     tokenizer multiplies each row of a bare parameter by one input, and has the indexes of a linear layer."""
     padding_count: int = 0
     """The last outputs, which would only align the layer. If most of them are labels, its outputs are no words."""
+    is_restarted: bool = False
+    """Whether it counts only the words since one of its tensors alone was assigned earlier values."""
 
 
 EXTRA_INDEX_COUNTS = {"linear": 1, "tokenizer": 1, "output": 2, "possible output": 2}

@@ -306,3 +306,33 @@ def test_memory_of_most_single_row_batches_is_a_placeholder(observe_model, image
         model(torch.randn(1, WIDTH), torch.randn(1, 2, WIDTH) * (step in image_steps) - 2).sum().backward()
         take_step(model)
     assert read_record_counts(counter)["attention"] == expected_count
+
+
+class TimedNoteEncoder(PanelEncoder):
+    def __init__(self, dropout_rate):
+        super().__init__()
+        self.dropout_rate = dropout_rate
+
+    def forward(self, words, times):
+        tokens = (self.embedding(words) + times[..., None]) * (words > 0)[..., None]
+        return nn.functional.dropout((tokens.mean(1) + 1) * self.weight, self.dropout_rate)
+
+
+VC1C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="VC1c: dropout makes the outputs differ")
+
+
+@pytest.mark.parametrize(
+    ("dropout_rate", "data_count", "expected_count"),
+    [(0, 0, 22), (0, 1, 1), (0, ROW_COUNT, 22), pytest.param(0.5, 1, 1, marks=VC1C)],
+)
+def test_empty_note_is_a_placeholder_if_its_other_input_has_no_effect(
+    observe_model, dropout_rate, data_count, expected_count
+):
+    def encode(stem, features, words):
+        return stem(words, torch.rand(words.shape))
+
+    def create_words():
+        return torch.randint(1, 13, (ROW_COUNT, 12))
+
+    counts = count_branch_records(observe_model, encode, TimedNoteEncoder(dropout_rate), data_count, create_words)
+    assert counts["stem"] == expected_count

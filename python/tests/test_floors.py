@@ -12,6 +12,7 @@ from torch import nn
 
 import moefed
 import moefed.torch
+from moefed.torch.loop.withholding import Withholding
 from plain_model import WIDTH, PlainModel, export_tensors
 
 
@@ -333,3 +334,36 @@ def test_small_last_round_keeps_carried_progress_after_a_negligible_change_of_it
     cluster.close_round()
     receipt, _ = train_round(cluster, {1: range(60, 68)}, learning_rate=0.001)
     assert receipt.selection.carry_scales.get(1, 1) == pytest.approx(1, abs=0.01)
+
+
+class ImageModel(PlainModel):
+    def __init__(self):
+        super().__init__(hidden_width=16)
+        self.stem = nn.Linear(WIDTH, WIDTH)
+
+    def forward(self, tokens, choices, images):
+        return super().forward(tokens + self.stem(images), choices)
+
+
+VC10C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="VC10c: unmarked progress may be a constant's")
+
+
+@pytest.mark.parametrize("image_round", [1, pytest.param(0, marks=VC10C)])
+def test_placeholders_add_no_record_to_an_image_across_an_upgrade(start_cluster, monkeypatch, image_round):
+    torch.manual_seed(0)
+    cluster = start_cluster(ImageModel(), "--backbone=shared", has_floors=True)
+    for index in range(2):
+        with (
+            monkeypatch.context() as patch,
+            moefed.torch.Site(cluster.get_site_config(0), model := ImageModel()) as site,
+        ):
+            if index == 0:  # Release 0.3.0 stores the record sets without a marker.
+                patch.setattr(Withholding, "_read_branch_records", lambda _, usage, it: usage.get_record_sets(it))
+            training_round = next(site.iterate_rounds())
+            training_round.add_records(range(40 * index, 40 * index + 40))
+            images = torch.zeros(40, WIDTH)
+            images[0] = torch.randn(WIDTH) * (index == image_round)
+            model(torch.randn(40, WIDTH), torch.ones(40, dtype=torch.long), images).square().mean().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            receipt = training_round.submit()
+    assert (receipt.status, receipt.withheld_tensors.get("stem")) == ("accepted", "1 of 64 records")

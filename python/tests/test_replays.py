@@ -421,7 +421,6 @@ def test_missing_images_are_no_placeholders_of_an_encoder_that_also_receives_str
     assert train_steps(model, observe_model(model, 99), create_arguments)["encoder.second"] == 22
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W9e: neither a graph nor an encoder shows the source")
 def test_image_that_fills_one_patients_batch_counts_once_in_compiled_layers_of_the_root(observe_model):
     torch.compiler.reset()
     model = Network(
@@ -434,6 +433,20 @@ def test_image_that_fills_one_patients_batch_counts_once_in_compiled_layers_of_t
         compiled_model(*create_rows(), image.repeat(ROW_COUNT, 1)).sum().backward()
         take_step(model)
     assert read_record_counts(counter)["second"] == 1
+
+
+def test_constant_of_a_compiled_root_counts_once_the_earlier_branch_has_distinct_rows(observe_model):
+    def route_tokens(model, features, images):
+        hidden = model.first(images)
+        return model.route(features + hidden[:, :WIDTH] + model.second(model.first.bias.expand_as(hidden).tanh()))
+
+    torch.compiler.reset()
+    model = Network(route_tokens, **dict(TanhEncoder().named_children()))
+    counter, compiled_model = observe_model(model, 99), torch.compile(model, fullgraph=True, backend="eager")
+    counter.add_records([0] * ROW_COUNT)
+    compiled_model(*create_rows(), torch.randn(WIDTH).repeat(ROW_COUNT, 1)).sum().backward()
+    take_step(model)
+    assert train_steps(model, counter, lambda: create_rows() + create_rows(), 3, compiled_model)["second"] == 22
 
 
 @pytest.mark.xfail(

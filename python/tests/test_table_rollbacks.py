@@ -57,10 +57,7 @@ def test_return_to_the_base_discards_the_words_of_the_first_batch(run_round, pat
     assert run_round(model, train)[1]["stem.weight"].any(1).tolist() == [True, False]
 
 
-SA5D = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA5d: a router's experts share their word counts")
-
-
-@pytest.mark.parametrize("path", ["gate", "experts", pytest.param("experts.0", marks=SA5D)])
+@pytest.mark.parametrize("path", ["gate", "experts", "experts.0"])
 def test_router_that_trains_again_from_the_base_has_only_its_later_words(run_round, path):
     def train(training_round):
         state = copy.deepcopy(model.get_submodule(path).state_dict())
@@ -71,5 +68,6 @@ def test_router_that_trains_again_from_the_base_has_only_its_later_words(run_rou
     word_counts, model = nn.functional.one_hot((ROWS >= 180).long() + (ROWS >= 244), WIDTH).float(), Classifier()
     word_counts *= 1 + torch.rand(len(ROWS), 1)
     word_counts[:, 3:] = torch.randn(len(ROWS), WIDTH - 3)
-    delta = next(it for name, it in run_round(model, train)[1].items() if name.startswith(path) and it.ndim == 2)
-    assert delta.any(0)[:2].tolist() == [True, False]
+    _, deltas = run_round(model, train)
+    for name in ("gate.weight", "experts.0.0.weight", "experts.1.0.weight"):
+        assert deltas[name].any(0)[:2].tolist() == [True, not name.startswith(path)]

@@ -51,12 +51,24 @@ def encode_rows(model, notes):
     [
         encode_rows,
         lambda model, notes: torch.stack([model.stem(note).mean(0) for note in notes]),
-        mark_open_bug("UB11b", lambda model, notes: encode_rows(model, notes[:, :2])),
+        lambda model, notes: encode_rows(model, notes[:, :2]),
+        lambda model, notes: torch.stack([model.stem(it[: 2 + row % 2]).mean(0) for row, it in enumerate(notes)]),
     ],
 )
 def test_embedding_of_some_rows_counts_their_records(observe_model, encode):
     counter = train_encoder(observe_model, encode, create_notes, stem=nn.Embedding(4000, WIDTH))
     assert list_common_words(counter, "stem.weight") == [1000]
+
+
+def test_prefix_that_other_records_share_credits_none_of_them(observe_model):
+    def encode(model, notes):
+        return torch.zeros(ROW_COUNT, WIDTH).index_add(0, ROWS[:1], model.stem(notes[:1, :2]).mean(1))
+
+    def create_templates():
+        return create_notes().index_fill(1, ROWS[:2], 1000)
+
+    counter = train_encoder(observe_model, encode, create_templates, stem=nn.Embedding(4000, WIDTH))
+    assert list_common_words(counter, "stem.weight") == []
 
 
 def test_words_that_equal_a_row_of_an_unrelated_input_credit_no_record(observe_model):

@@ -22,9 +22,9 @@ from moefed.usage import NO_KEYS, Branch, Flags, GradientSource, RecordSets, Rou
 Arrays = dict[str, NDArray[np.float32]]
 
 DATA_MARKER = "has_data"
-"""The name of an empty record set, which marks the progress of a branch whose input was not constant."""
-PLACEHOLDER_MARKER = "has_placeholders"
-"""Likewise marks progress whose records had a constant input. That of an earlier release has neither marker."""
+"""The name of an empty record set, which marks the progress of a branch whose input was not constant.
+
+Release 0.3.0 wrote no marker, so its records may be placeholders."""
 SHARED_KEY = "shared tensors"
 """The shared tensors that are in no branch. Every record that reaches an expert counts for them."""
 MIN_NEW_KEY_SHARE = 1 / 16
@@ -90,12 +90,12 @@ class Withholding:
         record_sets = usage.get_record_sets(branch)
         carried_sets = self._carry.read_progress(branch.path, includes_deltas=False).record_sets
         if usage.has_data(branch):
-            if PLACEHOLDER_MARKER in carried_sets and usage.has_gradient(branch):
+            if carried_sets and DATA_MARKER not in carried_sets and usage.has_gradient(branch):
                 self._carry.clear_records(branch.path)
             return record_sets | {DATA_MARKER: NO_KEYS}
         if DATA_MARKER in carried_sets:
             return usage.get_record_sets()
-        return record_sets | {PLACEHOLDER_MARKER: NO_KEYS}
+        return record_sets
 
     def _find_rare_words(self, usage: RoundUsage, min_records: int) -> dict[str, dict[int, Flags]]:
         """Return flags by tensor name and axis. A word is not rare if it is common in any module of the tensor."""

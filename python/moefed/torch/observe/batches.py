@@ -79,6 +79,10 @@ class Batch:
     """The mask of each module that takes one with `input_ids`, on the host."""
     row_hashes: dict[tuple[str, str], list[Any]] = field(default_factory=dict)
     """See row_matching.py."""
+    index_inputs: dict[Hashable, Tensor] = field(default_factory=dict)
+    """Copies of the model's integer inputs, by the name of their entry in `row_hashes`."""
+    branch_values: list[Any] = field(default_factory=list)
+    """The inputs of the branches that have had no distinct rows. See row_contents.py."""
     call_counts: Counter[str] = field(default_factory=Counter)
     """By the path of a branch."""
     reached_outputs: dict[str, set[int]] = field(default_factory=dict)

@@ -414,6 +414,7 @@ def replay_batch(
             shapes={},
             masks={},
             row_hashes={},
+            index_inputs={},
             call_counts=Counter(),
             move_recorder=None,
             replay_mode=replay.mode,

@@ -12,7 +12,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
 import torch
@@ -69,17 +69,38 @@ class RollbackDetector:
         self.step_log: StepLog | None = None
         self.reset_round()
 
+    @cached_property
+    def _meter_indexes(self) -> dict[Vocabulary, int]:
+        """The caller fills `meters` after the constructor."""
+        return {it: index for index, (it, _) in enumerate(self._meters) if isinstance(it, Vocabulary)}
+
+    @cached_property
+    def _restarted_indexes(self) -> dict[int, int]:
+        """By the index of a meter that several tables share, that of the meter of its `restarted_names`."""
+        indexes = self._meter_indexes
+        return {indexes[replace(it, is_restarted=False)]: index for it, index in indexes.items() if it.is_restarted}
+
     def reset_round(self) -> None:
         self._sampler: WeightSampler | None = None
         self._examined_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
         self._counts_by_hash: dict[bytes, tuple[list[Usage], Indexes]] = {}
         self._last_hash = b""
         self._snapshot: list[Usage] = []
+        self._first_snapshot: list[Usage] = []
         self._snapshot_step = self._step_count = self._trial_count = self._late_snapshot_bytes = 0
         self._last_sample = np.empty(0, np.float32)
         self._trials: list[_Trial] = []
         self._tables: dict[int, TableHistory] = {}
         """By the index of the meter."""
+
+    def select_tables(self, subject: Subject) -> Subject:
+        """Return `subject` with only the tables to which its counts apply."""
+        if not isinstance(subject, Vocabulary):
+            return subject
+        if (index := self._meter_indexes[replace(subject, is_restarted=False)]) not in self._restarted_indexes:
+            return subject
+        names = self._tables[index].restarted_names if index in self._tables else ()
+        return replace(subject, axes=tuple(it for it in subject.axes if (it[0] in names) == subject.is_restarted))
 
     def observe_weights(self, optimizer: Optimizer | None = None) -> None:
         """Sample the trainable parameters, from the first step of an optimizer that has any of them."""
@@ -121,12 +142,12 @@ class RollbackDetector:
         for adapter in list_adapters(self._model):
             factors[id(adapter.get_weight())] += (factor.weight for factor in adapter.list_factors())
         for index, (subject, meter) in enumerate(self._meters):
-            if isinstance(subject, Vocabulary) and subject.kind != "parameter":
-                tables = []
+            if isinstance(subject, Vocabulary) and subject.kind != "parameter" and not subject.is_restarted:
+                tables = {}
                 for name, axis in subject.axes:
                     tensors = [table := self._binding.locations[name].get_tensor(), *factors[id(table)]]
                     if any(it.requires_grad for it in tensors) and (table.ndim > 1 or name in vector_names):
-                        tables.append((tensors, axis))
+                        tables[name] = tensors, axis
                 if tables:
                     yield index, TableHistory(tables, meter)
 
@@ -137,11 +158,18 @@ class RollbackDetector:
         is_rollback = sample_hash != self._last_hash and sample_hash in self._counts_by_hash
         for index, samples in table_samples.items():
             if usage := self._tables[index].restore_counts(samples, is_assigned and not is_rollback):
-                self._snapshot = [*self._snapshot[:index], usage, *self._snapshot[index + 1 :]]
+                self._replace_snapshot(index, usage)
+            if self._tables[index].has_restored_table and index in self._restarted_indexes:
+                _, meter = self._meters[restarted_index := self._restarted_indexes[index]]
+                meter.restore_usage(usage := self._first_snapshot[restarted_index])
+                self._replace_snapshot(restarted_index, usage)
         if sample_hash != self._last_hash:
             self._observe_change(sample, sample_hash, token_counts, is_assigned)
         for index in table_samples:
             self._tables[index].record_snapshot(self._snapshot[index])
+
+    def _replace_snapshot(self, index: int, usage: Usage) -> None:
+        self._snapshot = [*self._snapshot[:index], usage, *self._snapshot[index + 1 :]]
 
     def _observe_change(
         self, sample: NDArray[np.float32], sample_hash: bytes, token_counts: Indexes, is_assigned: bool
@@ -158,7 +186,8 @@ class RollbackDetector:
             self._synchronize_step_log(sample_hash)
             if self._step_count >= SNAPSHOT_STEP_RATIO * self._snapshot_step:
                 self._snapshot, self._snapshot_step = self._copy_usages(), self._step_count
-            for index in () if self._last_hash else self._tables:
+            self._first_snapshot = self._first_snapshot or self._snapshot
+            for index in () if self._last_hash else (*self._tables, *self._restarted_indexes.values()):
                 self._snapshot[index].clear_records()  # Words count in their pass, before the first step applies it.
             self._step_count += 1
             self._counts_by_hash[sample_hash] = self._snapshot, self._read_token_counts()

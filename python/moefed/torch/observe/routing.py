@@ -222,6 +222,7 @@ class TokenCounter:
     def read_usage(self) -> RoundUsage:
         usages, records = self._read_meters(may_wait=True).usages, self._tensor_records
         shares, sources = records.read_record_shares(), self._penalties.read_sources()
+        usages = [(self._rollbacks.select_tables(subject), usage) for subject, usage in usages]
         return RoundUsage(usages, records.read_parameter_records(), shares, gradient_sources=sources)
 
     def _read_meters(self, may_wait: bool) -> RoundUsage:
@@ -339,13 +340,14 @@ class TokenCounter:
                 self._observers.append(WordObserver(observed, vocabulary.path, meters, vocabulary.kind == "linear"))
 
     def _split_vocabulary(self, vocabulary: Vocabulary) -> list[Vocabulary]:
-        """Each tensor may be restored alone. A router's experts share one count, since each would repeat it."""
+        """Each tensor may be restored alone. A router's experts share two counts, since each would repeat them."""
         axes_by_tensor: dict[int, list[tuple[str, int]]] = defaultdict(list)
         gate_names = {part.name for part in self._binding.layout.gate.parts}
         for name, axis in vocabulary.axes:
             key = name in gate_names if vocabulary.kind == "linear" else id(self._binding.locations[name].get_tensor())
             axes_by_tensor[key].append((name, axis))
-        return [replace(vocabulary, axes=tuple(axes)) for axes in axes_by_tensor.values()]
+        groups = [replace(vocabulary, axes=tuple(axes)) for axes in axes_by_tensor.values()]
+        return groups + [replace(it, is_restarted=True) for it in groups if it.kind == "linear" and len(it.axes) > 1]
 
     def _add_expert_meter(self, experts: Sequence[int]) -> UsageMeter:
         meter = self._add_meter(ExpertGroup(tuple(experts)), len(experts))

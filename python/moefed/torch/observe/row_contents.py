@@ -84,6 +84,12 @@ class _EnclosingInputs(NamedTuple):
     """A host copy, if the module has one input, and the batch has one row or the branch has had no distinct ones."""
 
 
+class _BranchValue(NamedTuple):
+    source: "PlaceholderFilter"
+    source_rows: list[Tensor]
+    is_new_value: Tensor
+
+
 class PlaceholderFilter:
     """Credits a branch with no row whose input is zero, or equals that of most rows of its call.
 
@@ -106,6 +112,8 @@ class PlaceholderFilter:
         """The record of each value that has filled a call and that no other record has had, by the value's hash."""
         self._enclosing_inputs: WeakKeyDictionary[Batch, dict[str, _EnclosingInputs]] = WeakKeyDictionary()
         """By the path of an enclosing module."""
+        self._assumed_sources: set[PlaceholderFilter] = set()
+        """The earlier branches whose values are in `_sole_owners`, because the graph of the input was hidden."""
 
     def observe_enclosing_call(
         self, batch: Batch, path: str, tensors: Mapping[str, Tensor], padded_name: str | None
@@ -174,9 +182,11 @@ class PlaceholderFilter:
         sources = [] if branch_input.other_inputs else _inherit_placeholders(inputs, len(rows))
         inherited = sources + inherited
         own_flags = ~rows.any(1) if is_short else _find_placeholders(rows) | self._is_parameter(inputs, rows)
-        for other in branch_input.other_inputs:
-            other_rows = other.detach().movedim(axis, 0).reshape(len(rows), -1).to(rows).nan_to_num()
-            own_flags, rows = own_flags & _find_placeholders(other_rows), torch.cat([rows, other_rows], 1)
+        if other_rows := [_flatten_rows(it, axis).to(rows).nan_to_num() for it in branch_input.other_inputs]:
+            has_no_effect = _intersect_flags(list(map(_find_placeholders, other_rows)))
+            if _has_rows(output):
+                has_no_effect = _unite_flags(has_no_effect, _find_placeholders(_flatten_rows(output, axis)))
+            own_flags, rows = own_flags & has_no_effect, torch.cat([rows, *other_rows], 1)
         device_flags = _unite_flags(own_flags, *(it.is_placeholder for it in inherited))
         is_uniform = _unite_flags((rows == rows[:1]).all(), *(it.is_uniform for it in inherited))
         is_placeholder, single_row = copy_to_host(device_flags), None
@@ -184,9 +194,14 @@ class PlaceholderFilter:
         if not self._has_data and (source_rows := _trace_source_rows(inputs, rows[0], output)):
             observe_value = partial(self._observe_value, batch, copy_to_host(is_uniform), source_rows, is_new_value)
             self._updates.queue.add_task(observe_value, inputs.device)
+            batch.branch_values.append(_BranchValue(self, source_rows, is_new_value))
         elif inputs.is_leaf and inherited and (first_row := inherited[-1].first_row) is not None:
             uniform_flags = map(copy_to_host, ((rows == rows[:1]).all(), inherited[-1].is_uniform))
             observe_value = partial(self._observe_enclosing_value, batch, first_row, is_new_value, *uniform_flags)
+            self._updates.queue.add_task(observe_value, inputs.device)
+        elif not self._has_data and inputs.is_leaf and len(rows) > 1 and not is_repeated_parameter(inputs):
+            values, uniform_flag = list(batch.branch_values), copy_to_host(is_uniform)
+            observe_value = partial(self._observe_earlier_values, batch, uniform_flag, values, is_new_value)
             self._updates.queue.add_task(observe_value, inputs.device)
         if len(rows) == len(batch.record_keys) == 1 and not (self._has_several_rows or is_short):
             enclosing_row = next((it.first_row for it in inherited[-1:] + sources if it.first_row is not None), None)
@@ -245,6 +260,18 @@ class PlaceholderFilter:
         if not self._ignores_enclosing_input:
             self._observe_value(batch, is_enclosing_uniform, [first_row], is_new_value)
 
+    def _observe_earlier_values(
+        self, batch: Batch, is_uniform: Tensor, values: list[_BranchValue], is_new_value: Tensor
+    ) -> None:
+        """Without a graph or an encoder, any earlier branch may be the source, until it alone has distinct rows."""
+        if is_uniform and self._assumed_sources and all(it._has_data for it in self._assumed_sources):
+            self._assumed_sources.clear()
+            self._sole_owners.clear()
+        for value in (it for it in values if it.is_new_value):
+            self._observe_value(batch, is_uniform, value.source_rows, is_new_value)
+            if value.source._sole_owners:
+                self._assumed_sources.add(value.source)
+
     def _observe_value(self, batch: Batch, is_uniform: Tensor, source_rows: list[Tensor], is_new_value: Tensor) -> None:
         row = torch.cat(source_rows)
         if self._has_data or not (is_uniform and row.any() and batch.distinct_record_count):
@@ -293,6 +320,10 @@ def _trace_source_rows(inputs: Tensor, first_row: Tensor, output: Tensor) -> lis
     if (node := output.grad_fn) is not None:
         cast(dict[str, Tensor], node.metadata)[SOURCE_ROW_KEY] = row
     return [row]
+
+
+def _flatten_rows(tensor: Tensor, row_axis: int) -> Tensor:
+    return tensor.detach().movedim(row_axis, 0).reshape(tensor.shape[row_axis], -1)
 
 
 def _find_placeholders(rows: Tensor) -> Tensor:

@@ -149,7 +149,7 @@ class RowSources:
 
 
 class WordMatcher:
-    """Finds an embedding's rows of words, such as `notes[rows]`, in an input of the model that they depend on."""
+    """Finds an embedding's rows of words, such as `notes[rows, :length]`, in a model's input that they depend on."""
 
     def __init__(self, batches: BatchTracker) -> None:
         self._batches = batches
@@ -160,20 +160,29 @@ class WordMatcher:
     def _hash_inputs(self, tensors: dict[str, Tensor]) -> None:
         batch = self._batches.get_batch()
         if INDEX_INPUTS_KEY not in batch.row_hashes and not isinstance(batch.record_keys, str):
-            batch.row_hashes[INDEX_INPUTS_KEY] = [
-                RowHashes(tensor, (INDEX_INPUTS_KEY, name), batch.project_tensor(tensor), is_index=True)
-                for name, tensor in tensors.items()
-                if tensor.dtype in INDEX_DTYPES and is_hashable(tensor)
-            ]
+            batch.row_hashes[INDEX_INPUTS_KEY] = []
+            for name, tensor in tensors.items():
+                if tensor.dtype in INDEX_DTYPES and is_hashable(tensor):
+                    hashes = RowHashes(tensor, (INDEX_INPUTS_KEY, name), batch.project_tensor(tensor), is_index=True)
+                    batch.row_hashes[INDEX_INPUTS_KEY].append(hashes)
+                    batch.index_inputs[hashes.name] = tensor.clone()
 
     def create_locator(self, layout: TokenLayout, words: Tensor, projection: Tensor | None) -> TokenLocator | None:
         """Return a locator of the elements of `words`, whose `projection` is set in a replay."""
         sources: list[RowHashes] = layout.batch.row_hashes.get(INDEX_INPUTS_KEY, [])
-        if not (sources := [it for it in sources if it.shape[-1:] == words.shape[-1:]]) or not words.numel():
+        if not (words.ndim and words.numel()):
+            return None
+        length, inputs = words.shape[-1], layout.batch.index_inputs
+        sources = [it for it in sources if it.shape[-1] == length] + [
+            RowHashes(inputs[it.name][..., :length], it.name, it.projection, is_index=True)
+            for it in sources
+            if it.shape[-1] > length
+        ]
+        if not sources:
             return None
         self._record_dependencies(layout.batch, sources, projection)
         rows = words.reshape(-1, words.shape[-1])
-        subset, (row_count, length) = RowHashes(rows, is_index=True), rows.shape
+        subset, row_count = RowHashes(rows, is_index=True), len(rows)
 
         def locate_words(tokens: Indexes) -> Credits | None:
             for source in sources:

@@ -5,7 +5,7 @@ remain can be enough for the tensor and too few for a word.
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -19,18 +19,22 @@ MIN_SAMPLE_LENGTH = 4096
 
 
 class TableHistory:
-    """`tables` pairs each tensor and its adapters' factors with its axis of words, and `meter` counts those words."""
+    """`tables` has, by name, each tensor and its adapters' factors with its axis of words, which `meter` counts."""
 
-    def __init__(self, tables: Sequence[tuple[Sequence[Tensor], int]], meter: UsageMeter) -> None:
+    def __init__(self, tables: Mapping[str, tuple[Sequence[Tensor], int]], meter: UsageMeter) -> None:
         self._tables, self._meter = tables, meter
         self._usages_by_hash: dict[tuple[int, bytes], Usage] = {}
         """By the index of a table and the hash of its sample."""
         self._first_hashes: set[tuple[int, bytes]] = set()
         self._last_hashes: set[tuple[int, bytes]] = set()
+        self.restarted_names: set[str] = set()
+        """The tables that have returned to the base without the others, so that `meter` has too many words for them."""
+        self.has_restored_table = False
+        """Whether the last call of `restore_counts` found a table that was assigned earlier values."""
 
     def read_samples(self) -> list[Tensor]:
         """Start to copy at least one element of each word to the host."""
-        groups = ([_sample_words(it, axis) for it in tensors] for tensors, axis in self._tables)
+        groups = ([_sample_words(it, axis) for it in tensors] for tensors, axis in self._tables.values())
         return [copy_to_host(torch.cat([it.to(group[0].device) for it in group])) for group in groups]
 
     def restore_counts(self, samples: Sequence[Tensor], may_restore: bool) -> Usage | None:
@@ -38,7 +42,11 @@ class TableHistory:
         hashes = {(index, hashlib.sha256(it.numpy().tobytes()).digest()) for index, it in enumerate(samples)}
         last_hashes, self._last_hashes = self._last_hashes, hashes
         self._first_hashes, changed_hashes = self._first_hashes or hashes, hashes - last_hashes
+        self.has_restored_table = may_restore and any(it in self._usages_by_hash for it in changed_hashes)
         if not hashes <= self._first_hashes:
+            if may_restore:
+                names = list(self._tables)
+                self.restarted_names.update(names[index] for index, _ in changed_hashes & self._first_hashes)
             changed_hashes -= self._first_hashes  # Such a table has no delta, and the others keep their training.
         usages = [self._usages_by_hash[it] for it in changed_hashes if it in self._usages_by_hash]
         if not (usages and may_restore):
