@@ -161,3 +161,75 @@ def test_modules_to_save_are_published_if_their_records_can_be_counted(start_clu
     base, published = (export_tensors(cluster, it)["score.weight"] for it in (0, cluster.close_round()))
     torch.testing.assert_close(published, model.score.modules_to_save["default"].weight.data, rtol=0, atol=1e-7)
     assert torch.equal(base, model.score.original_module.weight) and not torch.allclose(base, published)
+
+
+def run_adapter_rounds(cluster, model, train):
+    """Call `train(factors, base_version)` in two rounds, and return the error of the second submission, if any."""
+    adapted = add_adapters(model, CASES["modules"][2])
+    with moefed.torch.Site(cluster.get_site_config(0), adapted) as site:
+        for training_round in site.iterate_rounds(2):
+            adapted.zero_grad()
+            adapted(*create_batch(range(6))).square().mean().backward()
+            train([it for it in adapted.parameters() if it.requires_grad], training_round.base_version)
+            try:
+                assert training_round.submit().is_acknowledged
+            except moefed.InvalidInputError as error:
+                if training_round.base_version == 0:
+                    raise
+                return str(error)
+            cluster.close_round()
+    return ""
+
+
+TB1B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="TB1b: an average equals no earlier adapter")
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_outdated"),
+    [
+        *((kind, is_outdated) for kind in ("master", "checkpoint") for is_outdated in (False, True)),
+        ("average", False),
+        pytest.param("average", True, marks=TB1B),
+    ],
+)
+def test_copy_of_an_adapter_is_refused_only_if_it_is_outdated(cluster, model, kind, is_outdated):
+    def train(factors, base_version):
+        if kind != "master":
+            torch.optim.Adam(factors).step()
+        if not (is_outdated and base_version):
+            copies[:] = [it.detach().clone() for it in factors]
+        for factor, duplicate in zip(factors, copies, strict=True):
+            duplicate.grad = factor.grad
+        torch.optim.Adam(copies if kind == "master" else factors).step()
+        for factor, duplicate in zip(factors, copies, strict=True):
+            factor.data.lerp_(duplicate, 0.5 if kind == "average" else 1)
+
+    copies = []
+    error = run_adapter_rounds(cluster, model, train)
+    assert "from an earlier round" in error if is_outdated else not error
+
+
+def test_master_weights_that_each_step_refreshes_are_accepted(cluster, model):
+    class RefreshingOptimizer(torch.optim.Optimizer):
+        def step(self, factors, learning_rate):
+            for factor, master in zip(factors, masters, strict=True):
+                factor.data.copy_(master.copy_(factor.data).sub_(learning_rate * factor.grad))
+
+    def train(factors, base_version):
+        masters[:] = masters or [it.detach().clone() for it in factors]
+        RefreshingOptimizer(masters, {}).step(factors, 0.1**base_version)
+
+    masters = []
+    assert not run_adapter_rounds(cluster, model, train)
+
+
+@pytest.mark.parametrize(
+    ("initialization", "experts", "is_refused"),
+    [("pissa", "[0-5]", True), ("olora", "5", True), ("pissa", "0", False), ("orthogonal", "5", False)],
+)
+def test_load_experts_overwrites_no_residual_weight(cluster, model, initialization, experts, is_refused):
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[0]) as site:
+        training_round = next(site.iterate_rounds())
+        add_adapters(model, {"target_modules": rf"experts\.{experts}\.0", "init_lora_weights": initialization})
+        with pytest.raises(moefed.InvalidInputError, match="before you add") if is_refused else nullcontext():
+            training_round.load_experts()

@@ -197,3 +197,18 @@ def test_lightning_continues_the_pass_of_a_reloaded_loader(start_cluster, tmp_pa
             training_round.submit()
             cluster.close_round()
     assert set(module.rows) == set(range(320))
+
+
+def test_lightning_resumes_a_checkpoint_after_its_rows(start_cluster, tmp_path):
+    cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
+    module.configure_optimizers = lambda: torch.optim.AdamW(module.parameters())
+    options = {"accelerator": "cpu", "logger": False, "default_root_dir": tmp_path}
+    for max_steps, checkpoint_path in ((3, None), (10, tmp_path / "step=3.ckpt")):
+        with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+            callbacks = [
+                moefed.torch.lightning.DeadlineCallback(next(site.iterate_rounds())),
+                lightning.pytorch.callbacks.ModelCheckpoint(tmp_path, "{step}", every_n_train_steps=3),
+            ]
+            trainer = lightning.Trainer(callbacks=callbacks, max_steps=max_steps, **options)
+            trainer.fit(module, torch.utils.data.DataLoader(ROWS, 32), ckpt_path=checkpoint_path)
+    assert module.rows == list(range(320))

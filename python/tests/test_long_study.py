@@ -61,6 +61,8 @@ def test_diverged_round_is_skipped_and_leaves_no_trace(
         receipt = training_round.submit()
         assert (receipt.status, receipt.selection.tokens, site.client.list_receipts()) == (Status.SKIPPED, {}, [])
         assert training_round.submit() == receipt
+        assert (model.scale == 1).all()
+        assert not any(it.any() for state in optimizer.state.values() for it in state.values())
         privacy_log = (site.client.state_directory / "privacy-log.jsonl").read_text()
         assert all(expected_text in text for text in (receipt.next_step, caplog.text, privacy_log))
         publish_other_round(scaled_cluster)

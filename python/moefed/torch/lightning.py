@@ -43,6 +43,9 @@ class DeadlineCallback(Callback):
         fetcher: Any = trainer.fit_loop._data_fetcher
         self._fetcher, loaders = fetcher, fetcher.combined_loader.flattened
         self._run = FrameworkRun(self._training_round, self._background, loaders, trainer.optimizers)
+        if trainer.ckpt_path is not None:
+            progress: Any = trainer.fit_loop.epoch_loop.batch_progress
+            self._run.advance_passes(progress.total.processed)
         # The loaders' workers began to read before any hook could replace the samplers.
         iter(fetcher)
 

@@ -58,6 +58,7 @@ class DeadlineCallback(TrainerCallback):
         )
         self._trainer.compute_loss = self._compute_loss
         self._run = FrameworkRun(self._training_round, self._background, [loader], [optimizer])
+        self._skipped_batch_count = 0 if args.ignore_data_skip else state.global_step * args.gradient_accumulation_steps
 
     def _compute_loss(self, model: torch.nn.Module, inputs: Mapping[str, Any], *arguments: Any, **keywords: Any) -> Any:
         if model.training and self._id_column in inputs:
@@ -92,6 +93,8 @@ class DeadlineCallback(TrainerCallback):
             self._run.record_validation()
 
     def on_train_end(self, args: Any, state: TrainerState, control: TrainerControl, **keywords: Any) -> None:
+        # The Trainer itself skips a resumed checkpoint's batches, so the pass must not advance before it does.
+        self._run.advance_passes(self._skipped_batch_count)
         self._run.finish_run()
         del self._trainer.compute_loss
         if self._original_loss != self._trainer.compute_loss:

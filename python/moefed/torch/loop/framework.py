@@ -140,8 +140,13 @@ class FrameworkRun:
             # The first batch includes the start of the loader and any compilation, so it counts only while it is alone.
             self._started_at = self._batch_ended_at
         self._batch_count, self._batch_ended_at = self._batch_count + 1, time.monotonic()
+        self.advance_passes(1)
+
+    def advance_passes(self, batch_count: int) -> None:
+        """Count the rows of `batch_count` batches as trained, such as those of a resumed checkpoint."""
         for sampler in self._samplers.values():
-            sampler.count_batch()
+            for _ in range(batch_count):
+                sampler.count_batch()
 
     def has_time_for_step(self) -> bool:
         self._has_time_left = self._training_round.has_time_left(background=self._background)

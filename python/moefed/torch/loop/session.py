@@ -30,6 +30,7 @@ from moefed.torch.loop.private.update import UpdateRule
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import Arrays, WorkingCopy
 from moefed.torch.loop.working_set import RoutingHistory, select_outside_experts
+from moefed.torch.model.adapter_copies import AdapterCopyDetector
 from moefed.torch.model.anchors import suspend_anchor_observers
 from moefed.torch.model.stale_copy import StaleCopyDetector
 from moefed.upload import Upload
@@ -55,7 +56,10 @@ class ClusterSession:
         self.carry = CarryStore(client.state_directory, client._native_site.compute_keyed_hashes)
         self.history = RoutingHistory(client)
         first_version = client._native_site.get_first_version()
-        self.detector = StaleCopyDetector(working_copy.get_merged_parameters, client.state_directory, first_version)
+        adapter_copies = AdapterCopyDetector(working_copy.binding.model, working_copy.binding.tensors.adapter_set)
+        self.detector = StaleCopyDetector(
+            working_copy.get_merged_parameters, client.state_directory, first_version, adapter_copies
+        )
         self.passes = PassHistory(client.state_directory)
         self.update_rule = UpdateRule(client.layout)
         self.trained_branches: set[str] = set()
@@ -255,6 +259,7 @@ class ClusterSession:
                 f"experts {new_experts} are outside the working set; call load_experts before the round's first "
                 "forward pass, or Site.load_latest between rounds"
             )
+        self.working_copy.check_residual_weights(new_experts)
         self.detector.check_weights()
         snapshot.fetch_experts(new_experts)
         with self.detector.record_load(snapshot.version, self._get_trained_model()):

@@ -300,7 +300,7 @@ class TrainingRound(BatchSource):
         if self._session.snapshot is self.snapshot:
             self._session.finish_upload()
             if self._limits and self._limits.lowered_limit == "max_abs_delta" and self._private.selection is None:
-                self._session.working_copy.has_diverged = True
+                self._session.working_copy.discard_local_training()
         return RoundReceipt(
             **vars(replace(receipt, withheld_tensors=self._withheld_tensors)),
             selection=self.get_selection(),
@@ -390,6 +390,7 @@ class TrainingRound(BatchSource):
         self.upload = Upload(
             Receipt(Status.SKIPPED, "", session.client.name, self.base_version, None, None, None), 0, {}
         )
+        session.working_copy.discard_local_training()
         return self.upload
 
     def _report_empty_round(self, withholding: Withholding) -> None:

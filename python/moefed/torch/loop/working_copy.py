@@ -6,6 +6,7 @@ from typing import Any
 from numpy.typing import NDArray
 from torch.nn import Parameter
 
+from moefed.errors import InvalidInputError
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.local_state import LocalState
 from moefed.torch.model.unsent_tensors import UnsentTensors
@@ -34,12 +35,31 @@ class WorkingCopy:
             tensors = {locations[name].path: locations[name].get_tensor() for name in names if name in locations}
         return {path: tensor for path, tensor in tensors.items() if isinstance(tensor, Parameter)}
 
+    def discard_local_training(self) -> None:
+        """Roll the local state back now, because the caller may save it, and again at the next load."""
+        self.has_diverged = True
+        with self.binding.cache_reads():
+            self.local_state.restore_tensors()
+            self.local_state.reset_optimizers()
+
+    def check_residual_weights(self, experts: Iterable[int]) -> None:
+        """Require that a load of `experts` would leave no adapter's initial product in their deltas."""
+        binding = self.binding
+        names = (part.name for expert in experts for part in binding.layout.experts[expert].parts)
+        with binding.cache_reads():
+            weight_ids = {id(binding.get_current_tensor(name)) for name in names if name in binding.locations}
+        if adapter := binding.tensors.adapter_set.find_residual_adapter(weight_ids):
+            raise InvalidInputError(
+                f"the initialization of adapter {adapter.name!r} has subtracted its product from the weight of "
+                f"{adapter.path}, which load_experts would overwrite; call load_experts before you add a PiSSA, OLoRA "
+                "or CorDA adapter"
+            )
+
     def reset_model(self, read_frozen: Callable[[], Arrays]) -> None:
         """Prepare everything but the gate and the experts for a version. Local tensors are loaded only once."""
         with self.binding.cache_reads():
             if self.has_diverged or self.local_state.find_nan_tensor():
-                self.local_state.restore_tensors()
-                self.local_state.reset_optimizers()
+                self.discard_local_training()
             self.has_diverged = False
             self.binding.tensors.reset_adapters()
             names = self.unsent_tensors.list_suspect_parts() + self._unloaded_local_parts

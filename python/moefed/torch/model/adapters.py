@@ -20,7 +20,9 @@ from moefed.torch.model.sharding import gather_tensor, get_local_shard
 
 PLAIN_LAYER_NAMES = ("Linear", "ParamWrapper", "_ConvNd")
 """The classes of `peft.tuners.lora.layer` that add B @ A to one weight. `ParamWrapper` exists since peft 0.17."""
-NEUTRAL_INITIALIZATIONS = ("pissa", "olora", "corda", "orthogonal")
+RESIDUAL_INITIALIZATIONS = ("pissa", "olora", "corda")
+"""The values of `init_lora_weights` that subtract the initial product from the weight."""
+NEUTRAL_INITIALIZATIONS = (*RESIDUAL_INITIALIZATIONS, "orthogonal")
 """The values of `init_lora_weights` that leave the sum of the weight and the product unchanged, with a non-zero B."""
 
 
@@ -138,14 +140,22 @@ class AdapterSet:
                 )
         nonzero_adapters = [it for it in self.adapters if it in self._used_adapters and self._start_flags.get(it)]
         for adapter in nonzero_adapters:
-            if not self._is_neutral(adapter):
+            if not self._has_initialization(adapter, NEUTRAL_INITIALIZATIONS):
                 raise ModelMismatchError(_describe_nonzero_start(adapter))
         return bool(nonzero_adapters)
 
-    def _is_neutral(self, adapter: Adapter) -> bool:
+    def find_residual_adapter(self, weight_ids: set[int]) -> Adapter | None:
+        """Return an adapter whose initial product has been subtracted from one of the weights `weight_ids`."""
+        for adapter in (it for it in self.adapters if it.is_applied and id(it.get_weight()) in weight_ids):
+            is_nonzero = get_local_shard(adapter.get_b_matrix()).any()
+            if is_nonzero and self._has_initialization(adapter, RESIDUAL_INITIALIZATIONS):
+                return adapter
+        return None
+
+    def _has_initialization(self, adapter: Adapter, prefixes: tuple[str, ...]) -> bool:
         configs = (getattr(module, "peft_config", {}).get(adapter.name) for module in self._model.modules())
         config = next(filter(None, configs), None)
-        return config is not None and str(config.init_lora_weights).lower().startswith(NEUTRAL_INITIALIZATIONS)
+        return config is not None and str(config.init_lora_weights).lower().startswith(prefixes)
 
 
 def list_adapters(model: Module) -> list[Adapter]:

@@ -23,6 +23,7 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed._state_files import replace_file
 from moefed.errors import InvalidInputError
+from moefed.torch.model.adapter_copies import AdapterCopyDetector
 from moefed.torch.model.anchors import AnchorObserver
 from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
 from moefed.torch.model.weight_copies import RELATIVE_TOLERANCE, find_outdated_copies, is_outdated
@@ -52,9 +53,13 @@ class StaleCopyDetector:
     """`get_parameters` returns the model's current parameters that the cluster merges."""
 
     def __init__(
-        self, get_parameters: Callable[[], Mapping[str, Tensor]], state_directory: Path, first_version: int = 0
+        self,
+        get_parameters: Callable[[], Mapping[str, Tensor]],
+        state_directory: Path,
+        first_version: int = 0,
+        adapter_copies: AdapterCopyDetector | None = None,
     ) -> None:
-        self._first_version = first_version
+        self._first_version, self._adapter_copies = first_version, adapter_copies
         self._get_parameters = get_parameters
         self._path = state_directory / HISTORY_FILE_NAME
         self._initial = self._own_change = torch.zeros(0)
@@ -107,6 +112,8 @@ class StaleCopyDetector:
             self._own_change = (replaced - self._history[-1]).nan_to_num(0, 0, 0)
         self._is_resumed &= version == self._last_version
         self._last_version = version
+        if self._adapter_copies is not None:
+            self._adapter_copies.record_load(version)
         yield
         self._last_sample = self._sampler.read_sample()
         loaded = self._last_sample.cpu()
@@ -165,6 +172,8 @@ class StaleCopyDetector:
         assert self._sources is not None
         self._observe_start()
         self._remove_gradient_hooks()
+        if self._adapter_copies is not None:
+            self._adapter_copies.observe_step(optimizer, has_stepped)
         self._observe_weights(is_training=self._sources.is_training_step(optimizer) and has_stepped)
         if has_stepped:
             self._has_optimizer = True
@@ -215,6 +224,11 @@ class StaleCopyDetector:
             raise InvalidInputError(
                 f"parameter {name} was trained on its difference from a copy made before this round's version was "
                 f"loaded, so its delta would undo other sites' training; nothing was sent. {REMEDY}"
+            )
+        if self._adapter_copies is not None and (name := self._adapter_copies.find_outdated_matrix()):
+            raise InvalidInputError(
+                f"parameter {name} was written from a copy of an earlier round's adapter, so that round's training "
+                f"would be merged again; nothing was sent. {REMEDY}"
             )
         name = self._find_stale_write(trained) or self._find_initial_weights(trained)
         if name := name or self._find_idle_reversal(trained, self._sampler.select_rows(idle_rows)):
