@@ -7,3 +7,11 @@
 - **Cause:** `StaleCopyDetector` (python/moefed/torch/model/stale_copy.py) samples only `get_merged_parameters`, which has no adapter
   factors. `AdapterSet.record_start` (adapters.py) tests B only before the round's first step, so any later write of the previous B passes.
 - **Script:** tests/known_bugs/training/outdated_adapter_copy_repeats_earlier_round.py.
+
+**Fix.** `AdapterCopyDetector` keeps samples of the B matrices of the process's last 16 submissions. It refuses matrices that equal
+master weights which had such values before their first step, and matrices that were assigned such values after the last step.
+TB1b is the remainder.
+
+**Test.** The script, and `test_copy_of_an_adapter_is_refused_only_if_it_is_outdated` in python/tests/test_adapters.py.
+
+**Cost.** From the second round with adapters, one sample of the B matrices after each step.

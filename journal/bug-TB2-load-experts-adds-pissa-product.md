@@ -8,3 +8,7 @@
 - **Cause:** `extend_working_set` (python/moefed/torch/loop/session.py) overwrites the residual weight with the whole version, while the
   adapter keeps its non-zero initial product. `check_start` (model/adapters.py) then takes the initialization for neutral.
 - **Script:** tests/known_bugs/training/load_experts_adds_pissa_product.py.
+
+**Fix.** `load_experts` raises `InvalidInputError` before it writes, if PiSSA, OLoRA or CorDA has changed a weight of a new expert.
+
+**Test.** The script, and `test_load_experts_overwrites_no_residual_weight` in python/tests/test_adapters.py.

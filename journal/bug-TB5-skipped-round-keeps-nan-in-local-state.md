@@ -7,3 +7,7 @@
 - **Cause:** `_skip_round` (python/moefed/torch/loop/training_round.py) only sets `has_diverged`. The rollback is in
   `WorkingCopy.reset_model`, which runs at the next load.
 - **Script:** tests/known_bugs/training/skipped_round_keeps_nan_in_local_state.py.
+
+**Fix.** `submit` rolls the local tensors, adapters and optimizers back before it returns `skipped`.
+
+**Test.** The script, and `test_diverged_round_is_skipped_and_leaves_no_trace` in python/tests/test_long_study.py.

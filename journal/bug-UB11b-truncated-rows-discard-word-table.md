@@ -5,7 +5,11 @@
 **Symptom.** An embedding that receives `notes[rows, :length]` counts no record, so its table is discarded without an error. By
 the code, so does the table of token types of a `BertModel` that receives some rows.
 
-**Test.** The case `UB11b` in python/tests/test_word_counts.py, which is expected to fail.
+**Cause.** `WordMatcher` compared only whole rows of the model's inputs.
 
-**Open.** The fix of UB11 needs whole rows of an input of the model, because a part of a row may equal that of another record. An
-error would refuse every `BertModel` on some rows for its token types.
+**Fix.** It also compares their prefixes of the embedding's length. A prefix that other records share credits none of them, unless the
+embedding received all of those rows. Token types that no input supplies are not covered.
+
+**Test.** `test_embedding_of_some_rows_counts_their_records` in python/tests/test_word_counts.py.
+
+**Cost.** A copy of each batch's integer inputs.

@@ -5,7 +5,6 @@
 **Symptom.** As UB7b, if the root module holds the matrix, the codes are not the module's first input, or the product is an
 `einsum`, compiled or checkpointed.
 
-**Open.** The fix of UB7b does not cover these: a replay verifies the rows of a module's input only, and a compiled or
-checkpointed pass hides the saved operand.
+**Fix.** `TokenizerObserver` examines every input tensor of the module, and a replay verifies the rows of each. UB7d is the remainder.
 
-**Test.** The case `UB7c` in python/tests/test_word_counts.py, expected to fail.
+**Test.** `test_feature_tokenizer_counts_the_codes_of_its_second_input` in python/tests/test_word_counts.py.

@@ -12,3 +12,7 @@
 distinct lengths: one repeated non-zero position. With zero padding, those count as 22 records beside one real series, in
 `test_final_state_counts_no_normalized_placeholders_of_distinct_lengths`. They follow one public trajectory, so, as in YB2, they
 do not hide the few other series.
+
+Counting the lengths of only multi-hot series was evaluated in plain PyTorch, with one distinct series among 1,024 synthetic ones and four
+steps. A projection of the delta of `weight_hh_l0`, as in YB2, ranked that patient's first visit 4th, 1,014th and 6,811th of about 8,800
+candidates in three seeds. The usual series therefore do not always hide it, and that rule was not adopted.

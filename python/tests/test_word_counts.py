@@ -191,7 +191,7 @@ class Tokenizer(nn.Module):
         (lambda codes, weight: (codes.roll(1, 1)[..., None] * weight).sum(1), []),
         (torch.matmul, [1, 2, 3]),
         (lambda codes, weight: codes.log1p() @ weight, [1, 2, 3]),
-        mark_open_bug("UB7c", lambda codes, weight: codes.roll(1, 1) @ weight, [2, 3, 4]),
+        mark_open_bug("UB7d", lambda codes, weight: codes.roll(1, 1) @ weight, [2, 3, 4]),
     ],
 )
 def test_feature_tokenizer_counts_the_records_of_each_row(observe_model, compute, expected_words):
@@ -214,6 +214,20 @@ def test_feature_of_one_patient_in_every_step_is_rare(observe_model, compute):
     stem = Tokenizer(compute)
     counter = train_encoder(observe_model, lambda model, it: model.stem(it), create_codes, stem=stem)
     assert list_common_words(counter, "stem.weight") == [1, 2, 3, 4]
+
+
+class SecondInputTokenizer(Tokenizer):
+    def forward(self, scales, codes):
+        return scales.mean(1, keepdim=True) * super().forward(codes)
+
+
+@pytest.mark.parametrize("compute", [torch.matmul, lambda codes, weight: (codes[..., None] * weight).sum(1)])
+def test_feature_tokenizer_counts_the_codes_of_its_second_input(observe_model, compute):
+    def encode(model, codes):
+        return model.stem(codes + 1, codes=codes.index_fill(1, ROWS[4], 0))
+
+    counter = train_encoder(observe_model, encode, create_codes, stem=SecondInputTokenizer(compute))
+    assert list_common_words(counter, "stem.weight") == [1, 2, 3]
 
 
 def test_feature_tokenizer_of_sorted_rows_sends_a_sparse_feature_of_every_step(observe_model):

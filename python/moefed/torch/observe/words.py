@@ -238,28 +238,33 @@ class TokenizerObserver(_TableObserver):
 
     def __init__(self, observed: ObservedModel, matrix_path: str, meters: Sequence[UsageMeter]) -> None:
         super().__init__(observed, matrix_path.rpartition(".")[0], meters)
-        self._matrix, self._has_words = observed.model.get_parameter(matrix_path), False
+        self._matrix = observed.model.get_parameter(matrix_path)
+        self._input_indexes: set[int] = set()
+        """Those of the module's input tensors that have been multiplied by the matrix."""
         module = observed.model.get_submodule(self.path)
-        observed.hooks.observe_output(module, _select_first_tensors, self._observe_call, select_output=None)
+        observed.hooks.observe_output(module, _select_output_and_inputs, self._observe_call, select_output=None)
 
     def needs_records(self) -> bool:
-        return self._has_words and super().needs_records()
+        return bool(self._input_indexes) and super().needs_records()
 
-    def _observe_call(self, features: Tensor | None, output: Tensor | None) -> None:
-        if features is None or output is None or not self._observed.tracks_records or _compat.is_transformed(output):
-            return
+    def _observe_call(self, output: Tensor | None, *inputs: Tensor) -> None:
+        if output is not None and self._observed.tracks_records and not _compat.is_transformed(output):
+            for index, features in enumerate(inputs):
+                self._observe_input(index, features, output)
+
+    def _observe_input(self, index: int, features: Tensor, output: Tensor) -> None:
         if not is_hashable(features) or features.shape[-1] != len(self._matrix):
             return
         if not self._observed.batches.is_replaying:
-            if features.requires_grad or (self._has_words and not self.needs_records()):
+            if features.requires_grad or (self._input_indexes and not self.needs_records()):
                 return
             if not any(is_use(output, features, self._matrix) for is_use in (scales_matrix_rows, sums_matrix_rows)):
                 return
-            self._has_words = True
-        if not self.needs_records():
+            self._input_indexes.add(index)
+        if index not in self._input_indexes or not self.needs_records():
             return
         layout, selection = self._get_layout(), copy_to_host(_mark_words(features).flatten(0, -2))
-        origin, shape = Origin("words", self.path, "features"), features.shape
+        origin, shape = Origin("words", self.path, ("features", index)), features.shape
         projection = layout.batch.project_tensor(features)
 
         def locate_features(tokens: Indexes) -> Credits | None:
@@ -370,8 +375,8 @@ def _select_features(arguments: Arguments, keywords: Keywords, output: Any) -> l
     return [torch.compiler.is_compiling(), find_tensor([arguments, keywords]), *packing]
 
 
-def _select_first_tensors(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
-    return [find_tensor([arguments, keywords]), find_tensor(output)]
+def _select_output_and_inputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
+    return [find_tensor(output), *list_tensors([arguments, keywords])]
 
 
 def _select_output(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
