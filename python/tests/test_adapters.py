@@ -209,6 +209,20 @@ def test_copy_of_an_adapter_is_refused_only_if_it_is_outdated(cluster, model, ki
     assert "from an earlier round" in error if is_outdated else not error
 
 
+def test_outdated_checkpoint_after_current_master_weights_is_refused(cluster, model):
+    def train(factors, base_version):
+        masters = [it.detach().clone() for it in factors]
+        for factor, master in zip(factors, masters, strict=True):
+            master.grad = factor.grad
+        torch.optim.Adam(masters).step()
+        checkpoint[:] = checkpoint or masters
+        for factor, values in zip(factors, checkpoint, strict=True):
+            factor.data.copy_(values)
+
+    checkpoint = []
+    assert "from an earlier round" in run_adapter_rounds(cluster, model, train)
+
+
 def test_master_weights_that_each_step_refreshes_are_accepted(cluster, model):
     class RefreshingOptimizer(torch.optim.Optimizer):
         def step(self, factors, learning_rate):

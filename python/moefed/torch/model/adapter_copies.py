@@ -32,6 +32,8 @@ class AdapterCopyDetector:
         self._is_in_place = weakref.WeakKeyDictionary[Optimizer, bool]()
         self._suspect_masters = weakref.WeakKeyDictionary[Optimizer, list[tuple[str, Tensor, Tensor]]]()
         """The name, master weights and sample of each earlier matrix that an optimizer had before its first step."""
+        self._masters: list[tuple[Tensor, torch.dtype]] = []
+        """The optimized tensors outside the model that have the shape of a matrix, each with that matrix's dtype."""
         self._outdated_masters: list[tuple[str, Tensor]] = []
         self._sampler: WeightSampler | None = None
         self._start_sample = self._stepped_sample = torch.zeros(0)
@@ -51,14 +53,15 @@ class AdapterCopyDetector:
     def _examine_optimizer(self, optimizer: Optimizer) -> None:
         matrices = _list_matrices(list_adapters(self._model))
         parameters = {id(it): it for group in optimizer.param_groups for it in group["params"]}
-        self._is_in_place[optimizer] = is_in_place = any(id(it) in parameters for it in matrices.values())
-        if is_in_place and self._sampler is None:
+        self._is_in_place[optimizer] = any(id(it) in parameters for it in matrices.values())
+        if matrices and self._sampler is None:
             self._sampler = WeightSampler(matrices)
             self._start_sample = self._stepped_sample = self._sampler.read_sample()
         names_by_sample = {sample: name for _, samples in self._history for name, sample in samples.items()}
         formats = {(it.shape, it.dtype) for it in matrices.values()}
         for master in (parameters[it] for it in parameters.keys() - map(id, self._model.parameters())):
             for dtype in (dtype for shape, dtype in formats if shape == master.shape and not master.is_sparse):
+                self._masters.append((master, dtype))
                 name = names_by_sample.get(sample := _encode_sample(sample_tensor(master).to(dtype)), "")
                 if name in matrices and sample != _encode_sample(sample_tensor(matrices[name])):
                     entry = name, master, sample_tensor(master).to(torch.float32, copy=True)
@@ -74,7 +77,8 @@ class AdapterCopyDetector:
                 return name
         if self._sampler is not None:
             start, stepped = (_split_sample(self._sampler, it) for it in (self._start_sample, self._stepped_sample))
-            assigned = samples.items() - start.items() - stepped.items()
+            trained = {_encode_sample(sample_tensor(master).to(dtype)) for master, dtype in self._masters}
+            assigned = {it for it in samples.items() - start.items() - stepped.items() if it[1] not in trained}
             if assigned and any(version != self._version and assigned <= it.items() for version, it in self._history):
                 return min(assigned)[0]
         self._submitted_samples = samples
