@@ -12,4 +12,4 @@ drops it at the mistaken revert.
 
 **Script.** `tests/known_bugs/nodes/undone_revert_thins_republished_version.py`.
 
-**Fix.** The rule of XA5 also covers the history before the last revert. Two mistaken reverts in a row still release the version.
+**Fix.** The rule of XA5 also covers the history before the last revert. Two mistaken reverts in a row remained as YA1b.

@@ -101,14 +101,6 @@ impl BestVersions {
         !self.is_ancestor(version, Version(u64::MAX))
     }
 
-    /// Returns the target of the revert that published `version`, if the latest weights descend from it, or did
-    /// before the last revert.
-    pub fn find_revert_target(&self, version: Version) -> Option<Version> {
-        let target = *self.reverts.get(&version)?;
-        let last_replaced_version = self.reverts.keys().next_back()?.get_previous()?;
-        (!self.is_reverted(version) || self.is_ancestor(version, last_replaced_version)).then_some(target)
-    }
-
     /// Returns whether the last revert's target had been undone by an earlier one.
     pub fn has_last_revert_undone_another(&self) -> bool {
         self.reverts.last_key_value().is_some_and(|(round, target)| {

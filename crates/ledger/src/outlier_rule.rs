@@ -99,7 +99,7 @@ impl Peers {
     }
 
     /// Returns the RMS references, raised as far as the site's data or noise exceeds that of the peers.
-    fn scale_rms_references(&self, size: &SubmissionSize) -> [f64; 2] {
+    pub fn scale_rms_references(&self, size: &SubmissionSize) -> [f64; 2] {
         let is_same_kind = self.0.iter().all(|peer| peer.latest.has_noise() == size.has_noise());
         let reference_scale = self.find_reference(compute_peer_scale);
         let ratio = if is_same_kind && reference_scale > 0.0 { compute_scale(size) / reference_scale } else { 1.0 };

@@ -17,7 +17,7 @@ use crate::outlier_rule::{
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
-/// A site whose RMS has grown by at most this factor can have trained at its previous `learning_rate`.
+/// A site with at most this multiple of its own or its peers' RMS at the previous `learning_rate` can have used that rate.
 const MAX_UNCHANGED_RMS_RATIO: f32 = 2.0;
 /// The sites' default for `noise_step` in `training_config`.
 const DEFAULT_NOISE_STEP: f64 = 0.007;
@@ -54,7 +54,7 @@ impl Ledger {
         let usual = self.site_sizes.find_usual_size(site, size);
         let is_unchanged = self.site_sizes.sites.get(site).is_some_and(|previous| {
             previous.is_acknowledged && size.rms <= MAX_UNCHANGED_RMS_RATIO * previous.latest.rms
-        });
+        }) || self.is_usual_at_continued_rate(site, base_version, size);
         let compare_size = |peers| {
             self.compare_with_peers(&self.scale_peers(peers, base_version, size, is_unchanged), size, usual, 0.0)
         };
@@ -158,6 +158,15 @@ impl Ledger {
         let initial_rates = &self.site_sizes.initial_rates;
         let initial_rate = initial_rates.get(&round)?.min(*initial_rates.get(&round.get_next())?);
         Some(find_learning_rate(&state.training_config)?.min(initial_rate))
+    }
+
+    /// Returns whether `size` is about what the peers of `site` have at the result of [`Self::find_continued_rate`].
+    fn is_usual_at_continued_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> bool {
+        self.find_continued_rate(base_version).zip(self.find_oldest_rate()).is_some_and(|(rate, oldest_rate)| {
+            let peers = Peers::select(&self.site_sizes, site, |other| !other.has_noise());
+            let [reference_rms, _] = peers.scale_to_rate(rate, oldest_rate).scale_rms_references(size);
+            size.rms <= MAX_UNCHANGED_RMS_RATIO * reference_rms as f32
+        })
     }
 
     /// Precedes the start of the round after the open one, which copies `training_config` from the settings.

@@ -133,8 +133,8 @@ impl Ledger {
 
     pub(crate) fn thin_version_series(&mut self) {
         let version_history = self.settings.version_history.unwrap_or_default();
-        let find_revert_target = |version| self.evaluations.best_versions.find_revert_target(version);
-        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level, find_revert_target);
+        let reverts = &self.evaluations.best_versions.reverts;
+        self.version_series.thin_versions(self.latest_version, version_history, self.feature_level, reverts);
     }
 
     pub(crate) fn release_expired_data(&mut self) {

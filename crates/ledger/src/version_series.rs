@@ -3,7 +3,7 @@
 //! A version whose number is a multiple of `2^k` stays for `2^(k + 2)` rounds. That keeps two versions for each doubling
 //! of the age, and before any version one that is less than twice as old. The versions that the cluster, a restore and an
 //! upgrade start from stay whatever their numbers are. From feature level 4 on, the version that a revert publishes also
-//! stays as long as any of the versions that it undid would.
+//! stays as long as any of the versions that it undid would, even if it is reverted itself, since any revert can be undone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,7 +57,7 @@ impl VersionSeries {
         latest_version: Version,
         history: Duration,
         feature_level: FeatureLevel,
-        find_revert_target: impl Fn(Version) -> Option<Version>,
+        revert_targets: &BTreeMap<Version, Version>,
     ) {
         let first_version = self.versions.keys().next().filter(|_| feature_level >= FeatureLevel::V3);
         let first_version = first_version.copied().unwrap_or(Version(0));
@@ -69,7 +69,7 @@ impl VersionSeries {
         }
         self.versions.retain(|version, _| {
             let is_recent = || {
-                let target = find_revert_target(*version).filter(|_| feature_level >= FeatureLevel::V4);
+                let target = revert_targets.get(version).filter(|_| feature_level >= FeatureLevel::V4);
                 // Of the numbers above the target, the one with the most trailing zeros stays longest.
                 let shift = target.and_then(|target| (target.0 ^ version.0).checked_ilog2()).unwrap_or(0);
                 let number = version.0 >> shift << shift;

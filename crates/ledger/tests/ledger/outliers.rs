@@ -591,6 +591,23 @@ fn rate_that_an_empty_round_replaced_hides_no_outlier() {
     }
 }
 
+#[test]
+fn fall_in_an_empty_round_refuses_a_new_site_only_if_it_exceeds_its_peers_at_the_previous_rate() {
+    for (size, expected_sites) in [
+        (USUAL, vec![]),
+        (Size { count: 100 * USUAL.count, ..USUAL.scale_deltas(10.0) }, vec![]),
+        (USUAL.scale_deltas(10.0), vec![9]),
+    ] {
+        let mut harness = create_configured_federation(&[USUAL; 9], create_rate_config(100.0));
+        replace_empty_round_rate(&mut harness, 1.0);
+        let mut sizes = [USUAL.scale_deltas(0.01); SITE_COUNT];
+        sizes[9] = size;
+        assert_eq!(run_round(&mut harness, &sizes), expected_sites, "count {}, rms {}", size.count, size.rms);
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+        assert_only_faulty_site_is_refused(&mut harness, 0.01);
+    }
+}
+
 /// Sites 0 and 1 last committed three rounds ago. Sites 2 and 3 first commit in the open round, with `new_size`.
 fn create_federation_with_new_peers(feature_level: FeatureLevel, new_size: Size) -> Harness {
     let mut harness = Harness::with_feature_level(feature_level);

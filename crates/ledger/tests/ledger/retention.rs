@@ -59,6 +59,25 @@ fn revert_after_an_earlier_one_discards_at_most_as_many_good_rounds_as_followed(
 }
 
 #[test]
+fn undone_series_of_reverts_keeps_the_version_that_an_earlier_revert_published() {
+    for mistaken_targets in [&[0][..], &[0, 16], &[0, 0, 16, 0, 16]] {
+        let mut harness = Harness::new();
+        harness.run_rounds(32);
+        assert_eq!(harness.execute(AdminAction::RevertModel { version: Version(31) }), Ok(Some(Version(33))));
+        harness.run_rounds(13);
+        for target in mistaken_targets.iter().chain(&[46]) {
+            harness.execute(AdminAction::RevertModel { version: Version(*target) }).unwrap();
+        }
+        while harness.list_versions().contains(&32) {
+            let versions = harness.list_versions();
+            assert!(versions.contains(&33), "mistaken_targets {mistaken_targets:?}: {versions:?}");
+            harness.run_rounds(1);
+        }
+        assert!(!harness.list_versions().contains(&33));
+    }
+}
+
+#[test]
 fn longer_history_releases_no_version() {
     for level in [FeatureLevel::V3, FeatureLevel::LATEST] {
         let mut harness = Harness::with_feature_level(level);
