@@ -7,3 +7,7 @@
 - **Cause:** `list_later_actions` and `find_version_since` in crates/client/src/admin/history.rs order the logs by their incarnations'
   versions, although `completed_at_ms` shows that the lower incarnation ran after the higher one. By reading, `list_accounts` does so too.
 - **Script:** tests/known_bugs/operations/restore_repeats_action_of_undone_restore.py.
+- **Fix:** That of YE4: the return of a known incarnation begins an epoch, so its later actions follow those of the undone restore.
+- **Test:** Case TC2, and the model test of YE4.
+- **Limit:** `study start` still refuses a backup of the old cluster, which lacks the undone restore's versions and charges. Its message
+  gives the remedy: restore that backup, finish the study and back it up again.

@@ -146,6 +146,19 @@ impl HistoryDirectory {
         Ok(directory)
     }
 
+    /// Returns the history without its nodes, which the inventory has.
+    fn read_files(&self) -> Result<OperatorHistory> {
+        let logs = list_numbered_files(&self.get_logs_path())?.into_iter();
+        Ok(OperatorHistory {
+            logs: logs.map(|(version, path)| Ok((Version(version), read_json(&path)?))).collect::<Result<_>>()?,
+            entries: list_numbered_files(&self.path)?
+                .iter()
+                .map(|(_, path)| read_entry(path))
+                .collect::<Result<_>>()?,
+            nodes: Vec::new(),
+        })
+    }
+
     fn access_files<T>(&self, access: impl FnOnce() -> Result<T>) -> moefed_client::Result<T> {
         access().map_err(|error| ClientError::Storage {
             path: self.path.clone(),
@@ -181,15 +194,15 @@ impl HistoryStore for HistoryDirectory {
         self.access_files(|| path.try_exists()?.then(|| read_json(&path)).transpose())
     }
 
-    fn remove_log(&self, incarnation: Version) -> moefed_client::Result<()> {
-        self.access_files(|| Ok(fs::remove_file(self.get_log_path(incarnation))?))
+    fn read_history(&self) -> moefed_client::Result<OperatorHistory> {
+        self.access_files(|| self.read_files())
     }
 
     fn write_log(&self, incarnation: Version, log: &ActionLogCopy) -> moefed_client::Result<()> {
         self.access_files(|| {
             let _lock = self.lock_logs()?;
             let stored = self.read_log(incarnation)?.unwrap_or_default();
-            if log.action_count >= stored.action_count {
+            if log.can_replace(&stored) {
                 let provisioned_accounts = if log.accounts == stored.accounts {
                     stored.provisioned_accounts
                 } else {
@@ -198,7 +211,7 @@ impl HistoryStore for HistoryDirectory {
                 let log = ActionLogCopy { provisioned_accounts, ..log.clone() };
                 write_inherited_file(&self.get_log_path(incarnation), serde_json::to_vec(&log)?)?;
             }
-            if log.records.len() > stored.records.len() || log.accounts != stored.accounts {
+            if log.records != stored.records || log.accounts != stored.accounts {
                 Deployment::open(&self.deployment_directory)?.update_bootstrap_token()?;
             }
             Ok(())
@@ -213,15 +226,7 @@ impl Deployment {
     }
 
     pub fn read_history(&self) -> Result<OperatorHistory> {
-        let directory = HistoryDirectory::new(&self.directory);
-        let logs = list_numbered_files(&directory.get_logs_path())?.into_iter();
-        Ok(OperatorHistory {
-            logs: logs.map(|(version, path)| Ok((Version(version), read_json(&path)?))).collect::<Result<_>>()?,
-            entries: list_numbered_files(&directory.path)?
-                .iter()
-                .map(|(_, path)| read_entry(path))
-                .collect::<Result<_>>()?,
-            nodes: self.inventory.nodes.values().cloned().collect(),
-        })
+        let nodes = self.inventory.nodes.values().cloned().collect();
+        Ok(OperatorHistory { nodes, ..HistoryDirectory::new(&self.directory).read_files()? })
     }
 }

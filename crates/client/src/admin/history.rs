@@ -1,8 +1,11 @@
-//! The operator's record of a cluster, and which of its actions follow a backup.
+//! The operator's record of a cluster, and the order of its actions.
 //!
 //! An action's position is its incarnation and its index in that ledger's action log. An incarnation is identified by
 //! the version that its restore or its study started from, which is 0 for the first. Positions never depend on the order
 //! in which responses arrived. A restore copies actions into the next log, so one action can have several positions.
+//!
+//! A rollback of the nodes' disks makes the ledger reuse positions. The history therefore counts epochs, and begins the
+//! next one whenever positions may repeat. Actions are ordered by epoch first, and by position within an epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +13,7 @@ use moefed_protocol::admin::{
     Account, AccountInfo, AccountSpec, AccountState, ActionRecord, AdminAction, round_up_study_version,
 };
 use moefed_protocol::backup::Backup;
-use moefed_protocol::{Hash, NodeSpec, Version};
+use moefed_protocol::{Hash, NodeSpec, Settings, Version};
 use serde::{Deserialize, Serialize};
 
 /// A copy of a prefix of one incarnation's action log, whoever sent those actions.
@@ -41,9 +44,80 @@ pub struct ActionLogCopy {
     pub incarnation_id: Option<u64>,
     #[serde(default)]
     pub has_lost_record: bool,
+    /// The epochs of the first update, of the last one that found a rollback, and of the last one.
+    #[serde(default)]
+    pub first_epoch: u64,
+    #[serde(default)]
+    pub rollback_epoch: u64,
+    #[serde(default)]
+    pub epoch: u64,
+    /// By epoch, the index of the first action of any later epoch.
+    #[serde(default)]
+    pub epoch_end_indexes: Vec<u64>,
+    /// The copied actions that rollbacks have removed from the log.
+    #[serde(default)]
+    pub rolled_back_actions: Vec<RolledBackAction>,
+    /// The settings before the log's first change of them, if an update has seen those.
+    #[serde(default)]
+    pub initial_settings: Option<Settings>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RolledBackAction {
+    record: ActionRecord,
+    epoch: u64,
+    action_index: u64,
+    previous_settings: Option<Settings>,
 }
 
 impl ActionLogCopy {
+    /// Returns false if a concurrent command has stored a newer copy.
+    pub fn can_replace(&self, stored: &Self) -> bool {
+        let get_rank = |log: &Self| (log.rollback_epoch, log.action_count, log.epoch);
+        get_rank(self) >= get_rank(stored)
+    }
+
+    fn get_epoch(&self, action_index: u64) -> u64 {
+        self.epoch_end_indexes.partition_point(|end_index| *end_index <= action_index) as u64
+    }
+
+    /// Appends `record`, which is `None` if it is lost. No earlier record keeps an epoch above `epoch`.
+    pub(super) fn append_record(&mut self, record: Option<ActionRecord>, epoch: u64) {
+        self.epoch_end_indexes.resize(epoch as usize, self.action_count);
+        self.last_action_id = record.as_ref().map(get_action_id);
+        self.has_lost_record |= record.is_none();
+        // An operator may close every round, and a restore has no use for those records.
+        let record = record.filter(|record| !matches!(record.action, AdminAction::CloseRound { .. }));
+        self.records.extend(record.map(|record| (self.action_count, record)));
+        self.action_count += 1;
+    }
+
+    /// Copies the actions from index `common_count` on to `rolled_back_actions`.
+    pub(super) fn save_rolled_back_actions(&mut self, common_count: u64) {
+        let records = self.records.range(common_count..).filter(|(_, record)| record.action.outlasts_restore());
+        let actions = Vec::from_iter(records.map(|(&action_index, record)| RolledBackAction {
+            record: record.clone(),
+            epoch: self.get_epoch(action_index),
+            action_index,
+            previous_settings: self.find_previous_settings(action_index).cloned(),
+        }));
+        self.rolled_back_actions.extend(actions);
+    }
+
+    /// `action_count` is 0 or follows the index of one of `records`.
+    pub(super) fn truncate_records(&mut self, action_count: u64) {
+        self.records.split_off(&action_count);
+        self.epoch_end_indexes.retain(|end_index| *end_index < action_count);
+        (self.action_count, self.last_action_id) = (action_count, self.records.values().next_back().map(get_action_id));
+    }
+
+    /// Returns the settings that the action at `action_index` has replaced, if it changes them and they are known.
+    fn find_previous_settings(&self, action_index: u64) -> Option<&Settings> {
+        self.records.get(&action_index).and_then(get_updated_settings)?;
+        let previous = self.records.range(..action_index).rev().find_map(|(_, record)| get_updated_settings(record));
+        previous.or(self.initial_settings.as_ref())
+    }
+
     /// Updates `accounts`, which result from the earlier incarnations. A revoked token stays revoked.
     fn apply_accounts(&self, accounts: &mut BTreeMap<String, Account>, provisioned: &BTreeMap<String, Hash>) {
         // A token that the inventory has received since is newer. Release 0.1.0 records a rotation nowhere else.
@@ -76,9 +150,8 @@ pub struct SentAction {
     /// The log of `incarnation` had at least this length before the action was sent.
     #[serde(default)]
     pub min_action_index: u64,
-    /// The action was in the log, whoever sent it, and a rollback of the nodes' disks has removed it.
     #[serde(default)]
-    pub is_rolled_back: bool,
+    pub epoch: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -104,7 +177,7 @@ pub struct OperatorHistory {
 
 /// An action's position relative to the copy of an incarnation's log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum LogPosition {
+pub(super) enum LogPosition {
     /// An unpositioned action, which is no later than this.
     Preceding {
         entry_index: usize,
@@ -124,8 +197,12 @@ pub(super) struct KnownAction<'a> {
     pub is_confirmed: bool,
     /// The first version of its study.
     pub first_version: Version,
-    incarnation: Version,
-    position: LogPosition,
+    pub epoch: u64,
+    pub incarnation: Version,
+    pub position: LogPosition,
+    pub is_rolled_back: bool,
+    /// The settings that this action has replaced, if it changes them and they are known.
+    pub previous_settings: Option<&'a Settings>,
     /// See [`SentAction::min_action_index`]. It is 0 for other actions.
     min_action_index: u64,
 }
@@ -137,7 +214,9 @@ impl KnownAction<'_> {
         match unconfirmed.incarnation {
             // A complete copy after the attempt would have resolved it.
             UNKNOWN_INCARNATION => matches!(self.position, LogPosition::Copied { .. }),
-            incarnation => (self.incarnation, self.position) < (incarnation, min_position),
+            incarnation => {
+                (self.epoch, self.incarnation, self.position) < (unconfirmed.epoch, incarnation, min_position)
+            }
         }
     }
 
@@ -237,17 +316,24 @@ impl OperatorHistory {
 
     /// Returns every position of every action, in order. An unpositioned action counts as one of the study of `backup`,
     /// unless a later study's start precedes it.
-    fn list_positions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
+    pub(super) fn list_positions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
         let (mut actions, mut copied_ids) = (Vec::new(), BTreeSet::new());
         for (&incarnation, log) in &self.logs {
-            for (&action_index, record) in &log.records {
-                let (first_version, position) = (log.first_version, LogPosition::Copied { action_index });
+            let current = (log.records.iter()).map(|(&index, record)| {
+                (record, log.get_epoch(index), index, log.find_previous_settings(index), false)
+            });
+            let rolled_back = (log.rolled_back_actions.iter())
+                .map(|it| (&it.record, it.epoch, it.action_index, it.previous_settings.as_ref(), true));
+            for (record, epoch, action_index, previous_settings, is_rolled_back) in current.chain(rolled_back) {
                 actions.push(KnownAction {
                     record,
                     is_confirmed: true,
-                    first_version,
+                    first_version: log.first_version,
+                    epoch,
                     incarnation,
-                    position,
+                    position: LogPosition::Copied { action_index },
+                    is_rolled_back,
+                    previous_settings,
                     min_action_index: 0,
                 });
                 copied_ids.insert((incarnation, record.request_id));
@@ -258,18 +344,17 @@ impl OperatorHistory {
         let restores = Vec::from_iter(self.iterate_restores());
         for (entry_index, entry) in self.entries.iter().enumerate() {
             let action = match entry {
-                HistoryEntry::Sent(sent)
-                    if !self.is_resolved_by_copy(sent) && !self.is_superseded_after_rollback(sent) =>
-                {
-                    KnownAction {
-                        record: &sent.record,
-                        is_confirmed: sent.deadline_ms.is_none(),
-                        first_version: sent.first_version,
-                        incarnation: sent.incarnation,
-                        position: LogPosition::Following { time_ms: sent.record.time_ms },
-                        min_action_index: sent.min_action_index,
-                    }
-                }
+                HistoryEntry::Sent(sent) if !self.is_resolved_by_copy(sent) => KnownAction {
+                    record: &sent.record,
+                    is_confirmed: sent.deadline_ms.is_none(),
+                    first_version: sent.first_version,
+                    epoch: if sent.incarnation == UNKNOWN_INCARNATION { u64::MAX } else { sent.epoch },
+                    incarnation: sent.incarnation,
+                    position: LogPosition::Following { time_ms: sent.record.time_ms },
+                    is_rolled_back: false,
+                    previous_settings: None,
+                    min_action_index: sent.min_action_index,
+                },
                 HistoryEntry::Unpositioned(record) => {
                     let copies = self.logs.iter().map(|(incarnation, log)| (log.entry_count, *incarnation));
                     let bounds = copies.chain(restores.iter().copied()).filter(|(count, _)| *count > entry_index);
@@ -279,8 +364,11 @@ impl OperatorHistory {
                         record,
                         is_confirmed: true,
                         first_version,
+                        epoch: self.find_first_epoch(incarnation),
                         incarnation,
                         position,
+                        is_rolled_back: false,
+                        previous_settings: None,
                         min_action_index: 0,
                     }
                 }
@@ -298,7 +386,7 @@ impl OperatorHistory {
                 actions.push(action);
             }
         }
-        actions.sort_by_key(|action| (action.incarnation, action.position));
+        actions.sort_by_key(|action| (action.epoch, action.incarnation, action.position));
         actions
     }
 
@@ -313,62 +401,89 @@ impl OperatorHistory {
             && (completed_at_ms > sent.deadline_ms || records.any(|record| record.request_id == sent.record.request_id))
     }
 
-    /// A rolled-back action is repeated after those of the log, so it would undo a later one on the same subject.
-    fn is_superseded_after_rollback(&self, sent: &SentAction) -> bool {
-        let log = self.logs.get(&sent.incarnation).filter(|_| sent.is_rolled_back);
-        let mut records = log.into_iter().flat_map(|log| log.records.range(sent.min_action_index..));
-        records.any(|(_, record)| match (&sent.record.action, &record.action) {
-            // Only a rotation ends a revocation. A rolled-back one would then reset the later state to `Active`.
-            (
-                AdminAction::SetAccountState { name, state: AccountState::Revoked },
-                AdminAction::SetAccountState { name: other, state: AccountState::Active | AccountState::Suspended },
-            ) => name == other && self.has_rolled_back_rotation(name, sent.record.time_ms),
-            (rolled_back, later) => has_same_subject(later, rolled_back),
+    fn iterate_sent_actions(&self) -> impl Iterator<Item = &SentAction> {
+        self.entries.iter().filter_map(|entry| match entry {
+            HistoryEntry::Sent(sent) if sent.incarnation != UNKNOWN_INCARNATION => Some(sent),
+            _ => None,
         })
     }
 
-    /// Returns whether a rollback has removed a token rotation of account `name` that followed `after_time_ms`.
-    fn has_rolled_back_rotation(&self, name: &str, after_time_ms: u64) -> bool {
-        self.entries.iter().any(|entry| {
-            let HistoryEntry::Sent(SentAction { record, is_rolled_back: true, .. }) = entry else { return false };
-            record.time_ms > after_time_ms
-                && matches!(&record.action, AdminAction::RotateToken { name: other, .. } if other == name)
-        })
+    /// Returns the latest epoch, and its highest incarnation.
+    fn find_latest_epoch(&self) -> (u64, Version) {
+        let log_epochs = self.logs.iter().map(|(incarnation, log)| (log.epoch, *incarnation));
+        self.iterate_sent_actions()
+            .map(|sent| (sent.epoch, sent.incarnation))
+            .chain(log_epochs)
+            .max()
+            .unwrap_or_default()
     }
 
-    /// Returns each action once, oldest first.
-    pub(super) fn list_actions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
-        let (mut actions, mut ids) = (self.list_positions(backup), BTreeSet::new());
-        actions.retain(|action| ids.insert(get_action_id(action.record)));
-        actions
+    fn find_first_epoch(&self, incarnation: Version) -> u64 {
+        let first_epochs = self.logs.range(incarnation..).map(|(_, log)| log.first_epoch);
+        first_epochs.min().unwrap_or_else(|| self.find_latest_epoch().0)
     }
 
-    /// Returns the actions that follow `backup`, oldest first. `is_saved` recognizes the records that it has not lost.
-    pub(super) fn list_later_actions(
+    /// Returns the epoch of the actions that follow `log`, the copy of `incarnation`. It is a new one if they could
+    /// precede a known action by their positions.
+    pub(super) fn choose_epoch(&self, incarnation: Version, log: &ActionLogCopy, may_be_rolled_back: bool) -> u64 {
+        let (epoch, latest_incarnation) = self.find_latest_epoch();
+        let has_returned = incarnation < latest_incarnation
+            || (incarnation > latest_incarnation && self.logs.contains_key(&incarnation));
+        let copied_ids: BTreeSet<_> = log.records.values().map(get_action_id).collect();
+        // A rollback that removes only such an action leaves the copy a prefix of the log.
+        let has_uncopied_action = self.iterate_sent_actions().any(|sent| {
+            (sent.epoch, sent.incarnation, sent.deadline_ms) == (epoch, incarnation, None)
+                && !copied_ids.contains(&get_action_id(&sent.record))
+        });
+        epoch + u64::from(may_be_rolled_back || has_returned || has_uncopied_action)
+    }
+
+    /// Returns the epoch in which this operator sent `record`, unless `action_index` shows a rollback since.
+    pub(super) fn find_sent_epoch(
         &self,
-        backup: &Backup,
-        is_saved: impl Fn(&ActionRecord) -> bool,
-    ) -> Vec<KnownAction<'_>> {
-        let backup_end = (get_incarnation(&backup.restores), LogPosition::Copied { action_index: backup.action_count });
-        let (mut earlier_ids, mut earlier_sequences) = (BTreeSet::new(), BTreeSet::new());
-        for KnownAction { record, incarnation, position, .. } in self.list_positions(Some(backup)).into_iter().rev() {
-            // Whatever precedes an earlier action in one log, or among the unpositioned actions, is earlier too.
-            let sequence = match position {
-                LogPosition::Preceding { .. } => Some(None),
-                LogPosition::Copied { .. } => Some(Some(incarnation)),
-                LogPosition::Following { .. } => None,
-            };
-            if (incarnation, position) < backup_end
-                || is_saved(record)
-                || record.version.is_some_and(|version| version < backup.first_version)
-                || sequence.is_some_and(|sequence| earlier_sequences.contains(&sequence))
-            {
-                earlier_ids.insert(get_action_id(record));
-                earlier_sequences.extend(sequence);
-            }
+        record: &ActionRecord,
+        incarnation: Version,
+        action_index: u64,
+    ) -> Option<u64> {
+        let sent = self.iterate_sent_actions().find(|sent| sent.record.request_id == record.request_id)?;
+        (sent.incarnation == incarnation && sent.min_action_index <= action_index).then_some(sent.epoch)
+    }
+
+    /// Returns whether another directory's `rotation` has preceded `revocation`, although it was copied later.
+    fn precedes_revocation(&self, rotation: &KnownAction, revocation: &KnownAction) -> bool {
+        if (rotation.epoch, rotation.incarnation) == (revocation.epoch, revocation.incarnation)
+            || self.iterate_sent_actions().any(|sent| sent.record.request_id == rotation.record.request_id)
+        {
+            return false;
         }
-        let mut actions = self.list_actions(Some(backup));
-        actions.retain(|action| !earlier_ids.contains(&get_action_id(action.record)));
+        let is_earlier_in_log = self.logs.values().find_map(|log| {
+            let find_index = |record| log.records.values().position(|it| get_action_id(it) == get_action_id(record));
+            Some(find_index(rotation.record)? < find_index(revocation.record)?)
+        });
+        is_earlier_in_log
+            .unwrap_or(rotation.epoch > revocation.epoch && rotation.record.time_ms < revocation.record.time_ms)
+    }
+
+    /// Returns each action once, oldest first. It omits a rotation that would end a revocation which has followed it.
+    pub(super) fn list_actions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
+        let (mut actions, mut ids, mut revocations) = (self.list_positions(backup), BTreeSet::new(), BTreeMap::new());
+        actions.retain(|action| ids.insert(get_action_id(action.record)));
+        actions.retain(|action| {
+            match &action.record.action {
+                _ if !action.is_confirmed => {}
+                AdminAction::SetAccountState { name, state: AccountState::Revoked } => {
+                    revocations.entry(name).or_insert_with(Vec::new).push(*action);
+                }
+                AdminAction::RotateToken { name, .. } => {
+                    if revocations.get(name).into_iter().flatten().any(|it| self.precedes_revocation(action, it)) {
+                        return false;
+                    }
+                    revocations.remove(name);
+                }
+                _ => {}
+            }
+            true
+        });
         actions
     }
 
@@ -377,11 +492,13 @@ impl OperatorHistory {
         let create_entry = |spec: AccountSpec| (spec.name.clone(), Account { spec, state: AccountState::Active });
         let provisioned_hashes = provisioned.iter().map(|spec| (spec.name.clone(), spec.token_hash)).collect();
         let mut accounts: BTreeMap<_, _> = provisioned.into_iter().map(create_entry).collect();
-        let (mut logs, log_start) = (self.logs.iter().peekable(), LogPosition::Copied { action_index: 0 });
+        let log_start = LogPosition::Copied { action_index: 0 };
+        let logs = self.logs.iter().map(|(incarnation, log)| ((log.first_epoch, *incarnation, log_start), log));
+        let (mut logs, mut revocation_epochs) = (BTreeMap::from_iter(logs).into_iter().peekable(), BTreeMap::new());
         for action in select_effective_actions(&self.list_actions(None)) {
             // Repeating the actions that a log's accounts already reflect leads to the same accounts.
-            let position = (action.incarnation, action.position);
-            while let Some((_, log)) = logs.next_if(|(incarnation, _)| (**incarnation, log_start) <= position) {
+            let position = (action.epoch, action.incarnation, action.position);
+            while let Some((_, log)) = logs.next_if(|(start, _)| *start <= position) {
                 log.apply_accounts(&mut accounts, &provisioned_hashes);
             }
             match &action.record.action {
@@ -391,7 +508,16 @@ impl OperatorHistory {
                     }
                 }
                 AdminAction::SetAccountState { name, state } => {
-                    accounts.entry(name.clone()).and_modify(|account| account.state = *state);
+                    let Some(account) = accounts.get_mut(name) else { continue };
+                    if *state == AccountState::Revoked {
+                        revocation_epochs.insert(name, action.epoch);
+                    }
+                    // A ledger from which a rollback has removed a revocation accepts other states.
+                    if account.state != AccountState::Revoked
+                        || revocation_epochs.get(name).is_none_or(|epoch| *epoch == action.epoch)
+                    {
+                        account.state = *state;
+                    }
                 }
                 AdminAction::RotateToken { name, token_hash } => {
                     accounts.entry(name.clone()).and_modify(|account| account.replace_token(*token_hash));
@@ -413,26 +539,22 @@ impl OperatorHistory {
     }
 }
 
-fn has_same_subject(first: &AdminAction, second: &AdminAction) -> bool {
-    use AdminAction::*;
-    match (first, second) {
-        (SetAccountState { name, .. }, SetAccountState { name: other, .. }) => name == other,
-        // A rotation ends a revocation, but is independent of a suspension.
-        (
-            SetAccountState { name, state: AccountState::Revoked } | RotateToken { name, .. },
-            SetAccountState { name: other, state: AccountState::Revoked } | RotateToken { name: other, .. },
-        ) => name == other,
-        (
-            PinVersion { version } | UnpinVersion { version },
-            PinVersion { version: other } | UnpinVersion { version: other },
-        ) => version == other,
-        (UpdateSettings { .. }, UpdateSettings { .. })
-        | (RevertModel { .. }, RevertModel { .. })
-        | (FinishStudy | ResumeRounds, FinishStudy | ResumeRounds) => true,
-        (AddAccounts { accounts }, AddAccounts { accounts: others }) => {
-            others.iter().all(|other| accounts.iter().any(|account| account.name == other.name))
-        }
-        _ => false,
+pub(super) fn is_revocation(action: &AdminAction) -> bool {
+    matches!(action, AdminAction::SetAccountState { state: AccountState::Revoked, .. })
+}
+
+/// Returns the name of the account whose state or token `action` sets.
+pub(super) fn get_changed_account(action: &AdminAction) -> Option<&String> {
+    match action {
+        AdminAction::SetAccountState { name, .. } | AdminAction::RotateToken { name, .. } => Some(name),
+        _ => None,
+    }
+}
+
+pub(super) fn get_updated_settings(record: &ActionRecord) -> Option<&Settings> {
+    match &record.action {
+        AdminAction::UpdateSettings { settings } => Some(settings),
+        _ => None,
     }
 }
 
@@ -448,8 +570,7 @@ pub(super) fn get_added_node(record: &ActionRecord) -> Option<NodeSpec> {
 pub(super) fn select_effective_actions<'a>(actions: &[KnownAction<'a>]) -> Vec<KnownAction<'a>> {
     let get_account = |action: &KnownAction<'a>| match &action.record.action {
         AdminAction::SetAccountState { state: AccountState::Active, .. } if !action.is_confirmed => None,
-        AdminAction::SetAccountState { name, .. } | AdminAction::RotateToken { name, .. } => Some(name),
-        _ => None,
+        action => get_changed_account(action),
     };
     let is_effective = |action: &&KnownAction<'a>| {
         let supersedes_action = |other: &KnownAction<'a>| {

@@ -4,6 +4,7 @@ mod audit;
 mod backup;
 mod bootstrap;
 mod history;
+mod later_actions;
 mod model;
 mod model_files;
 mod recording;

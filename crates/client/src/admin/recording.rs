@@ -9,15 +9,17 @@ use moefed_protocol::api::RoundInfo;
 use moefed_protocol::backup::Backup;
 use moefed_protocol::{ErrorCode, Version};
 
-use super::Admin;
-use super::history::{ActionLogCopy, SentAction, UNKNOWN_INCARNATION, get_action_id, get_incarnation};
+use super::history::{
+    ActionLogCopy, SentAction, UNKNOWN_INCARNATION, get_action_id, get_incarnation, get_updated_settings,
+};
+use super::{Admin, OperatorHistory};
 use crate::connection::Request;
 use crate::{ClientError, Result};
 
 /// The `operator` of a record that the cluster has not confirmed. It is not a valid account name.
 const UNCONFIRMED_OPERATOR: &str = "(unconfirmed)";
 
-/// The durable form of an [`super::OperatorHistory`]. Methods block, and several processes may call them at once.
+/// The durable form of an [`OperatorHistory`]. Methods block, and several processes may call them at once.
 pub trait HistoryStore: Send + Sync {
     /// Appends an entry, or replaces the one with the same `request_id`.
     fn write_action(&self, action: &SentAction) -> Result<()>;
@@ -28,9 +30,9 @@ pub trait HistoryStore: Send + Sync {
 
     fn read_log(&self, incarnation: Version) -> Result<Option<ActionLogCopy>>;
 
-    fn remove_log(&self, incarnation: Version) -> Result<()>;
+    fn read_history(&self) -> Result<OperatorHistory>;
 
-    /// Keeps a stored copy that is longer than `log`.
+    /// Keeps the stored copy unless [`ActionLogCopy::can_replace`] holds.
     fn write_log(&self, incarnation: Version, log: &ActionLogCopy) -> Result<()>;
 }
 
@@ -66,17 +68,37 @@ impl Admin {
         let (started_at_ms, entry_count) = (get_unix_millis(), self.access_history(|it| it.count_entries()).await?);
         let round = self.get_round_with_restores().await?;
         let incarnation = get_incarnation(&round.restores);
-        let mut log = self.access_history(move |store| store.read_log(incarnation)).await?.unwrap_or_default();
+        let history = self.read_history(incarnation).await?;
+        let (mut log, mut is_rolled_back) = (history.logs.get(&incarnation).cloned().unwrap_or_default(), false);
         let incarnation_id = round.layout_hash.map(|_| round.incarnation_id.unwrap_or(0));
         // A `cluster init` or a `study start` of an earlier release can reuse the version of an incarnation, and a
         // rollback of the disks truncates its log.
-        if let Some(last_id) = log.last_action_id
-            && let page = self.fetch_action_page(log.action_count.saturating_sub(1)).await?
-            && page.first().is_none_or(|record| record.as_ref().is_some_and(|record| get_action_id(record) != last_id))
+        if let Some(last_index) = log.action_count.checked_sub(1)
+            && let page = self.fetch_action_page(last_index).await?
+            && page.first().is_none_or(|record| {
+                record
+                    .as_ref()
+                    .zip(log.last_action_id)
+                    .is_some_and(|(record, last_id)| get_action_id(record) != last_id)
+            })
             && self.get_round_with_restores().await?.restores == round.restores
         {
-            self.save_rolled_back_actions(&log, incarnation_id).await?;
-            log = self.access_history(move |store| store.remove_log(incarnation).map(|()| Default::default())).await?;
+            let common_count = self.count_common_actions(&log).await?;
+            if common_count > 0 || (incarnation_id.is_some() && incarnation_id == log.incarnation_id) {
+                log.save_rolled_back_actions(common_count);
+                log.truncate_records(common_count);
+            } else {
+                // The copy may be that of another cluster.
+                let ActionLogCopy { first_epoch, rolled_back_actions, .. } = log;
+                log = ActionLogCopy { first_epoch, rolled_back_actions, ..Default::default() };
+            }
+            is_rolled_back = true;
+        }
+        log.epoch = history.choose_epoch(incarnation, &log, is_rolled_back);
+        if is_rolled_back {
+            log.rollback_epoch = log.epoch;
+        } else if !history.logs.contains_key(&incarnation) {
+            log.first_epoch = log.epoch;
         }
         (log.first_version, log.latest_version, log.restores) = (round.first_version, round.version, round.restores);
         log.incarnation_id = incarnation_id.or(log.incarnation_id);
@@ -89,16 +111,20 @@ impl Admin {
             if is_complete {
                 (log.completed_at_ms, log.entry_count) = (Some(started_at_ms), entry_count);
                 log.accounts = accounts.take().unwrap_or(log.accounts);
+                if log.records.values().all(|record| get_updated_settings(record).is_none()) {
+                    log.initial_settings = Some(round.settings.clone());
+                }
             } else if self.get_round_with_restores().await?.restores != log.restores {
                 return Err(ClientError::InvalidResponse("the cluster was restored during this command".into()));
             }
             for record in page {
-                log.last_action_id = record.as_ref().map(get_action_id);
-                log.has_lost_record |= record.is_none();
-                // An operator may close every round, and a restore has no use for those records.
-                let record = record.filter(|record| !matches!(record.action, AdminAction::CloseRound { .. }));
-                log.records.extend(record.map(|record| (log.action_count, record)));
-                log.action_count += 1;
+                let sent_epoch =
+                    record.as_ref().and_then(|it| history.find_sent_epoch(it, incarnation, log.action_count));
+                log.append_record(record, sent_epoch.unwrap_or(log.epoch));
+                if sent_epoch.is_some() {
+                    log.epoch = history.choose_epoch(incarnation, &log, is_rolled_back);
+                }
+                log.first_epoch = log.first_epoch.min(sent_epoch.unwrap_or(log.epoch));
             }
             log = self.access_history(move |store| store.write_log(incarnation, &log).map(|()| log)).await?;
             if is_complete {
@@ -107,42 +133,39 @@ impl Admin {
         }
     }
 
-    /// Writes an entry for each action of `log` that the cluster lacks, if it is the same cluster: it has the same
-    /// `incarnation_id`, or an earlier action of `log`.
-    async fn save_rolled_back_actions(&self, log: &ActionLogCopy, incarnation_id: Option<u64>) -> Result<()> {
-        let mut common_count = 0;
+    /// If a file of the history is unreadable, the result has only the log of `incarnation`, which can still be updated.
+    async fn read_history(&self, incarnation: Version) -> Result<OperatorHistory> {
+        let read_history = move |store: &dyn HistoryStore| {
+            store.read_history().or_else(|error| {
+                tracing::debug!(%error, "cannot read the whole history");
+                let logs = store.read_log(incarnation)?.map(|log| (incarnation, log)).into_iter().collect();
+                Ok(OperatorHistory { logs, ..Default::default() })
+            })
+        };
+        self.access_history(read_history).await
+    }
+
+    /// Returns the length of the log up to the last of `log.records` that the cluster still has.
+    async fn count_common_actions(&self, log: &ActionLogCopy) -> Result<u64> {
         for (&action_index, record) in log.records.iter().rev() {
             if let Some(Some(current)) = self.fetch_action_page(action_index).await?.first()
                 && get_action_id(current) == get_action_id(record)
             {
-                common_count = action_index + 1;
-                break;
+                return Ok(action_index + 1);
             }
         }
-        if common_count == 0 && (incarnation_id.is_none() || incarnation_id != log.incarnation_id) {
-            return Ok(());
-        }
-        for (_, record) in log.records.range(common_count..).filter(|(_, record)| record.action.outlasts_restore()) {
-            let sent = SentAction {
-                record: record.clone(),
-                incarnation: get_incarnation(&log.restores),
-                first_version: log.first_version,
-                deadline_ms: None,
-                min_action_index: common_count,
-                is_rolled_back: true,
-            };
-            self.write_action(sent).await?;
-        }
-        Ok(())
+        Ok(0)
     }
 
     /// Like [`Self::update_history`], for a command whose own result does not depend on it. A later call continues it.
-    pub async fn try_update_history(&self, timeout: Duration) {
+    /// Returns whether the update is complete.
+    pub async fn try_update_history(&self, timeout: Duration) -> bool {
         match tokio::time::timeout(timeout, self.update_history()).await {
-            Ok(Ok(())) => {}
+            Ok(Ok(())) => return true,
             Ok(Err(error @ ClientError::Storage { .. })) => tracing::warn!(%error, "cannot update the history"),
             result => tracing::debug!(?result, "the history may lack actions of other operators"),
         }
+        false
     }
 
     /// Awaits `response`, which a command needs before it can send `action`. Until the cluster responds, the history has
@@ -166,7 +189,7 @@ impl Admin {
             // The action is not in flight, so any later copy of a log resolves it.
             deadline_ms: Some(time_ms),
             min_action_index: 0,
-            is_rolled_back: false,
+            epoch: 0,
         };
         self.write_action(attempt).await?;
         let result = response.await;
@@ -190,15 +213,16 @@ impl Admin {
         let (ActionRequest { request_id, action, .. }, timeout) = (request, connection.options.timeout);
         let round = self.record_attempt_with_id(request_id, action.clone(), self.get_round_with_restores()).await?;
         // The action may invalidate this client's token.
-        self.try_update_history(timeout / 4).await;
+        let is_updated = self.try_update_history(timeout / 4).await;
         let (operator, time_ms) = (UNCONFIRMED_OPERATOR.into(), round.server_time_ms);
         let incarnation = get_incarnation(&round.restores);
-        let log = self.access_history(move |store| store.read_log(incarnation)).await.ok().flatten();
+        let history = self.read_history(incarnation).await.unwrap_or_default();
+        let log = history.logs.get(&incarnation).cloned().unwrap_or_default();
         let mut sent = SentAction {
             record: ActionRecord { request_id, operator, time_ms, action, version: None },
             incarnation,
-            min_action_index: log.map_or(0, |log| log.action_count),
-            is_rolled_back: false,
+            min_action_index: log.action_count,
+            epoch: history.choose_epoch(incarnation, &log, !is_updated),
             first_version: round.first_version,
             deadline_ms: Some(get_unix_millis().saturating_add(timeout.as_millis() as u64)),
         };

@@ -2,7 +2,7 @@
 //!
 //! The steps are plan, begin and complete. After an interruption, the same three calls finish the restore.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,8 +13,8 @@ use moefed_protocol::backup::{Backup, Restore, RestoreOutcome, create_running_no
 use moefed_protocol::evaluation::MAX_REPORT_AGE;
 use moefed_protocol::{ErrorCode, NodeSpec, Version};
 
-use super::backup::compute_action_hash;
-use super::history::{KnownAction, get_action_id, get_added_node, get_incarnation, select_effective_actions};
+use super::history::{get_action_id, get_added_node, get_incarnation, select_effective_actions};
+use super::later_actions::LaterAction;
 use super::{Admin, BackupDamage, BackupDirectory, OperatorHistory};
 use crate::connection::{Request, parse_json};
 use crate::{ClientError, Result};
@@ -24,17 +24,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_INLINE_HASH_COUNT: usize = 100_000;
 
 impl BackupDirectory {
-    pub(super) async fn list_later_actions<'a>(&self, history: &'a OperatorHistory) -> Result<Vec<KnownAction<'a>>> {
-        let saved_ids: BTreeSet<_> = self.read_actions().await?.iter().map(get_action_id).collect();
-        let saved_hashes = self.collect_action_hashes();
-        Ok(history.list_later_actions(self.get_ledger(), |record| {
-            saved_ids.contains(&get_action_id(record)) || saved_hashes.contains(&compute_action_hash(record))
-        }))
-    }
-
     /// Returns the actions after this backup that were sent without a response, and may or may not have taken effect.
     pub async fn list_unconfirmed_actions(&self, history: &OperatorHistory) -> Result<Vec<ActionRecord>> {
-        let actions = self.list_later_actions(history).await?.into_iter();
+        let actions = self.list_later_actions(history).await?.into_iter().map(|later| later.known);
         Ok(actions.filter(|action| !action.is_confirmed).map(|action| action.record.clone()).collect())
     }
 
@@ -70,14 +62,15 @@ impl BackupDirectory {
 /// Returns those of `later_actions` that a restore of `backup` repeats. Only accounts are common to all studies.
 fn select_repeated_actions(
     history: &OperatorHistory,
-    later_actions: &[KnownAction],
+    later_actions: &[LaterAction],
     backup: &Backup,
 ) -> Vec<ActionRecord> {
     let mut is_finished = backup.is_finished;
     // An action in the backup can supersede one that got no response.
     let mut actions = select_effective_actions(&history.list_actions(Some(backup)));
-    let later_ids: BTreeSet<_> = later_actions.iter().map(|action| get_action_id(action.record)).collect();
-    actions.retain(|action| later_ids.contains(&get_action_id(action.record)));
+    let repeated_actions: BTreeMap<_, _> =
+        later_actions.iter().map(|later| (get_action_id(later.known.record), &later.repeated_action)).collect();
+    actions.retain(|action| repeated_actions.contains_key(&get_action_id(action.record)));
     actions.retain(|known| match &known.record.action {
         AdminAction::AddAccounts { .. } | AdminAction::SetAccountState { .. } | AdminAction::RotateToken { .. } => true,
         _ if known.first_version != backup.first_version => false,
@@ -86,7 +79,8 @@ fn select_repeated_actions(
         AdminAction::ResumeRounds => std::mem::take(&mut is_finished),
         action => action.outlasts_restore(),
     });
-    actions.into_iter().map(|action| action.record.clone()).collect()
+    let records = actions.into_iter().map(|action| action.record);
+    records.map(|it| ActionRecord { action: repeated_actions[&get_action_id(it)].clone(), ..it.clone() }).collect()
 }
 
 /// Returns whether `saved_actions` finished the study with a final version that follows `backup_version`.
@@ -146,8 +140,11 @@ impl Admin {
         let later_actions = backup.list_later_actions(history).await?;
         // A damaged record may be a revert that was published after the backup.
         let has_all_actions = saved_actions.len() as u64 == ledger.action_count;
-        let mut study_actions =
-            if has_all_actions { later_actions.clone() } else { history.list_actions(Some(ledger)) };
+        let mut study_actions = if has_all_actions {
+            later_actions.iter().map(|later| later.known).collect()
+        } else {
+            history.list_actions(Some(ledger))
+        };
         study_actions.retain(|action| action.first_version == ledger.first_version);
         let actions: Vec<_> = saved_actions.iter().chain(study_actions.iter().map(|action| action.record)).collect();
         let is_finished = ledger.is_finished

@@ -95,7 +95,7 @@ impl Admin {
         const REMEDY: &str = "use the last backup, or restore this one, run `moefed study finish` and create a new one";
         let (connection, ledger) = (self.get_operator()?, backup.get_ledger());
         let has_later_action = (backup.list_later_actions(history).await?.iter())
-            .any(|action| action.is_confirmed || action.record.time_ms > ledger.created_at_ms);
+            .any(|later| later.known.is_confirmed || later.known.record.time_ms > ledger.created_at_ms);
         Ok(Some(if ledger.cluster_id != connection.cluster_id {
             format!("it is of cluster {}, but the configuration is for {}", ledger.cluster_id, connection.cluster_id)
         } else if !ledger.is_finished {

@@ -9,6 +9,7 @@ mod downloads;
 mod early_upload;
 mod failover;
 mod lateness;
+mod operator_history;
 mod slow_leader;
 mod slow_nodes;
 mod stored_state;

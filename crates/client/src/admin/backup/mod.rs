@@ -248,6 +248,11 @@ impl BackupDirectory {
         records.map(|(key, file_range)| *self.index.lost_record_hashes.get(key).unwrap_or(&file_range.hash)).collect()
     }
 
+    /// Returns whether [`Self::collect_action_hashes`] identifies the action at `action_index`.
+    pub(super) fn has_action_hash(&self, action_index: u64) -> bool {
+        !self.collect_record_hashes(&[format!("{ACTION_KEY_PREFIX}{action_index}")].into()).is_empty()
+    }
+
     /// Returns the hashes of the records with `keys`, and the known original hashes of those that the cluster had lost.
     pub(super) fn collect_record_hashes(&self, keys: &BTreeSet<String>) -> BTreeMap<String, Hash> {
         let records =
