@@ -9,5 +9,4 @@ without a majority, and no submission was acknowledged.
 
 **Fix.** Another node must call the leader back. A change of the scenario was tried first, and undone when its second reader found this cause.
 
-**Test.** `fixed_seeds_keep_every_promise_and_reach_every_fault` in crates/determinism/tests/seeds.rs. Any change of the code changes what
-that seed does, and there is no directed test yet.
+**Test.** `move_onto_a_leader_without_inbound_connections_completes_only_after_their_repair` in crates/server/tests/simulated/links.rs.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_all};
 use moefed_platform::simulation::run_simulation;
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::status::ClusterStatus;
 use moefed_protocol::{NodeSpec, Version};
 use moefed_server::Node;
 use moefed_test_cluster::{
@@ -188,6 +190,34 @@ fn leader_without_inbound_connections_is_replaced_during_moves_to_an_isolated_no
             assert_ne!(verify_progress(&cluster).await, leader);
         });
     }
+}
+
+#[test]
+fn move_onto_a_leader_without_inbound_connections_completes_only_after_their_repair() {
+    run_with_cluster(ClusterOptions { node_count: 4, ..Default::default() }, async |cluster| {
+        let leader = cluster.find_leader().await;
+        let get_status = async || -> ClusterStatus {
+            cluster.get_node(leader).call_json("operator", "GET /v1/status", ()).await.unwrap()
+        };
+        let count_replicas = |status: &ClusterStatus| {
+            let stripes = status.gate.iter().chain(status.experts.iter().flat_map(|expert| &expert.stripes));
+            stripes.filter(|stripe| stripe.replicas.contains(&format_host(leader))).count()
+        };
+        let initial_count = count_replicas(&get_status().await);
+        cluster.execute_action(AdminAction::DrainNode { name: format_host(3) }).await;
+        // No follower can open a connection, so the leader has no successor.
+        for source in (0..4).filter(|node| *node != leader) {
+            for destination in (0..4).filter(|node| *node != source) {
+                cluster.network.block_connections(&format_host(source), &format_host(destination));
+            }
+        }
+        sleep(Duration::from_secs(3)).await;
+        let status = get_status().await;
+        assert_eq!(count_replicas(&status), initial_count);
+        assert!(!status.nodes[leader as usize].shard.as_ref().unwrap().completed_moves.is_empty());
+        cluster.network.heal_partitions();
+        cluster.wait_for_status("the moves to complete", |status| count_replicas(status) > initial_count).await;
+    });
 }
 
 /// Runs a round over limited links, so that the next round usually has a byte limit.
