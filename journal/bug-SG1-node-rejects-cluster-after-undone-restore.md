@@ -16,5 +16,5 @@ still runs, its next notice records the id again, even before the node has appli
 
 **Test.** Case SG1. `member_whose_old_ledger_was_moved_back_rejects_the_former_majority_after_the_next_notice` checks that SE1 stays fixed.
 
-**Cost and limits.** One write at that start. A member that is emptied instead of receiving its old ledger, and keeps the file, cannot
-distinguish the undone restore from SE1. It stays down, and the status names the file.
+**Cost and limits.** One write at that start. For a member that is emptied instead of receiving its old ledger, see
+[YE1](bug-YE1-ready-node-refuses-clients-after-undone-restore.md).

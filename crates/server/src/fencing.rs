@@ -3,6 +3,7 @@
 //! The restored cluster sends a notice to its former nodes and to its members that do not answer. A former node that
 //! gets it refuses all requests, also after a restart. A member moves its data aside and restarts as an empty node.
 //! Only a node that reaches a majority of its voters sends notices, so a single misplaced disk cannot stop a cluster.
+//! An emptied member avoids older clusters, unless most other voters of the restored cluster are in one of them.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -26,6 +27,7 @@ use crate::peer_filter::{REJECTED_INCARNATIONS_PATH, create_superseded_error, pa
 pub(crate) const NOTICE_PATH: &str = "/peer/restore-notice";
 const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const VOTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node without a ledger cannot compare versions, so it obeys only notices that persist for this long.
 const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
@@ -33,7 +35,7 @@ const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
 const MARKER_PATH: &str = "ledger/superseded";
 /// A former node's record of the version in the notice that it got.
 const FORMER_NODE_MARKER_PATH: &str = "ledger/replaced";
-/// A member's record of that version. It stays when the ledger moves aside, and applies while any incarnation is rejected.
+/// A member's [`RestoreRecord`]. It stays when the ledger moves aside, and applies while any incarnation is rejected.
 const MIN_VERSION_PATH: &str = "min-restored-version";
 /// The nodes of the configuration with which the ledger was last found consistent.
 const CONFIRMED_NODES_PATH: &str = "ledger/configured-nodes";
@@ -44,6 +46,17 @@ struct RestoreNotice {
     version: Version,
     /// The member that the restored cluster expects at the recipient's address.
     member: Option<NodeId>,
+    /// The peer addresses of the voters other than the recipient. Releases before 0.3.1 send none.
+    #[serde(default)]
+    voter_addresses: Vec<String>,
+}
+
+/// What a member retains of the notice with the highest version.
+#[derive(Default, Serialize, Deserialize)]
+struct RestoreRecord {
+    /// `None` once the restore has been undone.
+    min_version: Option<Version>,
+    voter_addresses: Vec<String>,
 }
 
 /// Returns the response of a node of any incarnation.
@@ -52,12 +65,16 @@ async fn send_request(context: NodeContext, address: String, body: Bytes) -> Opt
     timeout(REQUEST_TIMEOUT, context.peer_filter.unfiltered_transport.send(request)).await.ok()?.ok()
 }
 
-/// Fails if a former node answers and has a ledger. It refuses the empty notice, and thereby names its incarnation.
+/// The node at `address` refuses the empty notice, and thereby names its incarnation.
+async fn fetch_incarnation(context: &NodeContext, address: &str) -> Option<u64> {
+    parse_incarnation(send_request(context.clone(), address.into(), Bytes::new()).await?.headers())
+}
+
+/// Fails if a former node answers and has a ledger.
 pub(crate) async fn check_former_nodes(context: &NodeContext, restore: &Restore) -> Result<(), ApiError> {
     let check_node = async |node: &NodeSpec| {
         let is_running = restore.nodes.iter().all(|member| member.peer_address != node.peer_address)
-            && (send_request(context.clone(), node.peer_address.clone(), Bytes::new()).await)
-                .is_some_and(|response| parse_incarnation(response.headers()).is_some());
+            && fetch_incarnation(context, &node.peer_address).await.is_some();
         if is_running { Err(create_running_node_error(node)) } else { Ok(()) }
     };
     join_all(restore.former_nodes.iter().map(check_node)).await.into_iter().collect()
@@ -68,8 +85,8 @@ pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Vers
     if restored_version > Version(0) && is_older_than_restore(context, restored_version) {
         return Err(create_superseded_error(restored_version));
     }
-    if let Some(version) = context.peer_filter.min_restored_version.get()
-        && is_older_than_restore(context, *version)
+    if let Some(version) = context.peer_filter.get_min_restored_version()
+        && is_older_than_restore(context, version)
     {
         return Err(ApiError::unavailable(format!(
             "this node has joined a cluster from before the restore as version {version}, according to the file \
@@ -77,6 +94,11 @@ pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Vers
         )));
     }
     context.peer_filter.check_not_superseded()
+}
+
+/// Fails if this node refuses every client, because its ledger may be from before a restore.
+pub(crate) fn check_not_fenced(context: &NodeContext) -> Result<(), ApiError> {
+    check_client_restore(context, Version(0)).and_then(|()| check_configured_nodes(context))
 }
 
 /// Fails if the configuration describes another cluster than the ledger does. A member of a restored cluster that has
@@ -135,7 +157,12 @@ pub(crate) async fn send_notices(context: NodeContext) {
     let Some(version) = context.ledger.read(Ledger::get_restored_version) else { return };
     loop {
         for (address, member) in list_recipients(&context) {
-            let notice = RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member };
+            let voter_addresses = context.ledger.read(|ledger| {
+                let voters = ledger.iterate_nodes().filter(|node| node.is_voter && node.spec.peer_address != address);
+                voters.map(|node| node.spec.peer_address.clone()).collect()
+            });
+            let notice =
+                RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member, voter_addresses };
             spawn(send_request(context.clone(), address, encode_message(&notice).into()));
         }
         sleep(NOTICE_INTERVAL).await;
@@ -160,7 +187,7 @@ fn list_recipients(context: &NodeContext) -> Vec<(String, Option<NodeId>)> {
 }
 
 pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(), ApiError> {
-    let RestoreNotice { incarnation, version, member } =
+    let RestoreNotice { incarnation, version, member, voter_addresses } =
         decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
     if !context.peer_filter.is_other_incarnation(incarnation) {
         return Ok(());
@@ -181,7 +208,11 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     }
     // A node without a ledger may be leaving the later incarnation, unless it has rejected its own before.
     if !has_no_ledger || find_resumed_incarnation(&context).is_some() {
-        write_data_file(&context, MIN_VERSION_PATH, encode_message(&version)).await?;
+        // The unreached nodes of an earlier restore send notices too.
+        if context.peer_filter.get_min_restored_version() <= Some(version) {
+            let record = RestoreRecord { min_version: Some(version), voter_addresses };
+            write_data_file(&context, MIN_VERSION_PATH, encode_message(&record)).await?;
+        }
         record_rejected_incarnation(&context).await?;
     }
     let marker_path = context.config.data_directory.join(MARKER_PATH);
@@ -208,31 +239,59 @@ fn find_resumed_incarnation(context: &NodeContext) -> Option<u64> {
     context.peer_filter.get_incarnation().filter(|id| context.peer_filter.rejected_incarnations.contains(id))
 }
 
-/// Lets a node rejoin the incarnation that it has resumed, if it later loses its ledger. The call must return before
-/// the node receives notices, which reject that incarnation again.
-pub(crate) async fn accept_resumed_incarnation(context: &NodeContext) {
-    let Some(resumed_id) = find_resumed_incarnation(context) else { return };
-    let mut incarnations = context.peer_filter.rejected_incarnations.clone();
-    incarnations.remove(&resumed_id);
-    if context.peer_filter.check_not_superseded().is_ok()
-        && let Err(error) = write_data_file(context, MIN_VERSION_PATH, encode_message(&Version(0)))
-            .await
-            .and(write_rejected_incarnations(context, incarnations).await)
-    {
-        tracing::warn!(%error, "this node cannot rejoin its cluster if it loses its ledger before its next start");
-    }
-}
-
-/// Must return before the node serves requests. Like the rejected incarnations, an unreadable file is ignored.
-pub(crate) async fn load_min_restored_version(context: &NodeContext) {
-    if context.peer_filter.rejected_incarnations.is_empty() || find_resumed_incarnation(context).is_some() {
+/// Applies the records of earlier notices. The call must return before the node receives requests or notices.
+pub(crate) async fn load_restore_record(context: &NodeContext) {
+    if context.peer_filter.rejected_incarnations.is_empty() {
         return;
     }
     let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(MIN_VERSION_PATH));
-    match run_blocking(move || decode_message(&disk.read_file(&path)?).map_err(io::Error::other)).await {
-        Ok(Version(0)) => {}
-        Ok(version) => _ = context.peer_filter.min_restored_version.set(version),
-        Err(error) => tracing::warn!(%error, "cannot read {MIN_VERSION_PATH}"),
+    let record = run_blocking(move || decode_message(&disk.read_file(&path)?).map_err(io::Error::other)).await;
+    // Like the rejected incarnations, an unreadable file is ignored.
+    let RestoreRecord { min_version, voter_addresses } =
+        record.inspect_err(|error| tracing::warn!(%error, "cannot read {MIN_VERSION_PATH}")).unwrap_or_default();
+    if let Some(incarnation) = find_resumed_incarnation(context) {
+        accept_incarnation(context, incarnation, voter_addresses).await;
+    } else {
+        min_version.into_iter().for_each(|version| _ = context.peer_filter.min_restored_version.set(version));
+        spawn(detect_undone_restore(context.clone(), voter_addresses));
+    }
+}
+
+/// Accepts an incarnation that this node avoids once most of `voter_addresses` are in it. With this node they are a
+/// majority of the restored cluster, which therefore no longer exists. Returns when this node has a ledger to serve.
+async fn detect_undone_restore(context: NodeContext, voter_addresses: Vec<String>) {
+    let filter = &context.peer_filter;
+    loop {
+        sleep(VOTER_POLL_INTERVAL).await;
+        let has_ledger = context.ledger.read(|ledger| ledger.get_layout().is_some());
+        let avoided_incarnations = match (filter.get_incarnation(), filter.get_min_restored_version()) {
+            (None, _) => filter.rejected_incarnations.clone(),
+            (Some(id), Some(version)) if is_older_than_restore(&context, version) => BTreeSet::from([id]),
+            _ if has_ledger => return,
+            _ => continue,
+        };
+        let answers = join_all(voter_addresses.iter().map(|address| fetch_incarnation(&context, address))).await;
+        let has_majority = |id: &u64| 2 * answers.iter().filter(|answer| **answer == Some(*id)).count() > answers.len();
+        if let Some(incarnation) = avoided_incarnations.into_iter().find(has_majority) {
+            tracing::warn!(incarnation, "the restore has been undone on most voters, so this node follows them");
+            accept_incarnation(&context, incarnation, voter_addresses).await;
+            filter.accepted_incarnation.get_or_init(|| incarnation);
+            return;
+        }
+    }
+}
+
+/// Lets this node join and serve `incarnation` after later starts, until a notice rejects it again.
+async fn accept_incarnation(context: &NodeContext, incarnation: u64, voter_addresses: Vec<String>) {
+    let mut incarnations = context.peer_filter.rejected_incarnations.clone();
+    incarnations.remove(&incarnation);
+    let record = RestoreRecord { min_version: None, voter_addresses };
+    if context.peer_filter.check_not_superseded().is_ok()
+        && let Err(error) = write_data_file(context, MIN_VERSION_PATH, encode_message(&record))
+            .await
+            .and(write_rejected_incarnations(context, incarnations).await)
+    {
+        tracing::warn!(%error, "cannot record that the restore has been undone");
     }
 }
 

@@ -19,6 +19,7 @@ use crate::certificates::{CertificateExpiry, read_expiries};
 use crate::cluster_view::ClusterView;
 use crate::digest::StateDigest;
 use crate::disk_admission::BytesByNode;
+use crate::fencing::check_not_fenced;
 use crate::load::LoadReport;
 use crate::node::NodeContext;
 
@@ -123,6 +124,9 @@ pub(crate) struct Probe {
     /// Release 0.1.0 reports none, nor does a node that has just started.
     #[serde(default)]
     pub uploading_sites: Option<BTreeSet<String>>,
+    /// Why the node refuses every client.
+    #[serde(default)]
+    pub fencing_error: Option<String>,
 }
 
 impl Probe {
@@ -132,6 +136,7 @@ impl Probe {
         let has_all_blobs =
             shard.is_reconciled || (disk.lost_blob_count > 0 && shard.missing_blob_count == disk.lost_blob_count);
         self.has_quorum
+            && self.fencing_error.is_none()
             && consensus.has_settled_role
             && self.report.can_write()
             && has_all_blobs
@@ -241,6 +246,7 @@ pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
         has_quorum,
         exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
         uploading_sites: context.load.uploads.list_sites(),
+        fencing_error: check_not_fenced(context).err().map(|error| error.message),
         certificates: read_expiries(context).await,
         report: build_report(context),
     }

@@ -256,6 +256,7 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
     if probes.find_leader().is_some() && (!probe.has_quorum || is_unsettled) {
         problems.push(format!("{name} has not caught up with the ledger or taken its role in it."));
     }
+    problems.extend(probe.fencing_error.iter().map(|error| format!("{name} refuses all clients: {error}.")));
     if consensus.is_disk_full {
         problems.push(format!(
             "{name} cannot write its ledger or its archive of receipts and rounds: its disk has no free space or no \

@@ -15,8 +15,7 @@ use crate::api::restored_version::track_restored_version;
 use crate::cluster_view::ViewTracker;
 use crate::error::NodeError;
 use crate::fencing::{
-    accept_resumed_incarnation, load_min_restored_version, move_superseded_data, read_rejected_incarnations,
-    read_superseding_version, send_notices,
+    load_restore_record, move_superseded_data, read_rejected_incarnations, read_superseding_version, send_notices,
 };
 use crate::node::{Components, NodeContext};
 use crate::peer_filter::PeerFilter;
@@ -108,8 +107,7 @@ impl Node {
             peer_filter,
             ledger,
         });
-        accept_resumed_incarnation(&context).await;
-        load_min_restored_version(&context).await;
+        load_restore_record(&context).await;
         peer::register_handlers(&context);
         controller::spawn_tasks(&context);
         spawn_essential(divergence::monitor_digests(context.clone()));

@@ -158,11 +158,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
 
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
         let token_hash = compute_token_hash(parts)?;
-        check_client_restore(context, parse_integer_header(parts, RESTORED_VERSION_HEADER)?)?;
-        // That handler makes the check itself, because an operator must be able to add a configured node.
-        if (&parts.method, parts.uri.path()) != (&http::Method::POST, "/v1/actions") {
-            check_configured_nodes(context)?;
-        }
+        check_incarnation(context, parts)?;
         let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
         let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level);
         let client_index =
@@ -195,6 +191,8 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
                 })?
             }
         };
+        // A node without a ledger passes the first check, and may have received an old one during the wait.
+        check_incarnation(context, parts)?;
         if !claim_request(&caller) {
             let message = format!("account {} has too many requests in progress on this node", caller.name);
             return Err(ApiError::new(ErrorCode::Overloaded, message).into());
@@ -217,6 +215,16 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
         }
         Ok(caller)
     }
+}
+
+/// Fails if this node's ledger may be from before a restore.
+fn check_incarnation(context: &NodeContext, parts: &Parts) -> Result<(), ApiError> {
+    check_client_restore(context, parse_integer_header(parts, RESTORED_VERSION_HEADER)?)?;
+    // That handler makes the check itself, because an operator must be able to add a configured node.
+    if (&parts.method, parts.uri.path()) != (&http::Method::POST, "/v1/actions") {
+        check_configured_nodes(context)?;
+    }
+    Ok(())
 }
 
 fn compute_token_hash(parts: &Parts) -> Result<Hash, ApiError> {

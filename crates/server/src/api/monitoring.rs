@@ -62,6 +62,9 @@ pub(super) async fn check_readiness(State(context): State<NodeContext>) -> HttpR
     if !probes::check_quorum(&context).await {
         return Err(moefed_protocol::ApiError::unavailable("this node reaches no ledger quorum").into());
     }
+    if crate::fencing::check_not_fenced(&context).is_err() {
+        return Err(moefed_protocol::ApiError::unavailable("this node's ledger may be from before a restore").into());
+    }
     context.ledger.read(Ledger::check_open)?;
     Ok("ready\n")
 }
