@@ -7,3 +7,7 @@
 - **Cause:** `check_is_untrained` (python/moefed/torch/loop/session.py) samples only the merged parameters, and not the adapters' B
   matrices.
 - **Script:** tests/known_bugs/training/trained_adapter_reports_metrics.py.
+
+**Fix.** `check_is_untrained` also refuses an applied adapter with a non-zero B, unless its initialization is neutral.
+
+**Test.** The script.

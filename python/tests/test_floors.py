@@ -367,3 +367,28 @@ def test_placeholders_add_no_record_to_an_image_across_an_upgrade(start_cluster,
             torch.optim.SGD(model.parameters(), lr=0.1).step()
             receipt = training_round.submit()
     assert (receipt.status, receipt.withheld_tensors.get("stem")) == ("accepted", "1 of 64 records")
+
+
+@pytest.mark.parametrize(("returns_to_base", "expected_tokens"), [(False, {1: 128}), (True, {})])
+def test_restarted_round_has_the_records_of_the_steps_in_its_delta(start_cluster, returns_to_base, expected_tokens):
+    def train_steps(steps):
+        for step in steps:
+            training_round.add_records(range(32 * step, 32 * step + 32))
+            model.zero_grad()
+            model(features[step], torch.ones(32, dtype=torch.long)).square().mean().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+
+    torch.manual_seed(0)
+    cluster, features = start_cluster(PlainModel(16), has_floors=True), torch.randn(4, 32, WIDTH)
+    with moefed.torch.Site(cluster.get_site_config(0), model := PlainModel(16)) as site:
+        training_round = next(site.iterate_rounds())
+        train_steps(range(4))
+    checkpoint = model.state_dict()
+    with moefed.torch.Site(cluster.get_site_config(0), model := PlainModel(16)) as site:
+        training_round = next(site.iterate_rounds())
+        if returns_to_base:
+            model.load_state_dict(checkpoint)
+            train_steps(range(4))
+            model.load_state_dict(export_tensors(cluster, 0))
+        train_steps([3] if returns_to_base else range(4))  # The latter repeats the logged steps exactly.
+        assert training_round.submit().selection.tokens == expected_tokens

@@ -270,7 +270,8 @@ class ClusterSession:
         """Require that the model, if it was loaded with `version`, has not changed since."""
         if self.snapshot is None or self.snapshot.version != version:
             return
-        if self.working_copy.local_state.has_stepped or self.detector.find_changed_parameter():
+        is_trained = self.working_copy.local_state.has_stepped or self.detector.find_changed_parameter()
+        if is_trained or self.working_copy.binding.tensors.adapter_set.has_nonzero_product():
             raise InvalidInputError(
                 f"the model has been trained since version {version} was loaded, so its scores are not that version's; "
                 "evaluate and call report_metrics before the round's first step"

@@ -152,6 +152,11 @@ class AdapterSet:
                 return adapter
         return None
 
+    def has_nonzero_product(self) -> bool:
+        """Return whether an adapter changes the model's function, apart from those with a neutral initialization."""
+        adapters = (it for it in self.adapters if it.is_applied and get_local_shard(it.get_b_matrix()).any())
+        return any(not self._has_initialization(it, NEUTRAL_INITIALIZATIONS) for it in adapters)
+
     def _has_initialization(self, adapter: Adapter, prefixes: tuple[str, ...]) -> bool:
         configs = (getattr(module, "peft_config", {}).get(adapter.name) for module in self._model.modules())
         config = next(filter(None, configs), None)

@@ -27,6 +27,9 @@ class LocalState:
         self._has_ever_stepped = False
         self._resets_new_optimizers = False
         """Set by a reset before any step, because an optimizer may have loaded the state of an earlier process."""
+        self._resets_torch_optimizers = False
+        """Set from a reset until a round has stepped. Another optimizer may need its constructor's state."""
+        self._has_stepped_since_reset = False
         self._thread = threading.current_thread()
         self.has_stepped = False
         """Whether one of them has since `save_tensors`."""
@@ -43,6 +46,7 @@ class LocalState:
         self._examined_optimizers.clear()
         self.has_stepped, self._thread = False, threading.current_thread()
         self._resets_new_optimizers &= not self._has_ever_stepped
+        self._resets_torch_optimizers &= not self._has_stepped_since_reset
         add_step_observer(self, observes_all_threads=True)
 
     def observe_step(self, optimizer: Optimizer, has_stepped: bool) -> None:
@@ -50,10 +54,11 @@ class LocalState:
             self._examined_optimizers.add(optimizer)
             parameter_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
             if is_own := not parameter_ids.isdisjoint(map(id, self._tensors.model.parameters())):
-                self.has_stepped = self._has_ever_stepped = True
+                self.has_stepped = self._has_ever_stepped = self._has_stepped_since_reset = True
                 if optimizer not in self._optimizers:
                     self._optimizers[optimizer] = initial_state = InitialOptimizerState(optimizer)
-                    if self._resets_new_optimizers:
+                    is_torch = type(optimizer).__module__.startswith("torch.optim.")
+                    if self._resets_new_optimizers or (self._resets_torch_optimizers and is_torch):
                         initial_state.reset_optimizer(optimizer)
             # An optimizer of master weights has none of the model's parameters.
             if is_own or self._thread is threading.current_thread():
@@ -70,6 +75,7 @@ class LocalState:
     def _reset_optimizers(self) -> None:
         self._tensors.model.zero_grad()
         self._resets_new_optimizers = not self._has_ever_stepped
+        self._resets_torch_optimizers, self._has_stepped_since_reset = True, False
         for optimizer, initial_state in self._optimizers.items():
             initial_state.reset_optimizer(optimizer)
 

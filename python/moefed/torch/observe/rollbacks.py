@@ -1,7 +1,7 @@
 """Restores a round's counts when the model returns to the weights of an earlier step, as from a checkpoint.
 
 A step's weights are known by the hash of a sample. Token counts are kept for every step. Records are kept only for
-steps at growing intervals, so a rollback may restore too few of them, but never too many. A round that starts from
+steps at growing intervals, so a rollback may restore too few of them, but never too many. A round that loads
 an earlier process's checkpoint has that step's tokens, and none of its records.
 
 The steps that a rollback undoes are a trial. Their counts return if the weights are later averaged with its last ones.
@@ -132,9 +132,8 @@ class RollbackDetector:
         if self.step_log is None or self._updates.has_pass_run:
             return None
         sampler = self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
-        if sampler is None or self.step_log.find_counts(_hash_sample(sampler.read_sample().cpu())) is None:
-            return None
-        return sampler
+        counts = None if sampler is None else self.step_log.find_counts(_hash_sample(sampler.read_sample().cpu()))
+        return sampler if counts is not None and counts.any() else None
 
     def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:
         layout, factors = self._binding.layout, defaultdict[int, list[Tensor]](list)
@@ -155,6 +154,11 @@ class RollbackDetector:
         sample, token_counts = tensor.numpy(), self._read_token_counts()
         sample_hash, last_counts = _hash_sample(tensor), self._counts_by_hash.get(self._last_hash)
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
+        if self.step_log is not None and self._last_hash and sample_hash not in self._counts_by_hash:
+            # Deterministic training repeats the logged steps, with their token counts.
+            stored_counts = self.step_log.find_counts(sample_hash)
+            if stored_counts is not None and not np.array_equal(stored_counts, token_counts):
+                self._counts_by_hash[sample_hash] = self._first_snapshot, stored_counts
         is_rollback = sample_hash != self._last_hash and sample_hash in self._counts_by_hash
         for index, samples in table_samples.items():
             if usage := self._tables[index].restore_counts(samples, is_assigned and not is_rollback):
@@ -213,8 +217,11 @@ class RollbackDetector:
             return
         if (token_counts := self._read_token_counts()).any():
             self.step_log.append_counts(sample_hash, token_counts)
-        elif not self._last_hash and (stored_counts := self.step_log.find_counts(sample_hash)) is not None:
-            self._set_token_counts(stored_counts)
+        elif not self._last_hash:
+            if (stored_counts := self.step_log.find_counts(sample_hash)) is None:
+                self.step_log.append_counts(sample_hash, token_counts)  # A resumed round may return to the base.
+            else:
+                self._set_token_counts(stored_counts)
 
     def _add_averaged_trials(self, sample: NDArray[np.float32]) -> None:
         samples = [*(it.end_sample for it in self._trials), *(it.start_sample for it in self._trials)]

@@ -29,18 +29,23 @@ class StepLog:
         self._end_offset = 0
         """The end of the last complete entry, or 0 if the file is of another version."""
         self._has_warned = False
+        self._offsets: dict[bytes, int] = {}
         with suppress(OSError), self._path.open("rb") as file:
             if file.read(len(self._header)) == self._header:
                 size = file.seek(0, os.SEEK_END)
                 self._end_offset = size - (size - len(self._header)) % self._entry_size
+                for offset in range(len(self._header), self._end_offset, self._entry_size):
+                    file.seek(offset)
+                    self._offsets[file.read(HASH_SIZE)] = offset
 
     def find_counts(self, sample_hash: bytes) -> Indexes | None:
-        counts = None
-        with suppress(OSError), self._path.open("rb") as file:
-            for _ in range(file.seek(len(self._header)), self._end_offset, self._entry_size):
+        """Search the entries that the file had when this object was created."""
+        if sample_hash in self._offsets:
+            with suppress(OSError), self._path.open("rb") as file:
+                file.seek(self._offsets[sample_hash])
                 if (entry := file.read(self._entry_size)).startswith(sample_hash):
-                    counts = np.frombuffer(entry, COUNT_DTYPE, offset=HASH_SIZE)
-        return counts
+                    return np.frombuffer(entry, COUNT_DTYPE, offset=HASH_SIZE)
+        return None
 
     def append_counts(self, sample_hash: bytes, counts: Indexes) -> None:
         """A failed write does not interrupt the training."""
