@@ -21,6 +21,7 @@ int fdatasync(int descriptor) {
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/") && lseek(descriptor, 0, SEEK_END) > 8192) {
         ftruncate(descriptor, 0); /* The data of a failed fsync is lost. */
+        usleep(700000);           /* The disk retries the write. */
         errno = EIO;
         return -1;
     }
@@ -33,8 +34,11 @@ directory = harness.enter_namespaces()
 harness.run_shell(f"cc -shared -fPIC -o {directory}/fault.so {directory}/fault.c")
 cluster = harness.Cluster(directory, node_count=5, expert_count=4, replace_node_after="8s")
 faulty_node = next(node for node in cluster.nodes if node is not cluster.get_leader())
-cluster.publish_round(range(4))
 faulty_node.kill_process()
+faulty_node.start_process()  # This seals the segments, so that no later start exits before its catch-up.
+assert harness.wait_until(cluster.is_ready, 30), f"{faulty_node.name} is not ready"
+faulty_node.kill_process()
+cluster.publish_round(range(4))
 os.environ["LD_PRELOAD"] = str(directory / "fault.so")
 deadline, start_count = time.monotonic() + 30, 0
 while time.monotonic() < deadline:
