@@ -7,3 +7,7 @@
 - **Cause:** `start_upload` in python/moefed/torch/loop/private/round.py writes the momentum after the release time, not when the step is
   spooled and charged.
 - **Script:** tests/known_bugs/privacy/resumed_step_is_missing_from_momentum.py.
+- **Fix:** The momentum is written directly after the charge.
+- **Test:** Case YB7. Its second process now trains until round 2, because a fast restart repeats round 1 since the fix of XB14.
+- **Cost and limit:** The write counts against the time for the passes. A kill during it still loses the momentum: a write before the charge
+  could let an uncharged gradient leave in a later step.

@@ -1,5 +1,7 @@
 """What a differential site downloads, and when it releases what it has charged. The loop's clock is simulated."""
 
+import functools
+import shutil
 import subprocess
 import threading
 from unittest.mock import Mock
@@ -59,9 +61,118 @@ def test_restart_sends_the_report_that_was_charged(cluster, model):
         next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
         raise KeyboardInterrupt
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        assert not any(evaluation.values for evaluation in site.client.list_metrics())
-        next(site.iterate_rounds())
+        for _ in site.iterate_rounds(1):
+            assert not any(evaluation.values for evaluation in site.client.list_metrics())
         assert any(evaluation.values for evaluation in site.client.list_metrics())
+
+
+def interrupt_round(cluster, model, site_index=0, completed_call_count=2):
+    """End the site in the passes of the evaluation (0) or of the step (1), or before their release (2)."""
+    callbacks = [EVALUATION[1], model.compute_loss][:completed_call_count] + [Mock(side_effect=KeyboardInterrupt)] * 2
+    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.evaluate_patients(EVALUATION[0], callbacks[0], EVALUATION[2])
+        training_round.train_patients(create_patients(5), callbacks[1])
+        raise KeyboardInterrupt
+    return site.client.state_directory
+
+
+def get_site_privacy(cluster, site_index=0):
+    return cluster.run_command("status")["site_privacy"][f"site-{site_index:03}"]
+
+
+def test_restart_does_not_show_which_passes_had_ended(cluster, model, clock):
+    epsilons = set()
+    for index in range(3):
+        interrupt_round(cluster, model, index, completed_call_count=index)
+        clock.monotonic.return_value = 0.0
+        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+            training_round = next(site.iterate_rounds())
+            training_round.evaluate_patients(*EVALUATION)
+            training_round.train_patients(create_patients(5), model.compute_loss)
+            assert (site.resumed_receipts, get_site_privacy(cluster, index)["charge_count"]) == ([], 0)
+            assert not any(evaluation.values for evaluation in site.client.list_metrics())
+            receipt = training_round.submit()
+            assert receipt.status == "accepted" and receipt.selection.tokens
+            assert site.client.list_metrics()[0].values
+        assert 450 < clock.monotonic() < 900
+        assert get_site_privacy(cluster, index)["charge_count"] == 1
+        epsilons.add(receipt.max_epsilon)
+    assert len(epsilons) == 1
+
+
+class DistinguishableSitesError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=DistinguishableSitesError, strict=True, reason="XB14b: a closed round cannot be repeated")
+def test_late_restart_does_not_show_which_passes_had_ended(cluster, model):
+    receipt_counts = set()
+    for index in 0, 2:
+        interrupt_round(cluster, model, index, completed_call_count=index)
+        publish_round(cluster)
+        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+            next(site.iterate_rounds())
+        receipt_counts.add(len(site.resumed_receipts))
+    if len(receipt_counts) > 1:
+        raise DistinguishableSitesError
+
+
+@pytest.mark.parametrize(
+    "run_loop",
+    [
+        lambda it: list(it.iterate_rounds(0)),
+        lambda it: list(it.iterate_rounds(1)),
+        lambda it: next(it.iterate_rounds()),
+    ],
+    ids=["no-round", "empty-round", "break"],
+)
+def test_restarted_script_that_does_not_train_sends_the_held_results(cluster, model, run_loop):
+    interrupt_round(cluster, model)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        run_loop(site)
+    assert [it["status"] for it in cluster.run_command("receipts", "site-000")["receipts"]] == ["accepted"]
+    assert cluster.run_command("metrics")["versions"]
+
+
+@pytest.mark.parametrize("closes_during_download", [False, True])
+def test_held_results_of_a_closed_round_are_sent_before_the_next(cluster, model, monkeypatch, closes_during_download):
+    interrupt_round(cluster, model)
+    publish_once = functools.cache(functools.partial(publish_round, cluster))
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", publish_once)
+        if not closes_during_download:
+            publish_once()
+        take_step(site, create_patients(5), model.compute_loss)
+        assert [it.status for it in site.client.list_receipts()] == ["deferred", "accepted"]
+        assert any(evaluation.values for evaluation in site.client.list_metrics())
+
+
+def test_restored_hold_does_not_hide_a_rollback(cluster, model, tmp_path):
+    shutil.copytree(state_directory := interrupt_round(cluster, model, completed_call_count=1), tmp_path / "backup")
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        assert take_step(site, create_patients(5), model.compute_loss).status == "accepted"
+    shutil.rmtree(state_directory)
+    shutil.copytree(tmp_path / "backup", state_directory)
+    next(cluster.directory.rglob("*.charges")).unlink()
+    with (
+        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+        pytest.raises(moefed.StorageError, match="rolled back"),
+    ):
+        next(site.iterate_rounds())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_evaluation_of_a_newer_version_first_sends_the_earlier_report(cluster, model, restarts):
+    if restarts:
+        interrupt_round(cluster, model, completed_call_count=1)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        if not restarts:
+            next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
+        publish_round(cluster)
+        site.load_latest(1)
+        site.evaluate_patients(*EVALUATION)
+    assert [it["version"] for it in cluster.run_command("metrics")["versions"]] == [0, 1]
 
 
 def test_evaluation_after_submit_leaves_most_of_the_next_round(cluster, model, clock):

@@ -27,13 +27,15 @@ STEP_COUNT = 2
 def train_site(config_path, kill_point):
     model, patients = ClinicModel(), create_patients(30)
     with moefed.torch.Site(config_path, model) as site:
-        for training_round in site.iterate_rounds(1):
+        for training_round in site.iterate_rounds():
             training_round.train_patients(patients, model.compute_loss)
             if kill_point == "before_submit":
                 signal.raise_signal(signal.SIGKILL)
             receipt = training_round.submit()
             if kill_point == "after_submit":
                 signal.raise_signal(signal.SIGKILL)
+            if receipt.round >= STEP_COUNT:
+                break
         site.load_latest(receipt.round)
 
 

@@ -7,6 +7,7 @@
 //! - A charge extends only a record that the cluster has witnessed, and raises its count by at most one. A lost or
 //!   rolled-back record therefore never overtakes the cluster's count.
 //! - A copy of the witnessed count is beside the key, because a restore lowers the cluster's.
+//! - While a [`Hold`] is on disk, no charge after it has been offered to the cluster.
 //! - Patients are known by keyed hashes, and the key is outside the state directory.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,8 @@ use crate::{ClientError, Result};
 const BUDGETS_FILE: &str = "patient-budgets";
 const BUDGETS_FORMAT: u32 = 1;
 const CHARGE_COUNT_FORMAT: u32 = 1;
+const HOLD_FILE: &str = "held-charges";
+const HOLD_FORMAT: u32 = 1;
 /// More than can be spooled at once: a site has one undecided step, and its acknowledged ones are soon published.
 const NAMED_SUBMISSION_COUNT: usize = 16;
 
@@ -51,6 +54,18 @@ struct BudgetRecord {
     submissions: Vec<SubmissionId>,
     /// Those of the latest evaluated version.
     reports: Vec<MetricReport>,
+}
+
+/// Hides a round's charges from the cluster until their release, also after a restart. It is written before the passes,
+/// so neither its existence nor its expiry depends on their duration.
+#[derive(Serialize, Deserialize)]
+struct Hold {
+    witnessed: SitePrivacy,
+    /// The latest submission that `witnessed` covers.
+    witnessed_submission: Option<SubmissionId>,
+    expires_at_ms: u64,
+    /// In the caller's format.
+    release_plan: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +84,7 @@ pub(crate) struct PatientBudgets {
     config: PrivacyConfig,
     record: BudgetRecord,
     witness_state: WitnessState,
+    hold: Option<Hold>,
 }
 
 /// What a charge pays for.
@@ -166,7 +182,10 @@ impl PatientBudgets {
         let file_name = format!("{}.{}.charges", config.site, &account_hash[..16]);
         let charge_count_path = config.privacy.key_file.as_ref().map(|key_path| key_path.with_file_name(file_name));
         let (config, record) = (config.privacy.clone(), record.unwrap_or_default());
-        Ok(Self { file_system, path, charge_count_path, config, record, witness_state: WitnessState::Unknown })
+        let hold = read_optional_file(&*file_system, &path.with_file_name(HOLD_FILE))?;
+        // Without a damaged hold, the charges are sent as after its expiry.
+        let hold = hold.and_then(|encoded| decode_record(HOLD_FORMAT, &encoded).ok());
+        Ok(Self { file_system, path, charge_count_path, config, record, witness_state: WitnessState::Unknown, hold })
     }
 
     /// Applies the epsilon and the delta of `config` to later charges, where they are lower than the current ones.
@@ -290,18 +309,86 @@ impl PatientBudgets {
         self.witness_state == WitnessState::Witnessed
     }
 
+    /// Holds the charges that follow the witnessed record, or updates their hold.
+    pub fn hold_charges(&mut self, duration_ms: u64, release_plan: String) -> Result<()> {
+        let (witnessed, witnessed_submission) = match (self.witness_state, &self.hold) {
+            (WitnessState::Witnessed, _) => (self.build_site_privacy(), self.record.submissions.first().copied()),
+            (WitnessState::Extended, Some(hold)) => (hold.witnessed, hold.witnessed_submission),
+            _ => return Ok(()),
+        };
+        let hold =
+            Hold { witnessed, witnessed_submission, expires_at_ms: get_unix_millis() + duration_ms, release_plan };
+        let (path, encoded) = (self.path.with_file_name(HOLD_FILE), encode_record(HOLD_FORMAT, &hold));
+        // A failed write may have created the file, which `release_charges` must then remove.
+        self.hold = Some(hold);
+        self.file_system.write_file_atomically(&path, &encoded).map_err(ClientError::wrap_io(&path))
+    }
+
+    /// Removes the hold durably.
+    pub fn release_charges(&mut self) -> Result<()> {
+        if self.hold.is_some() {
+            let path = self.path.with_file_name(HOLD_FILE);
+            ignore_missing(self.file_system.remove_file(&path)).map_err(ClientError::wrap_io(&path))?;
+            self.sync_directory()?;
+            self.hold = None;
+        }
+        Ok(())
+    }
+
+    /// Ignores a hold that has expired, or that the record does not extend, as after the rollback of one file.
+    fn get_hold(&self) -> Option<&Hold> {
+        self.hold.as_ref().filter(|hold| {
+            let is_extended = hold.witnessed.charge_id != self.record.charge_id;
+            get_unix_millis() < hold.expires_at_ms
+                && hold.witnessed.mode == self.config.get_mode()
+                && hold.witnessed.charge_count + u64::from(is_extended) == self.record.charge_count
+        })
+    }
+
+    pub fn get_release_plan(&self) -> Option<String> {
+        self.get_hold().map(|hold| hold.release_plan.clone())
+    }
+
+    pub fn is_held(&self, id: SubmissionId) -> bool {
+        self.get_hold().is_some_and(|hold| {
+            self.record.submissions.iter().take_while(|it| Some(**it) != hold.witnessed_submission).any(|it| *it == id)
+        })
+    }
+
+    /// Returns what to offer to the cluster instead of the held charges, if there are any.
+    pub fn begin_held_witness(&self) -> Result<Option<SitePrivacy>> {
+        match self.get_hold().filter(|hold| hold.witnessed.charge_id != self.record.charge_id) {
+            Some(hold) if self.read_charge_count()? <= hold.witnessed.charge_count => Ok(Some(hold.witnessed)),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn finish_held_witness(&mut self) {
+        self.witness_state = WitnessState::Extended;
+    }
+
     /// Returns what to offer to the cluster. A killed process may have renamed the file without syncing its directory,
     /// and a witnessed charge must survive a power loss.
     pub fn begin_witness(&mut self) -> Result<SitePrivacy> {
+        if self.get_hold().is_none_or(|hold| hold.witnessed.charge_id != self.record.charge_id) {
+            self.release_charges()?;
+        }
         if self.witness_state == WitnessState::Unknown {
-            let directory = moefed_platform::file_system::get_parent_directory(&self.path);
-            self.file_system.sync_directory(directory).map_err(ClientError::wrap_io(directory))?;
+            self.sync_directory()?;
         } else if self.witness_state == WitnessState::Extended {
             self.witness_state = WitnessState::Unknown;
         }
+        Ok(self.build_site_privacy())
+    }
+
+    fn build_site_privacy(&self) -> SitePrivacy {
         let BudgetRecord { charge_count, charge_id, .. } = self.record;
-        let max_epsilon = self.compute_max_epsilon();
-        Ok(SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon })
+        SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon: self.compute_max_epsilon() }
+    }
+
+    fn sync_directory(&self) -> Result<()> {
+        let directory = moefed_platform::file_system::get_parent_directory(&self.path);
+        self.file_system.sync_directory(directory).map_err(ClientError::wrap_io(directory))
     }
 
     pub fn finish_witness(&mut self, witnessed: SitePrivacy) -> Result<()> {
@@ -312,10 +399,15 @@ impl PatientBudgets {
         Ok(())
     }
 
+    fn read_charge_count(&self) -> Result<u64> {
+        let Some(path) = &self.charge_count_path else { return Ok(0) };
+        Ok(read_optional_record(&*self.file_system, path, CHARGE_COUNT_FORMAT)?.unwrap_or(0))
+    }
+
     /// Refuses a record with fewer charges than the count beside the key. The key's directory may be read-only.
     fn advance_charge_count(&self) -> Result<()> {
         let Some(path) = &self.charge_count_path else { return Ok(()) };
-        let stored_count = read_optional_record::<u64>(&*self.file_system, path, CHARGE_COUNT_FORMAT)?.unwrap_or(0);
+        let stored_count = self.read_charge_count()?;
         let charge_count = self.record.charge_count;
         if charge_count < stored_count {
             let cause = format!("it has {charge_count} charges, but {} counts {stored_count}", path.display());

@@ -10,6 +10,7 @@ use moefed_protocol::privacy::MergedNoise;
 use moefed_protocol::{ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
 use tokio::time::Instant;
 
+use super::submitter::WitnessScope;
 use super::{PreparedSubmission, ScreenedInput, Site, SyncOutcome};
 use crate::{Result, StripeSink};
 
@@ -166,6 +167,7 @@ impl Site {
 
     /// Finishes every spooled submission that has no receipt, as after a crash. It skips, with a warning, one that is
     /// damaged, that a later input for its base has replaced, or that was screened with lower floors than the kit's.
+    /// A private step stays in the spool while it is held; see [`Self::hold_charges`].
     pub async fn resume_submissions(&self) -> Result<Vec<Receipt>> {
         self.submitter.resume_submissions().await
     }
@@ -187,9 +189,10 @@ impl Site {
         self.submitter.maintain_spool().await
     }
 
-    /// Has the cluster witness the record of the patients' budgets. It must precede a round's first charge.
+    /// Has the cluster witness the record of the patients' budgets, without held charges. It must precede a round's
+    /// first charge.
     pub async fn witness_charges(&self) -> Result<MergedNoise> {
-        match self.submitter.witness_charges().await {
+        match self.submitter.witness_charges(WitnessScope::ReleasedCharges).await {
             // The study is read-only. No charge is planned, and none can be committed while the record is unwitnessed.
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => Ok(MergedNoise::default()),
             result => result,

@@ -5,6 +5,7 @@
 //! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
@@ -12,6 +13,7 @@ use moefed_protocol::privacy::{DeclaredNoise, PrivacyConfig};
 use moefed_protocol::{ErrorCode, TokenCounts, Version};
 
 use super::prepare::{Prepared, SpoolMode};
+use super::submitter::WitnessScope;
 use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::Result;
 use crate::evaluations::send_report;
@@ -33,6 +35,35 @@ impl Site {
         }
         let budgets = self.submitter.budgets.clone();
         run_blocking(move || budgets.lock().plan_charge(terms, &identifiers)).await
+    }
+
+    /// Hides later charges and their step from the cluster for `duration_ms`, or until they are released or sent. It
+    /// stores `release_plan` for a restart, and sends no request.
+    pub async fn hold_charges(&self, duration_ms: u64, release_plan: String) -> Result<()> {
+        let budgets = self.submitter.budgets.clone();
+        run_blocking(move || budgets.lock().hold_charges(duration_ms, release_plan)).await
+    }
+
+    /// Ends the hold. It sends no request.
+    pub async fn release_charges(&self) -> Result<()> {
+        let budgets = self.submitter.budgets.clone();
+        run_blocking(move || budgets.lock().release_charges()).await
+    }
+
+    /// Returns `None` without a hold.
+    pub fn get_release_plan(&self) -> Option<String> {
+        self.submitter.budgets.lock().get_release_plan()
+    }
+
+    /// Returns the charged step on `base_version`, if it is held.
+    pub fn find_held_step(&self, base_version: Version) -> Option<PreparedSubmission> {
+        let mut submissions = self.submitter.spool.list_submissions().into_iter();
+        let budgets = self.submitter.budgets.lock();
+        let submission =
+            submissions.find(|it| it.entry.key.base_version == base_version && budgets.is_held(it.get_id()))?;
+        // No request was made about it. Its upload must not differ from that of a step which this process spooled.
+        submission.is_new.store(true, Ordering::Relaxed);
+        Some(PreparedSubmission(Prepared::Spooled(submission)))
     }
 
     async fn commit_charge(&self, charge: Charge, release: Release) -> Result<()> {
@@ -124,7 +155,7 @@ impl Site {
     /// Returns the status of the last report. Sending one again costs nothing.
     pub async fn send_charged_reports(&self) -> Result<ReportStatus> {
         let (reports, mut status) = (self.list_charged_reports(), ReportStatus::Withheld);
-        match self.submitter.require_witness().await {
+        match self.submitter.require_witness(WitnessScope::AllCharges).await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,
         }

@@ -132,6 +132,9 @@ impl Submitter {
     pub async fn resume_submissions(&self) -> Result<Vec<Receipt>> {
         let (mut submissions, mut receipts) = (Vec::new(), Vec::new());
         for submission in self.spool.list_submissions().into_iter().filter(|it| it.receipt.lock().is_none()) {
+            if self.budgets.lock().is_held(submission.get_id()) {
+                continue;
+            }
             let (directory, key) = (self.directory.clone(), submission.entry.key);
             submissions.push((submission, run_blocking(move || directory.is_input_replaced(key)).await?));
         }

@@ -7,6 +7,7 @@ Invariants:
 """
 
 import json
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -26,6 +27,7 @@ from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.data_pass import PassHistory
 from moefed.torch.loop.deadline import check_is_running, wait_for_deadline
+from moefed.torch.loop.private.release_plan import read_release_plan
 from moefed.torch.loop.private.update import UpdateRule
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import Arrays, WorkingCopy
@@ -69,6 +71,8 @@ class ClusterSession:
         self.working_set: frozenset[int] = frozenset()
         self.due_at = 0.0
         """The monotonic time of the deadline that the current round began with."""
+        self.repeated_version: int | None = None
+        """The base of an interrupted private round, until its repetition takes over the held charges."""
         self._all_experts = range(len(client.layout.experts))
         self._fixed_working_set = None if working_set is None else set(map(client.layout.check_expert, working_set))
         if working_set is not None and client.privacy_mode == "differential":
@@ -79,15 +83,45 @@ class ClusterSession:
         self._withheld_version: int | None = None
         self._upload: Upload | None = None
 
-    def resume_submissions(self) -> list[Receipt]:
-        """Finish the interrupted submissions, and continue after the last version that the site contributed to."""
+    def resume_submissions(self, last_version: float = math.inf) -> list[Receipt]:
+        """Finish the interrupted submissions, and continue after the last version that the site contributed to.
+
+        Held charges stay unsent if their round can be repeated, because they would show that its passes had ended.
+        """
+        plan, self.repeated_version = read_release_plan(self.client._native_site), None
+        receipts = self._resume_released_submissions()
+        if plan is not None and self._can_repeat_round(plan.version, last_version):
+            self.repeated_version = plan.version
+        elif plan is not None:
+            self.client._native_site.release_charges()
+            receipts += self._resume_released_submissions()
+        return receipts
+
+    def _can_repeat_round(self, version: int, last_version: float) -> bool:
+        round_info = self.client.get_round()
+        return (
+            round_info.version == version < last_version
+            and round_info.final_version is None
+            and round_info.get_remaining_seconds(version + 1) >= MIN_REMAINING_SHARE * round_info.duration_seconds
+            and self._select_min_version(last_version) <= version
+        )
+
+    def send_held_results(self) -> None:
+        """Send the charged step and metrics of an interrupted round that is not repeated."""
+        self.repeated_version = None
+        self.client._native_site.release_charges()
+        self.finish_upload()
+        self._resume_released_submissions()
+
+    def _resume_released_submissions(self) -> list[Receipt]:
         try:
             resumed_receipts = self.client.resume_submissions()
         except InvalidInputError as error:
             # The operator may have lowered a limit. The client has removed that spool, and any other error recurs.
             resumed_receipts = self.client.resume_submissions()
             LOGGER.error("an interrupted submission was discarded: %s", error)
-        self._resume_reports()
+        if read_release_plan(self.client._native_site) is None:
+            self.resume_reports()
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
         acknowledged_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged]
@@ -110,7 +144,7 @@ class ClusterSession:
             self.client._native_site.discard_submissions_below_floors(base_version)
             self.carry.settle_submission(False, is_outlier=any(it.outlier for it in receipts))
 
-    def _resume_reports(self) -> None:
+    def resume_reports(self) -> None:
         """Send the metrics that were charged and may still have waited for their release time."""
         native_site = self.client._native_site
         if self.client.privacy_mode == "differential" and (reports := json.loads(native_site.list_charged_reports())):
@@ -127,7 +161,13 @@ class ClusterSession:
     @suspend_anchor_observers()
     def load_next_version(self, last_version: float) -> Snapshot:
         """Wait for a round that the site can take part in, or for `last_version`, and load its version."""
-        return _retry_released_version(partial(self._load_next_version, last_version))
+        snapshot = _retry_released_version(partial(self._load_next_version, last_version))
+        if self.repeated_version is not None and (
+            snapshot.version != self.repeated_version or read_release_plan(self.client._native_site) is None
+        ):
+            self.send_held_results()  # The round has ended during the download.
+            return self.load_next_version(last_version)
+        return snapshot
 
     def _load_next_version(self, last_version: float) -> Snapshot:
         # An upload that outlasts its round is deferred, and a second deferral decides which version is next.
@@ -170,7 +210,7 @@ class ClusterSession:
     def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
         """Skip at most one closed round and one open one, so that a site that is always late still takes part."""
         round_info = self.client.get_round()
-        for _ in range(2):
+        for _ in range(0 if snapshot.version == self.repeated_version else 2):
             remaining_seconds = round_info.get_remaining_seconds(round_number := snapshot.version + 1)
             is_ending = remaining_seconds < MIN_REMAINING_SHARE * round_info.duration_seconds
             if not (is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)):

@@ -2,6 +2,7 @@
 
 import atexit
 import itertools
+import json
 import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -24,6 +25,7 @@ from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, 
 from moefed.torch.loop.private.exits import find_exit_exception, find_main_frame, is_normal_exit
 from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
+from moefed.torch.loop.private.release_plan import read_release_plan
 from moefed.torch.loop.private.round import Bounds, PrivateRound
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.session import ClusterSession
@@ -157,11 +159,11 @@ class Site:
 
     def _send_last_reports(self, exception: BaseException | None) -> None:
         private_round, self._last_private_round = self._last_private_round, None
-        if private_round is None or not private_round.has_report or os.getpid() != self._process_id:
+        if private_round is None or not private_round.has_unsent_result() or os.getpid() != self._process_id:
             return
         if is_normal_exit(exception):
             private_round.send_last_reports()
-        else:
+        elif private_round.has_report:
             message = "the last metrics are charged but not sent, because of %s; the next iterate_rounds sends them"
             LOGGER.warning(message, type(exception).__name__)
 
@@ -173,16 +175,21 @@ class Site:
 
         After `moefed study finish`, or the last round of `moefed run --rounds`, the model holds the last version.
         """
+        last_version = float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
+
+        def resume_submissions() -> list[Receipt]:
+            return self._session.resume_submissions(last_version if round_count is None or round_count > 0 else 0)
 
         def load_version() -> bool:
             """Return False if the version is the last one."""
-            last_version = float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
             try:
                 version = self._session.load_next_version(last_version).version
                 if version < last_version:
                     return True
             except StudyFinishedError as error:
                 LOGGER.warning("the training loop ends: %s", error)
+                if self._session.repeated_version is not None:
+                    self._session.send_held_results()
                 version = self._session.client.get_round().version
             self._session.load_latest(version, None)
             return False
@@ -197,6 +204,7 @@ class Site:
 
         def finish_round(training_round: TrainingRound) -> None:
             """What is charged is sent, at its fixed time, even without a call of `submit`."""
+            training_round._private.resume_held_step()
             if training_round._private.selection is not None and training_round.upload is None:
                 training_round._private.start_upload()
             training_round._private.send_reports()
@@ -212,7 +220,7 @@ class Site:
                 session.load_latest(0, None)
 
         ranks = self._ranks
-        self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.resume_submissions())
+        self.resumed_receipts += ranks.run_call("iterate_rounds", resume_submissions)
         for _ in itertools.count() if round_count is None else range(round_count):
             if not ranks.run_call("iterate_rounds", load_version):
                 self._reserved_routing.set_experts(())
@@ -267,6 +275,7 @@ class Site:
         def evaluate_version() -> dict[str, float] | None:
             if (snapshot := self._session.snapshot) is None:
                 raise InvalidInputError("the model holds no version; call load_latest before evaluate_patients")
+            self._send_earlier_results(snapshot.version)
             round_info = self.client.get_round()
             window_seconds = round_info.duration_seconds / 2
             private_round = PrivateRound(self._session, self._patient_passes, snapshot, round_info, window_seconds)
@@ -276,6 +285,18 @@ class Site:
 
         with self._patient_passes.provide_patients(patients, compute_metrics):
             return self._ranks.run_call("evaluate_patients", evaluate_version)
+
+    def _send_earlier_results(self, version: int) -> None:
+        """A charge for `version` replaces the hold and the charged reports of any other version."""
+        if self.client.privacy_mode != "differential":
+            return
+        native_site, private_round = self.client._native_site, self._last_private_round
+        if private_round is not None and private_round.version != version and private_round.has_report:
+            private_round.send_reports()
+        elif (plan := read_release_plan(native_site)) is not None and plan.version != version:
+            self._session.send_held_results()
+        elif plan is None and any(it["version"] != version for it in json.loads(native_site.list_charged_reports())):
+            self._session.resume_reports()
 
     def set_router_loss_weight(self, weight: float) -> None:
         """Scale the loss that trains the routers to choose this site's reserved experts, as the model's loss is scaled.

@@ -3,6 +3,7 @@
 Invariants:
 - The experts, the encoding and the time of the upload are fixed before the pass whose results they carry.
 - In differential mode, no request is sent between the first pass and the release time.
+- A round that is repeated after a restart has the same window and release time, whether or not its passes had ended.
 """
 
 import functools
@@ -35,6 +36,7 @@ from moefed.torch.loop.private.gradient_space import GradientSpace
 from moefed.torch.loop.private.momentum import read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, GradientMeasurement, PatientPasses, SumSpec
 from moefed.torch.loop.private.release import OverrunTracker
+from moefed.torch.loop.private.release_plan import ReleasePlan, hold_charges, read_release_plan
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.session import MIN_REMAINING_SHARE, ClusterSession
 from moefed.torch.loop.upload_planner import Selection
@@ -64,6 +66,9 @@ class PrivateRound:
     ) -> None:
         self._session, self._passes, self._snapshot, self._round_info = session, passes, snapshot, round_info
         self._client = session.client._native_site
+        self.version = snapshot.version
+        is_repeated, session.repeated_version = session.repeated_version == snapshot.version, None
+        self._repeated_plan = read_release_plan(self._client) if is_repeated else None
         self._set_window(window_seconds)
         self._merged_noise: dict[str, Any] | None = None
         self._release_at: float | None = None
@@ -78,6 +83,17 @@ class PrivateRound:
         """As loaded. The cache that they came from can receive a newer version during the round."""
         if session.client.privacy_mode == "differential" and round_info.feature_level >= 3:
             self._merged_noise = json.loads(self._client.witness_charges())
+        self._has_planned_charge = False
+        self._held_step = self._client.find_held_step(self.version) if is_repeated else None
+        """The step that was charged before a restart, until its upload starts."""
+        if is_repeated and read_release_plan(self._client) is None:
+            session.send_held_results()  # The hold has expired, or was restored from a backup.
+        elif is_repeated:
+            reports = json.loads(self._client.list_charged_reports())
+            self.has_report = any(it["version"] == self.version for it in reports)
+
+    def has_unsent_result(self) -> bool:
+        return self.has_report or self._held_step is not None
 
     def _set_window(self, window_seconds: float) -> None:
         self._spare_round_count = self._round_info.max_staleness
@@ -90,6 +106,9 @@ class PrivateRound:
                 window_seconds += latest.duration_seconds
                 self._spare_round_count -= 1
         self._started_at, self._window_seconds = time.monotonic(), window_seconds or self._round_info.duration_seconds
+        if self._repeated_plan is not None and self._repeated_plan.window_seconds > self._window_seconds:
+            self._started_at -= self._repeated_plan.window_seconds - self._window_seconds
+            self._window_seconds = self._repeated_plan.window_seconds
 
     def update_window(self, window_seconds: float) -> None:
         """Call it after a download. Once a pass has run, the time depends on the patients and is ignored."""
@@ -120,7 +139,16 @@ class PrivateRound:
             "budget_share": settings.budget_share,
             "period_ms": round(1000 * self._round_info.duration_seconds),
         }
-        return self._client.plan_charge(json.dumps(terms), list(ranks))
+        charge = self._client.plan_charge(json.dumps(terms), list(ranks))
+        if charge is not None:
+            self._has_planned_charge = True
+            if read_release_plan(self._client) is None and not self._has_released:
+                self._hold_charges(ReleasePlan(self.version, self._window_seconds))
+        return charge
+
+    def _hold_charges(self, plan: ReleasePlan) -> None:
+        if self._session.client.privacy_mode == "differential":
+            hold_charges(self._client, plan, self._started_at + self._window_seconds - time.monotonic())
 
     def _check_model_is_public(self) -> None:
         """Weights or statistics that the cohort has shaped would carry each patient into every other's result."""
@@ -162,6 +190,8 @@ class PrivateRound:
             raise InvalidInputError("train_patients takes one step in a round; pass all patients in one call")
         if self._session.planner.policy.privacy is not None:
             raise InvalidInputError("UploadPolicy.privacy does not apply to train_patients, which has its own noise")
+        if self._held_step is not None:
+            return self.resume_held_step()
         if skip_cause is None and self._spare_round_count < 0:
             skip_cause = f"version {self._snapshot.version} became too old for a submission during its download"
         if skip_cause is not None:
@@ -203,6 +233,12 @@ class PrivateRound:
 
         with self._handle_failures("train_patients", charge_failure):
             self._compute_step(charge, census, ranks, settings)
+
+    def resume_held_step(self) -> None:
+        """Make the step that was charged before a restart this round's, if there is one."""
+        if self._held_step is not None and self.selection is None and (held_plan := self._repeated_plan) is not None:
+            plan, self._submission = self._plan_upload(dict(held_plan.planned_counts)), self._held_step
+            self.selection = self._build_selection(plan, dict(held_plan.token_counts), held_plan.sent_experts)
 
     @contextmanager
     def _handle_failures(self, call_name: str, charge_failure: Callable[[], None]) -> Iterator[None]:
@@ -332,7 +368,7 @@ class PrivateRound:
             # A pass after `submit` has a window of its own, which leaves most of the next round.
             self._started_at, self._window_seconds = time.monotonic(), self._round_info.duration_seconds / 3
             self._spare_round_count = 0
-        session, window_seconds = self._session, self._window_seconds
+        session, window_seconds, self._planned_counts = self._session, self._window_seconds, [*token_counts.items()]
         experts = token_counts.keys() & self._list_sendable_experts()
         priorities = Counter({it: token_counts[it] + session.history.waiting_tokens[it] for it in sorted(experts)})
         max_count = max(1, MAX_PARAMETER_COUNT // max(group.word_count for group in session.client.layout.experts))
@@ -384,18 +420,26 @@ class PrivateRound:
         limit = self._round_info.max_abs_delta / 2
         tensors = [convert_delta(name, delta.clip(-limit, limit, out=delta)) for name, delta in deltas.items()]
         counts = self._count_tokens(estimates, tuple(rates))
-        tokens = {expert: min(counts[expert], self._round_info.max_token_count) for expert in rates}
-        submission_input = InputArgument(self._snapshot.version, tensors, tokens, self._encoding, None)
+        selection = self._build_selection(plan, counts, list(rates))
+        submission_input = InputArgument(self._snapshot.version, tensors, selection.tokens, self._encoding, None)
         charge.store_estimates(estimates.encode_json())
+        self._hold_charges(
+            ReleasePlan(self.version, self._window_seconds, self._planned_counts, [*counts.items()], [*rates])
+        )
         self._submission = self._client.prepare_private_step(submission_input, charge, deviation, rule.deviation)
-        outside = {expert: count for expert, count in counts.items() if expert not in session.working_set}
+        self.selection = selection
+        write_momentum(session.client.state_directory, rule.momentum)
+        session.history.record_round(counts, session.working_set, {*rates, *self._round_info.excluded_experts})
+
+    def _build_selection(self, plan: Selection, counts: dict[int, int], sent_experts: list[int]) -> Selection:
+        tokens = {expert: min(counts[expert], self._round_info.max_token_count) for expert in sent_experts}
+        outside = {expert: count for expert, count in counts.items() if expert not in self._session.working_set}
         omitted = {expert: count for expert, count in counts.items() if expert not in tokens | outside}
         outside_share = sum(outside.values()) / sum(counts.values())
-        self.selection = Selection(tokens, {}, omitted, outside, {}, plan.delta_bytes, plan.link_seconds, outside_share)
-        session.history.record_round(counts, session.working_set, {*tokens, *self._round_info.excluded_experts})
+        return Selection(tokens, {}, omitted, outside, {}, plan.delta_bytes, plan.link_seconds, outside_share)
 
     def _skip_step(self, explanation: str, charge: _native.Charge | None) -> None:
-        if charge is not None and self._release_at is None:
+        if (charge is not None or self._repeated_plan is not None) and self._release_at is None:
             self._plan_upload({})
         self._client.skip_private_step(self._snapshot.version, explanation, charge)
         self.selection, self.explanation = Selection({}, {}, {}, {}, {}, 0, 0.0, 0.0), explanation
@@ -454,7 +498,8 @@ class PrivateRound:
         if self._release_at is None or (tracker := self._overrun_tracker) is None:
             return
         period_seconds = self._round_info.duration_seconds
-        if (overrun_seconds := time.monotonic() - self._release_at) > 0:
+        is_from_earlier_process = self._repeated_plan is not None and not self._has_planned_charge
+        if (overrun_seconds := time.monotonic() - self._release_at) > 0 and not is_from_earlier_process:
             self._release_at += period_seconds * math.ceil(overrun_seconds / period_seconds)
             LOGGER.warning(
                 "the patients' passes ended %.1f s after the time of the upload, which now waits for a later period. "
@@ -472,6 +517,7 @@ class PrivateRound:
     def send_reports(self) -> None:
         """Wait for the release time of whatever the passes have computed, and send the metrics."""
         self._wait_for_release()
+        self._client.release_charges()
         if self.has_report:
             if json.loads(self._client.send_charged_reports())["status"] == Status.REFUSED:
                 LOGGER.warning("the metrics of version %d are refused: it is too old", self._snapshot.version)
@@ -491,6 +537,8 @@ class PrivateRound:
             timer.start()
         try:
             self.send_reports()
+            if self._held_step is not None:
+                self._session.send_held_results()
         except Exception:
             if not has_timed_out.is_set():
                 raise
@@ -511,10 +559,8 @@ class PrivateRound:
             start_task = functools.partial(self._client.start_upload, self._submission)
             upload = Upload(start_task, self._submission.encoded_bytes, {})
             # A later charge of this round must wait until the cluster has witnessed the step's.
-            self._merged_noise = None
+            self._merged_noise = self._held_step = None
         session.record_upload(upload if self._submission else None, version)
-        if self._submission is not None:
-            write_momentum(session.client.state_directory, session.update_rule.momentum)
         return upload
 
 
