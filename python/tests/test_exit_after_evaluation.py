@@ -19,6 +19,8 @@ def wait_for_release(private_round):
     os.write(1, f"{'parent' if os.getpid() == parent_id else 'child'} ".encode())
 
 def open_site():
+    global parent_id
+    parent_id = os.getpid()
     return moefed.torch.Site(sys.argv[1], ClinicModel())
 
 def evaluate_version(site):
@@ -28,15 +30,22 @@ def iterate_evaluations():
     with open_site() as site:
         yield evaluate_version(site)
 
-parent_id, PrivateRound._wait_for_release = os.getpid(), wait_for_release
+PrivateRound._wait_for_release = wait_for_release
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 """
 WITH_BLOCK = "with open_site() as site: evaluate_version(site); "
+WORKER = "import multiprocessing; multiprocessing.get_context('fork').Process(target=lambda: {}).start()"
 PROGRAMS = {
     "exit": (WITH_BLOCK + "sys.exit()", 0, True),
     "generator": ("for _ in iterate_evaluations(): break", 0, True),
     "handler": ("try: 1 / 0\nexcept ZeroDivisionError:\n " + WITH_BLOCK, 0, True),
     "unclosed": ("evaluate_version(open_site()); import gc; gc.collect()", 0, True),
+    "unclosed-exit": ("evaluate_version(open_site()); sys.exit(0)", 0, True),
+    "unclosed-exit-finally": ("evaluate_version(open_site())\ntry: sys.exit()\nfinally: os.getpid()", 0, True),
+    "unclosed-exit-failure": ("evaluate_version(open_site()); sys.exit(3)", 3, False),
+    "unclosed-caught-exit": ("evaluate_version(open_site())\ntry: sys.exit(0)\nexcept: raise SystemExit(3)", 3, False),
+    "worker": (WORKER.format("evaluate_version(open_site())"), 0, True),
+    "worker-error": (WORKER.format("evaluate_version(open_site()) or 1 / 0"), 0, False),
     "fork": (WITH_BLOCK + "os.wait() if os.fork() else sys.exit()", 0, True),
     "failure": (WITH_BLOCK + "sys.exit(3)", 3, False),
     "signal": (WITH_BLOCK + "signal.raise_signal(signal.SIGTERM)", 0, False),
@@ -68,9 +77,9 @@ class UnsentMetricsError(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=UnsentMetricsError, strict=True, reason="XD1b: an atexit handler cannot read the exit status")
+@pytest.mark.xfail(raises=UnsentMetricsError, strict=True, reason="XD1c: an atexit handler cannot read the exit status")
 def test_open_site_sends_charged_metrics_after_exit_status_zero(start_cluster):
-    cluster, result = run_program(start_cluster, "evaluate_version(open_site()); sys.exit(0)", 0)
+    cluster, result = run_program(start_cluster, "evaluate_version(open_site()); raise SystemExit(0)", 0)
     if not cluster.run_command("metrics")["versions"]:
         assert "charged but not sent" in result.stderr
         raise UnsentMetricsError

@@ -1,6 +1,5 @@
 """The training loop: resume, wait for a version, load it, and yield a round."""
 
-import atexit
 import itertools
 import json
 import os
@@ -22,7 +21,7 @@ from moefed.layout import Layout
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
-from moefed.torch.loop.private.exits import find_exit_exception, find_main_frame, is_normal_exit
+from moefed.torch.loop.private.exits import call_at_exit, is_normal_exit
 from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.release_plan import read_release_plan
@@ -120,12 +119,12 @@ class Site:
 
         self._last_private_round: PrivateRound | None = None
         self._process_id, self._outer_exception = os.getpid(), sys.exception()
-        self._main_frame = find_main_frame()
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
             check_same_kit(ranks, config_path)
             ranks.run_call("Site", open_session)
-            cleanup.callback(atexit.unregister, atexit.register(self._send_reports_at_exit))
+            holds_reports = ranks.index == 0 and self.client.privacy_mode == "differential"
+            cleanup.enter_context(call_at_exit(self._send_last_reports, wraps_exit=holds_reports))
             self._cleanup = cleanup.pop_all()
 
     @property
@@ -153,9 +152,6 @@ class Site:
         """
         with self._cleanup:
             self._send_last_reports(None if sys.exception() is self._outer_exception else sys.exception())
-
-    def _send_reports_at_exit(self) -> None:
-        self._send_last_reports(find_exit_exception(self._main_frame))
 
     def _send_last_reports(self, exception: BaseException | None) -> None:
         private_round, self._last_private_round = self._last_private_round, None
