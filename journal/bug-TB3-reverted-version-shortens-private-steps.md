@@ -8,3 +8,7 @@
   which limits the rate. Unlike the momentum's `series` in round.py, the estimates ignore `republished_version`. By the code, the same holds
   for the norms, mean inputs and routing of a census on the reverted version.
 - **Script:** tests/known_bugs/privacy/reverted_version_shortens_later_steps.py.
+- **Fix:** The greatest norm is stored with `republished_version`, and starts again when that changes, like the momentum.
+- **Test:** Case TB3.
+- **Cost and limit:** After a revert or a restore, a site has the rate of one that joins then. The census is kept, because repeating it
+  would spend budget; every step measures the routing again.

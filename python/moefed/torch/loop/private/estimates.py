@@ -206,11 +206,15 @@ class SiteEstimates:
                 weights[run] = values[run]
         return float(np.average(LENGTH_BUCKETS, weights=weights)) if weights.any() else 1
 
-    def update_max_gradient_norm(self, norm: float) -> float:
-        """Return the campaign's greatest norm. A rate that rose near the site's optimum would favor that site."""
-        if "max_norm" in self._averages:
-            norm = max(norm, float(self._averages["max_norm"].values[0]))
-        self._averages["max_norm"] = _create_average([norm], 0)
+    def update_max_gradient_norm(self, norm: float, republished_version: int = 0) -> float:
+        """Return the campaign's greatest norm since `republished_version`, which may have replaced a harmful model.
+
+        A rate that rose near the site's optimum would favor that site.
+        """
+        previous = self._averages.get("max_norm")
+        if previous is not None and previous.values[1:].tolist() == [republished_version]:
+            norm = max(norm, float(previous.values[0]))
+        self._averages["max_norm"] = _create_average([norm, republished_version], 0)
         return norm
 
     def find_min_gradient_norm(self) -> float:

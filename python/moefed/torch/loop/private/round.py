@@ -408,7 +408,9 @@ class PrivateRound:
         gradient = dict(space.iterate_parts(np.divide(gradient_sum.values, patient_count, out=gradient_sum.values)))
         deviation, rule = gradient_sum.deviation / patient_count, session.update_rule
         variances = {name: deviation**2 * space.get_noise_fraction(name) for name in gradient}
-        norm = estimates.update_max_gradient_norm(rule.estimate_gradient_norm(gradient, variances))
+        norm = estimates.update_max_gradient_norm(
+            rule.estimate_gradient_norm(gradient, variances), self._round_info.republished_version
+        )
         rates = {
             it: settings.compute_rate(deviation, noise["experts"].get(str(it)), norm) for it in sorted(plan.tokens)
         }
