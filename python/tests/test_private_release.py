@@ -204,6 +204,19 @@ def test_step_that_is_too_late_for_a_deferral_is_not_charged(cluster, model, clo
         assert take_step(site, create_patients(1), model.compute_loss).max_epsilon == 1.4522
 
 
+def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
+    cluster = start_cluster(model, "--backbone=shared", "--privacy=consortium", has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        take_step(site, create_patients(1), model.compute_loss)
+        cluster.close_round()
+        training_round = next(site.iterate_rounds())
+        publish_round(cluster)
+        publish_round(cluster)
+        training_round.train_patients(create_patients(1), model.compute_loss)
+        assert training_round.submit().status == "withheld"
+        assert take_step(site, create_patients(1), model.compute_loss).max_epsilon == 1.4522
+
+
 def test_late_step_is_released_before_the_deadline_of_a_shortened_round(cluster, model, clock, monkeypatch):
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())

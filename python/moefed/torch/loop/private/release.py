@@ -16,6 +16,10 @@ from moefed.torch.loop.deadline import REFRESH_SECONDS
 MAX_RESERVED_SHARE = 0.9
 
 
+def is_base_stale(base_version: int, round_info: RoundInfo, round_number: int) -> bool:
+    return base_version < round_info.republished_version or round_number > base_version + 1 + round_info.max_staleness
+
+
 class OverrunTracker:
     """Starts in `delay_seconds`, unless it is stopped. A release time is `reserved_seconds` before a deadline."""
 
@@ -48,11 +52,9 @@ class OverrunTracker:
         if self._latest is None:
             return False
         round_info, release_at = self._latest
-        if base_version < round_info.republished_version:
-            return True
         round_number = round_info.open_round + (release_at < time.monotonic())
         round_number += max(0, math.ceil(self.link_seconds / round_info.duration_seconds - MAX_RESERVED_SHARE))
-        return round_info.final_version is not None or round_number > base_version + 1 + round_info.max_staleness
+        return round_info.final_version is not None or is_base_stale(base_version, round_info, round_number)
 
     def wait_for_release(self, timeout_seconds: float) -> bool:
         """Wait for the next release time, or for `timeout_seconds`. Return False at once if no round is known."""

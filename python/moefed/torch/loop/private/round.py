@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from datetime import timedelta
 from typing import Any
 
 import numpy as np
@@ -23,10 +24,11 @@ from torch.nn import Parameter
 from moefed import _native
 from moefed._arguments import InputArgument, convert_delta
 from moefed._state_files import LOGGER
-from moefed.errors import InvalidInputError, ModelMismatchError
+from moefed.errors import InvalidInputError, ModelMismatchError, MoefedError
 from moefed.receipts import Receipt, Status
 from moefed.rounds import RoundInfo
 from moefed.snapshot import Snapshot
+from moefed.torch.loop.deadline import MAX_QUERY_SECONDS
 from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
 from moefed.torch.loop.private.evaluation import Bounds as Bounds
@@ -35,7 +37,7 @@ from moefed.torch.loop.private.failure_record import FailureRecord
 from moefed.torch.loop.private.gradient_space import GradientSpace
 from moefed.torch.loop.private.momentum import read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, GradientMeasurement, PatientPasses, SumSpec
-from moefed.torch.loop.private.release import OverrunTracker
+from moefed.torch.loop.private.release import OverrunTracker, is_base_stale
 from moefed.torch.loop.private.release_plan import ReleasePlan, hold_charges, read_release_plan
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.session import MIN_REMAINING_SHARE, ClusterSession
@@ -283,7 +285,7 @@ class PrivateRound:
         estimates.add_measurements(sums)
         if estimates.has_lost_patients():
             return self._withhold_noise(charge, estimates)
-        if self._overrun_tracker is not None and self._overrun_tracker.predicts_refusal(self._snapshot.version):
+        if self._predicts_refusal():
             # The release time has followed from a census of this step, so that is charged, and kept for the next.
             charge.store_estimates(estimates.encode_json())
             return self._skip_step(
@@ -323,6 +325,15 @@ class PrivateRound:
             "left. The next step counts them again.",
             charge,
         )
+
+    def _predicts_refusal(self) -> bool:
+        if self._overrun_tracker is not None:
+            return self._overrun_tracker.predicts_refusal(self.version)
+        # Outside differential mode, a query may show the end of the passes. The upload reports an unavailable cluster.
+        with suppress(MoefedError):
+            if text := self._session.client._start_round_query(0).wait(timedelta(seconds=MAX_QUERY_SECONDS)):
+                return is_base_stale(self.version, latest := RoundInfo.from_json(text), latest.open_round)
+        return False
 
     def _predicts_expiry(self, experts: frozenset[int]) -> bool:
         """The estimate alone is no proof, because a round without any submission does not close."""
