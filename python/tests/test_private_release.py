@@ -186,6 +186,22 @@ def test_evaluation_after_submit_leaves_most_of_the_next_round(cluster, model, c
     assert 900 < clock.monotonic() < 900 * 1.4
 
 
+def test_script_time_before_an_evaluation_after_submit_moves_no_request(cluster, model, clock, monkeypatch):
+    delays = []
+    for index, loading_seconds in enumerate((0, 200, 400)):
+        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+            for training_round in site.iterate_rounds(1):
+                training_round.train_patients(create_patients(5), model.compute_loss)
+                training_round.submit()
+                submitted_at = clock.monotonic()
+                clock.sleep(loading_seconds)
+                monkeypatch.setattr(training_round._private, "_client", client := Mock(wraps=site.client._native_site))
+                assert training_round.evaluate_patients(*EVALUATION)
+                client.witness_charges.assert_not_called()
+        delays.append(clock.monotonic() - submitted_at)
+    assert delays == pytest.approx([delays[0], delays[0], delays[0] + 300])
+
+
 def test_step_that_is_too_late_for_a_deferral_is_not_charged(cluster, model, clock, monkeypatch):
     def compute_loss(records):
         wait_for_queries(site, monkeypatch)

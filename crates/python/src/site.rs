@@ -282,6 +282,10 @@ impl Site {
         self.start_call(|site| async move { site.witness_charges().await })?.wait(py).map(encode_json)
     }
 
+    fn require_witness(&self, py: Python<'_>) -> PyResult<()> {
+        self.start_call(|site| async move { site.require_witness().await })?.wait(py)
+    }
+
     /// Reads the kit again, so that a lowered budget applies without a restart.
     fn plan_charge(&self, py: Python<'_>, terms: &str, identifiers: Vec<Vec<u8>>) -> PyResult<Option<Charge>> {
         let terms = serde_json::from_str(terms).map_err(|error| InvalidInputError::new_err(error.to_string()))?;

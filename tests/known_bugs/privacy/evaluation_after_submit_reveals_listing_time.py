@@ -12,7 +12,7 @@ from harness import ClinicModel, create_patients, exit_with_violations, parse_co
 
 import moefed.torch
 
-ROUND_SECONDS = 15
+ROUND_SECONDS = 24
 READ_SECONDS = 3
 TIMEOUT_SECONDS = 90
 

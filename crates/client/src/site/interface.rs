@@ -199,6 +199,12 @@ impl Site {
         }
     }
 
+    /// Like [`Self::witness_charges`], but sends no request if an earlier or a running one succeeds for the same record.
+    pub async fn require_witness(&self) -> Result<()> {
+        drop(self.submitter.witness_lock.lock().await);
+        if self.submitter.budgets.lock().is_witnessed() { Ok(()) } else { self.witness_charges().await.map(drop) }
+    }
+
     /// Returns the receipts that this site has received for its recent bases, by base version.
     pub async fn list_receipts(&self) -> Result<Vec<Receipt>> {
         let directory = self.directory.clone();

@@ -296,7 +296,10 @@ class TrainingRound(BatchSource):
 
     def submit(self) -> RoundReceipt:
         """Upload the selected experts and the gate, and return the receipt. A second call returns the same one."""
+        is_first_call = self.upload is None
         receipt = self._start_upload(bool(self._is_background)).wait()
+        if is_first_call:
+            self._private.start_next_window()
         if self._session.snapshot is self.snapshot:
             self._session.finish_upload()
             if self._limits and self._limits.lowered_limit == "max_abs_delta" and self._private.selection is None:

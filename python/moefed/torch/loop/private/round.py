@@ -75,7 +75,7 @@ class PrivateRound:
         self._merged_noise: dict[str, Any] | None = None
         self._release_at: float | None = None
         self._overrun_tracker: OverrunTracker | None = None
-        self._has_released = False
+        self._has_released = self._has_started_upload = False
         self._submission: _native.Submission | None = None
         self.has_report = False
         self.selection: Selection | None = None
@@ -117,6 +117,11 @@ class PrivateRound:
         if self._release_at is None and self.selection is None and not self._has_released:
             self._set_window(window_seconds)
 
+    def start_next_window(self) -> None:
+        """Call it after a release, before the script continues, whose next call's time may depend on the patients."""
+        if self._has_released:
+            self._started_at = time.monotonic()
+
     def _read_outside_buffers(self) -> dict[str, torch.Tensor]:
         """Return the buffers of the experts outside the working set, which the patients' passes also run."""
         binding, working_set = self._session.working_copy.binding, self._session.working_set
@@ -128,7 +133,10 @@ class PrivateRound:
         return binding.read_parts(names) if names else {}
 
     def _require_witness(self) -> None:
-        if self._merged_noise is None:
+        if self._has_started_upload:
+            # The upload has the step's charge witnessed, so this waits for that request and sends none.
+            self._client.require_witness()
+        elif self._merged_noise is None:
             self._merged_noise = json.loads(self._client.witness_charges())
 
     def _plan_charge(self, kind: str, ranks: dict[bytes, int], settings: StepSettings) -> _native.Charge | None:
@@ -377,8 +385,7 @@ class PrivateRound:
         """Choose the experts, and fix the release time."""
         if self._has_released:
             # A pass after `submit` has a window of its own, which leaves most of the next round.
-            self._started_at, self._window_seconds = time.monotonic(), self._round_info.duration_seconds / 3
-            self._spare_round_count = 0
+            self._window_seconds, self._spare_round_count = self._round_info.duration_seconds / 3, 0
         session, window_seconds, self._planned_counts = self._session, self._window_seconds, [*token_counts.items()]
         experts = token_counts.keys() & self._list_sendable_experts()
         priorities = Counter({it: token_counts[it] + session.history.waiting_tokens[it] for it in sorted(experts)})
@@ -399,6 +406,8 @@ class PrivateRound:
         return Selection(tokens, {}, {}, {}, {}, plan.delta_bytes, plan.link_seconds, 0)
 
     def _track_overrun(self, delay_seconds: float, reserved_seconds: float, link_seconds: float) -> None:
+        if self._has_released:
+            delay_seconds %= self._window_seconds
         # Without a delay, a new tracker's first query would show when the previous pass ended.
         if (tracker := self._overrun_tracker) is None or delay_seconds > 0:
             if tracker is not None:
@@ -465,10 +474,6 @@ class PrivateRound:
                 f"{outside_count} experts are outside the working set, so the model is not version {version}; call "
                 "load_experts() at the start of the round"
             )
-        if self._has_released and self._release_at is None:
-            # The duration of `assign_ranks` depends on the patients, so it must delay no window and no request.
-            self._plan_upload({})
-            self._require_witness()
         ranks = self._passes.assign_ranks()
         inputs = EvaluationInputs(self._session.client, version, bounds, ranks)
         if (means := inputs.find_charged_means()) is None:
@@ -510,7 +515,7 @@ class PrivateRound:
     def _wait_for_release(self) -> None:
         if self._release_at is None or (tracker := self._overrun_tracker) is None:
             return
-        period_seconds = self._round_info.duration_seconds
+        period_seconds = self._window_seconds if self._has_released else self._round_info.duration_seconds
         is_from_earlier_process = self._repeated_plan is not None and not self._has_planned_charge
         if (overrun_seconds := time.monotonic() - self._release_at) > 0 and not is_from_earlier_process:
             self._release_at += period_seconds * math.ceil(overrun_seconds / period_seconds)
@@ -526,6 +531,7 @@ class PrivateRound:
             time.sleep(remaining_seconds)
         tracker.stop_polling()
         self._release_at, self._overrun_tracker, self._has_released = None, None, True
+        self.start_next_window()
 
     def send_reports(self) -> None:
         """Wait for the release time of whatever the passes have computed, and send the metrics."""
@@ -571,9 +577,9 @@ class PrivateRound:
         else:
             start_task = functools.partial(self._client.start_upload, self._submission)
             upload = Upload(start_task, self._submission.encoded_bytes, {})
-            # A later charge of this round must wait until the cluster has witnessed the step's.
-            self._merged_noise = self._held_step = None
+            self._held_step, self._has_started_upload = None, True
         session.record_upload(upload if self._submission else None, version)
+        self.start_next_window()
         return upload
 
 
