@@ -8,3 +8,6 @@
 - **Cause:** `PrivateRound` (python/moefed/torch/loop/private/round.py) gets a `round_info` whose `republished_version` is above the
   snapshot's version. `take_step` tests only `max_staleness`, and `_spool_step` labels the momentum with the new `republished_version`.
 - **Script:** tests/known_bugs/privacy/revert_during_download_keeps_momentum.py.
+- **Fix:** `take_step` withholds the step, without a pass or a charge, if its base precedes the round's `republished_version`.
+- **Test:** Case TB7.
+- **Limit:** A revert after the round has begun still wastes that step, but its momentum has the earlier label and is discarded.

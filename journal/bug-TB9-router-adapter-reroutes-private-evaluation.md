@@ -7,3 +7,6 @@
 - **Cause:** `MetricMeasurement` (python/moefed/torch/loop/private/passes.py) clears `training` only on the router's base layer.
   `begin_adapted_call` (loop/reservations.py) reads that flag from the adapter's layer.
 - **Script:** tests/known_bugs/privacy/router_adapter_reroutes_evaluation.py.
+- **Fix:** The evaluation also clears `training` on the adapter's layer around each router.
+- **Test:** Case TB9.
+- **Cost:** None.

@@ -1,5 +1,6 @@
 """What a differential site downloads, and when it releases what it has charged. The loop's clock is simulated."""
 
+import dataclasses
 import functools
 import shutil
 import subprocess
@@ -231,6 +232,21 @@ def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
         training_round.train_patients(create_patients(1), model.compute_loss)
         assert training_round.submit().status == "withheld"
         assert take_step(site, create_patients(1), model.compute_loss).max_epsilon == 1.4522
+
+
+def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, model, clock, monkeypatch):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        plan_upload = site._session.planner.plan_upload
+        monkeypatch.setattr(
+            site._session.planner,
+            "plan_upload",
+            lambda *it: dataclasses.replace(plan_upload(*it), link_seconds=1200, reserved_seconds=1300),
+        )
+        training_round = next(site.iterate_rounds())
+        training_round.train_patients(create_patients(5), model.compute_loss)
+        clock.sleep(501)
+        assert training_round.submit().status == "accepted"
+    assert clock.monotonic() == 501
 
 
 def test_late_step_is_released_before_the_deadline_of_a_shortened_round(cluster, model, clock, monkeypatch):

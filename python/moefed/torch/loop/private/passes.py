@@ -139,6 +139,7 @@ class MetricMeasurement:
         nan_counts = np.zeros(len(lows), int)
         router_names = binding.locations.keys() & {it.name for it in binding.layout.gate.parts if it.role == "router"}
         routers = {binding.locations[name].module for name in router_names}
+        routers |= {it for it in binding.model.modules() if _compat.get_child(it, "base_layer") in routers}
 
         def measure_metrics(compute_metrics: Callable[[], Any]) -> Vectors:
             # In training mode, a router is confined to the site's reserved experts. The isolation restores the flag.

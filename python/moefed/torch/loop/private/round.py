@@ -75,7 +75,7 @@ class PrivateRound:
         self._merged_noise: dict[str, Any] | None = None
         self._release_at: float | None = None
         self._overrun_tracker: OverrunTracker | None = None
-        self._has_released = self._has_started_upload = False
+        self._has_released = self._has_started_upload = self._is_last_period = False
         self._submission: _native.Submission | None = None
         self.has_report = False
         self.selection: Selection | None = None
@@ -202,7 +202,7 @@ class PrivateRound:
             raise InvalidInputError("UploadPolicy.privacy does not apply to train_patients, which has its own noise")
         if self._held_step is not None:
             return self.resume_held_step()
-        if skip_cause is None and self._spare_round_count < 0:
+        if skip_cause is None and (self._spare_round_count < 0 or self.version < self._round_info.republished_version):
             skip_cause = f"version {self._snapshot.version} became too old for a submission during its download"
         if skip_cause is not None:
             return self._skip_step(f"No step was taken: {skip_cause}.", None)
@@ -398,6 +398,7 @@ class PrivateRound:
         missing_round_count = self._count_missing_rounds(plan.link_seconds)
         if can_finish := missing_round_count <= self._spare_round_count:
             window_seconds += missing_round_count * self._round_info.duration_seconds
+        self._is_last_period = 0 < missing_round_count == self._spare_round_count
         # In a round of a few seconds, the planner's margin would leave no time for the pass.
         reserved_seconds = min(plan.reserved_seconds, (window_seconds + plan.link_seconds) / 2)
         self._release_at = self._started_at + window_seconds - reserved_seconds
@@ -517,13 +518,18 @@ class PrivateRound:
             return
         period_seconds = self._window_seconds if self._has_released else self._round_info.duration_seconds
         is_from_earlier_process = self._repeated_plan is not None and not self._has_planned_charge
-        if (overrun_seconds := time.monotonic() - self._release_at) > 0 and not is_from_earlier_process:
-            self._release_at += period_seconds * math.ceil(overrun_seconds / period_seconds)
+        overrun_seconds = 0 if is_from_earlier_process else time.monotonic() - self._release_at
+        # In a later period, the upload of such a charged step would expire.
+        must_start = self._is_last_period and self._submission is not None
+        if overrun_seconds > 0:
             LOGGER.warning(
-                "the patients' passes ended %.1f s after the time of the upload, which now waits for a later period. "
+                "the patients' passes ended %.1f s after the time of the upload, which %s. "
                 "That delay is outside the privacy guarantee: limit each patient's records, or ask for longer rounds",
                 overrun_seconds,
+                "starts now" if must_start else "now waits for a later period",
             )
+        if overrun_seconds > 0 and not must_start:
+            self._release_at += period_seconds * math.ceil(overrun_seconds / period_seconds)
         else:
             tracker.stop_polling()
         remaining_seconds = max(0.0, self._release_at - time.monotonic())
