@@ -8,3 +8,6 @@
 - **Cause:** The copies have no routing hooks, so they count no tokens. Only `check_training` (python/moefed/torch/loop/session.py) calls
   `binding.check_modules`, and `PrivateRound` does not.
 - **Script:** tests/known_bugs/privacy/replaced_experts_are_never_sent.py.
+- **Fix:** Before any pass, `train_patients` raises `ModelMismatchError` if the hooked module of a sendable expert has been replaced.
+- **Test:** Case TB10.
+- **Limit:** A replaced module that holds several fused experts is not detected.

@@ -7,6 +7,7 @@
 - **Cause:** `OverrunTracker` in python/moefed/torch/loop/private/release.py sends its first query at the release time. The fix of C7 covers
   only a step that has overrun.
 - **Script:** tests/known_bugs/privacy/early_close_makes_step_stale.py.
-- **Why it is open:** No change was tried, because each one that we found breaks PRIV-03. If an earlier deadline moved the release, the
-  operator could choose its time, and would see whether the passes had ended by then. A check at the release time could only refund the
-  charge, which PRIV-06 forbids.
+- **Tried:** A tracker that polls from the planning of the upload, and follows an earlier deadline. The case then passes, with a deferred
+  step. It was not kept, because it breaks PRIV-03 in ordinary rounds: the upload is planned after the census, so the first query shows
+  when that pass ended. A check at the release time could only refund the charge, which PRIV-06 forbids.
+- **Not tried:** One long poll for the next version, started before the first pass, whose answer moves the release time.

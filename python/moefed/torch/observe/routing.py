@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 from torch import Tensor
-from torch.nn import Embedding, Parameter
+from torch.nn import Embedding, Module, Parameter
 from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import InvalidInputError
@@ -77,6 +77,8 @@ class TokenCounter:
         self._parameter_handles: list[RemovableHandle] = []
         self._meters: list[tuple[Subject, UsageMeter]] = []
         self._observers: list[ModuleObserver] = []
+        self.expert_modules: dict[int, tuple[str, Module]] = {}
+        """The path and the module of each expert whose own calls are counted."""
         self._dispatchers: list[DispatcherObserver] = []
         self._sources: dict[str, RowSources] = {}
         self._replica_ranks: tuple[int, ...] | None = None
@@ -271,6 +273,7 @@ class TokenCounter:
             path, row = self._structure.find_expert_module(expert, self._description)
             if row is None:
                 self._register_experts(path, [expert])
+                self.expert_modules[expert] = path, self._model.get_submodule(path)
                 meter, sources = self._add_expert_meter([expert]), self._find_sources(path)
                 self._observers.append(SubsetObserver(self._observed, path, meter, sources))
             else:

@@ -31,6 +31,7 @@ from moefed.torch.loop.private.estimates import NoisySum, build_length_vector, b
 from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
 from moefed.torch.loop.private.isolation import Isolation, UnboundBuffers, initialize_adapters, isolate_patients
 from moefed.torch.loop.private.outside_passes import OutsidePasses
+from moefed.torch.model.adapters import list_saved_modules
 from moefed.torch.model.binding import DTYPE_NAMES, ModelBinding
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.model.sharding import is_sharded
@@ -208,6 +209,18 @@ class PatientPasses:
                 yield
         finally:
             self._patients, self._callback, self._keys, self._sums, self._first_error = {}, None, {}, {}, None
+
+    def check_expert_modules(self, experts: frozenset[int]) -> None:
+        """A replacement has no hooks, so its expert would count no tokens and never be sent."""
+        modules = set(self._model.modules())
+        for _, wrapper in list_saved_modules(self._model):
+            modules -= set(wrapper.original_module.modules())
+        for expert, (path, module) in self._counter.expert_modules.items():
+            if expert in experts and module not in modules and ".original_module" not in path:
+                raise ModelMismatchError(
+                    f"module {path} was replaced after the Site was opened, as by peft's modules_to_save, so its "
+                    "tokens cannot be counted; nothing was charged. Replace modules before you open the Site"
+                )
 
     def has_outside_pass(self) -> bool:
         """Return whether any rank has observed another pass, such as a validation."""

@@ -226,6 +226,7 @@ class PrivateRound:
                 "every expert of the working set is in excluded_experts, is reserved for other sites, or has no "
                 "parameter that requires a gradient"
             )
+        self._passes.check_expert_modules(experts)
         if self._predicts_expiry(experts):
             return self._skip_step(
                 "The last upload expired, and the uplink is still too slow to send the gate and one expert before the "
