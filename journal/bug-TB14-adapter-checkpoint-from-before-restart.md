@@ -6,3 +6,9 @@
   This confirms a variant of TB1b.
 - **Cause:** `AdapterCopyDetector` (python/moefed/torch/model/adapter_copies.py) keeps its history only in memory.
 - **Script:** tests/known_bugs/training/adapter_checkpoint_from_before_restart_is_accepted.py.
+
+**Fix.** The detector stores hashes of its samples in `adapter-hashes.json`, before each submission with an adapter.
+
+**Test.** The script.
+
+**Cost.** One more file in the state directory, which earlier releases ignore.

@@ -58,7 +58,9 @@ class ClusterSession:
         self.carry = CarryStore(client.state_directory, client._native_site.compute_keyed_hashes)
         self.history = RoutingHistory(client)
         first_version = client._native_site.get_first_version()
-        adapter_copies = AdapterCopyDetector(working_copy.binding.model, working_copy.binding.tensors.adapter_set)
+        adapter_copies = AdapterCopyDetector(
+            working_copy.binding.model, working_copy.binding.tensors.adapter_set, client.state_directory
+        )
         self.detector = StaleCopyDetector(
             working_copy.get_merged_parameters, client.state_directory, first_version, adapter_copies
         )

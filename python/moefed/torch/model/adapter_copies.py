@@ -3,25 +3,31 @@
 Training on the same data can closely reproduce the earlier matrices, so only exact copies are evidence.
 """
 
+import hashlib
 import weakref
 from collections import deque
+from pathlib import Path
 
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from moefed._state_files import read_record, write_record
 from moefed.torch.model.adapters import Adapter, AdapterSet, list_adapters
 from moefed.torch.model.weight_sampler import WeightSampler, sample_tensor
 
+FORMAT_VERSION = 1
 MAX_HISTORY_LENGTH = 16
 
 
 class AdapterCopyDetector:
-    def __init__(self, model: torch.nn.Module, adapter_set: AdapterSet) -> None:
+    def __init__(self, model: torch.nn.Module, adapter_set: AdapterSet, state_directory: Path) -> None:
         self._model, self._adapter_set = model, adapter_set
-        self._history: deque[tuple[int, dict[str, bytes]]] = deque(maxlen=MAX_HISTORY_LENGTH)
-        """The base version of each earlier submission, and the samples of its non-zero matrices."""
-        self._submitted_samples: dict[str, bytes] = {}
+        self._path = state_directory / "adapter-hashes.json"
+        stored_history = read_record(self._path, FORMAT_VERSION).get("history", [])
+        self._history: deque[tuple[int, dict[str, str]]] = deque(stored_history, maxlen=MAX_HISTORY_LENGTH)
+        """The base version of each earlier submission, and the hashed samples of its non-zero matrices."""
+        self._submitted_samples: dict[str, str] = {}
         self._version = 0
         self.record_load(0)
 
@@ -62,8 +68,8 @@ class AdapterCopyDetector:
         for master in (parameters[it] for it in parameters.keys() - map(id, self._model.parameters())):
             for dtype in (dtype for shape, dtype in formats if shape == master.shape and not master.is_sparse):
                 self._masters.append((master, dtype))
-                name = names_by_sample.get(sample := _encode_sample(sample_tensor(master).to(dtype)), "")
-                if name in matrices and sample != _encode_sample(sample_tensor(matrices[name])):
+                name = names_by_sample.get(sample := _hash_sample(sample_tensor(master).to(dtype)), "")
+                if name in matrices and sample != _hash_sample(sample_tensor(matrices[name])):
                     entry = name, master, sample_tensor(master).to(torch.float32, copy=True)
                     self._suspect_masters.setdefault(optimizer, []).append(entry)
 
@@ -73,15 +79,17 @@ class AdapterCopyDetector:
         sampler = WeightSampler(matrices)
         samples = _split_sample(sampler, sampler.read_sample())
         for name, master in self._outdated_masters:
-            if name in samples and samples[name] == _encode_sample(sample_tensor(master).to(matrices[name].dtype)):
+            if name in samples and samples[name] == _hash_sample(sample_tensor(master).to(matrices[name].dtype)):
                 return name
         if self._sampler is not None:
             start, stepped = (_split_sample(self._sampler, it) for it in (self._start_sample, self._stepped_sample))
-            trained = {_encode_sample(sample_tensor(master).to(dtype)) for master, dtype in self._masters}
+            trained = {_hash_sample(sample_tensor(master).to(dtype)) for master, dtype in self._masters}
             assigned = {it for it in samples.items() - start.items() - stepped.items() if it[1] not in trained}
             if assigned and any(version != self._version and assigned <= it.items() for version, it in self._history):
                 return min(assigned)[0]
         self._submitted_samples = samples
+        if samples:
+            write_record(self._path, FORMAT_VERSION, {"history": [*self._history, (self._version, samples)]})
         return None
 
 
@@ -89,11 +97,11 @@ def _list_matrices(adapters: list[Adapter]) -> dict[str, Tensor]:
     return {f"{it.path}.lora_B.{it.name}.weight": it.get_b_matrix() for it in adapters}
 
 
-def _encode_sample(sample: Tensor) -> bytes:
-    return sample.float().cpu().numpy().tobytes()
+def _hash_sample(sample: Tensor) -> str:
+    return hashlib.blake2b(sample.float().cpu().numpy().tobytes(), digest_size=12).hexdigest()
 
 
-def _split_sample(sampler: WeightSampler, sample: Tensor) -> dict[str, bytes]:
-    """Return the non-zero slices of `sample`, by the name of the matrix."""
-    values = sample.cpu().numpy()
-    return {name: values[it].tobytes() for name, it in sampler.iterate_slices() if values[it].any()}
+def _split_sample(sampler: WeightSampler, sample: Tensor) -> dict[str, str]:
+    """Return the hashes of the non-zero slices of `sample`, by the name of the matrix."""
+    values = sample.cpu()
+    return {name: _hash_sample(values[it]) for name, it in sampler.iterate_slices() if values[it].any()}
