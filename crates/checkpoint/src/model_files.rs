@@ -171,8 +171,14 @@ impl ExportedFiles {
     }
 
     /// Fails if `directory` holds another model with files that this export would not replace, because transformers
-    /// would load them with these weights. Files that were added to an export of the same model may stay.
+    /// would load them with these weights. Files that were added to an export of the same model may stay, apart
+    /// from a peft adapter.
     pub fn check_directory(&self, directory: &Path, cluster_id: &str) -> Result<()> {
+        if directory.join("adapter_config.json").exists() {
+            let message = "it holds adapter_config.json, so from_pretrained would add that adapter to the exported \
+                weights: move the adapter, or choose another output";
+            return Err(CheckpointError::invalid_file(directory, message));
+        }
         let is_present = |(path, bytes): (&String, &Vec<u8>)| {
             std::fs::read(directory.join(path)).is_ok_and(|present_bytes| present_bytes == *bytes)
         };
@@ -185,7 +191,9 @@ impl ExportedFiles {
         } else {
             self.contents.iter().all(is_present)
         };
-        if !directory.join("config.json").exists() || is_same_model {
+        let has_other_tokenizer = (self.contents.get_key_value("tokenizer_config.json"))
+            .is_some_and(|file| directory.join(file.0).exists() && !is_present(file));
+        if !(directory.join("config.json").exists() || has_other_tokenizer) || is_same_model {
             return Ok(());
         }
         let (file_pattern, mut paths) = (compile_pattern(FILE_NAME_PATTERN), list_paths(directory)?);
