@@ -6,6 +6,19 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - {series: 'up{job="moefed", instance="a"}', values: 0x40 0x40}
+      - {series: 'up{job="moefed", instance="b"}', values: 1x40 0x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedNoQuorum, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedNoQuorum
+        exp_alerts:
+          - exp_labels: {job: moefed, severity: critical}
+            exp_annotations:
+              summary: No node reaches a ledger quorum, so nothing is acknowledged or published.
+
+  - interval: 15s
+    input_series:
       - {series: 'moefed_ledger_has_quorum{job="moefed", instance="a"}', values: 1x40 0x40}
     alert_rule_test:
       - {eval_time: 10m, alertname: MoefedNoQuorum, exp_alerts: []}

@@ -3,7 +3,7 @@ groups:
   - name: moefed
     rules:
       - alert: MoefedNoQuorum
-        expr: max by (job) (moefed_ledger_has_quorum) == 0
+        expr: max by (job) (moefed_ledger_has_quorum) == 0 or max by (job) (up{job="moefed"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -7,3 +7,7 @@
 - **Cause:** crates/consensus/src/storage/log_store.rs writes the commit index only with the next frame or after `IDLE_FLUSH_INTERVAL`, so
   the restarted voters have not applied the rotation. crates/server/src/api/authentication.rs then needs a quorum to identify the token.
 - **Script:** tests/known_bugs/operations/rotation_before_power_loss_blocks_resume.py.
+- **Fix:** After an action that makes an operator's token valid, the node proposes it again before it answers. That retry has no effect,
+  and a majority stores the commit index with its entry.
+- **Cost and limits:** Those actions take a second log entry. If the quorum is lost between the two, the node still confirms the action.
+- **Test:** Case TC1.

@@ -7,3 +7,6 @@
   mode. The new kit is `consortium` only if the operator has deleted its own copy.
 - **Cause:** `apply_declared_privacy_mode` in crates/provision/src/credentials.rs returns early if `sites/NAME.toml` exists.
 - **Script:** tests/known_bugs/operations/rotation_ignores_declared_mode_of_kept_kit.py.
+- **Fix:** The stricter declared mode also replaces that of a kept kit.
+- **Cost:** To weaken a site's mode, the operator edits the kit after the rotation instead of before it.
+- **Test:** Case TC3.

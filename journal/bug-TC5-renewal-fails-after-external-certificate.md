@@ -7,3 +7,6 @@
 - **Cause:** `issue_certificate` in crates/provision/src/authority.rs keeps the node's `api.key`, and `load_key` parses only its first PEM
   block. With any other format, all nodes keep the withdrawn key.
 - **Script:** tests/known_bugs/operations/renewal_fails_after_external_certificate.py.
+- **Fix:** A renewal generates a new API key if another authority has issued the node's current certificate.
+- **Cost:** That one renewal replaces two files, as the renewal of an external certificate does.
+- **Test:** Case TC5.

@@ -8,3 +8,8 @@
 - **Cause:** `BootstrapTokens::load` in crates/server/src/api/bootstrap_token.rs prefers the configured hash to the recorded one unless it
   is retired. The other operator's token is still valid, so it is not.
 - **Script:** tests/known_bugs/operations/resumed_operator_cannot_restore.py.
+- **Fix:** If the history has a suspension or a revocation of the calling bootstrap operator, the command also offers the tokens of the
+  directory's other active operators for the request that creates the ledger. The node is unchanged: its files are the same after a second
+  suspension while it was down, when it must refuse that token.
+- **Limit:** If the other operator's file has left the directory, `node.toml` must be installed again.
+- **Test:** Case TC6.

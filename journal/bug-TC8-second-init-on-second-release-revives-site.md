@@ -7,3 +7,5 @@
 - **Cause:** The fix of XC3, `refuse_first_release` in crates/client/src/admin/bootstrap.rs, refuses only 0.1.0. Release 0.2.0 also ignores
   `previous_study`.
 - **Script:** tests/known_bugs/operations/second_init_on_second_release_revives_site.py.
+- **Fix:** The command requires feature level 3 of every reachable node, and names the node to upgrade.
+- **Test:** Case TC8.

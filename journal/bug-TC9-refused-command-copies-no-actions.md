@@ -6,3 +6,5 @@
   restore the site is active. The restore's output gives the time of the last successful command.
 - **Cause:** `HistoryClient::update_history` in crates/cli/src/admin_options.rs is called only after a command has succeeded.
 - **Script:** tests/known_bugs/operations/refused_command_copies_no_actions.py.
+- **Fix:** A failed command also updates the history, if a node with a ledger has responded and the error is no timeout.
+- **Test:** Case TC9.

@@ -11,4 +11,4 @@
 - **Fix:** The entry records that length as `min_action_index`, and no action before that index supersedes it. No copied action supersedes
   one that was never sent.
 - **Test:** Case VA1.
-- **Cost and limits:** Each command reads the log's copy once more. Timestamps still order the actions that the copy lacked at the sending.
+- **Cost and limits:** Each command reads the log's copy once more. The directory's own uncopied actions are VA1b.

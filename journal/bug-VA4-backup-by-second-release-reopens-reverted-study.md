@@ -10,4 +10,4 @@
 - **Script:** tests/known_bugs/operations/backup_by_second_release_reopens_reverted_study.py.
 - **Fix:** `FinishStudy` counts at any version from the backup's latest restore up to the backup's version.
 - **Test:** Case VA4.
-- **Limits:** A `FinishStudy` before that restore does not count, because an earlier release's restore may have reopened the study.
+- **Limits:** A `FinishStudy` before that restore is VA4b.

@@ -7,4 +7,6 @@
 - **Cause:** `write_restores` in crates/client/src/site/restores.rs raises only the entry of the current study's `first_version`, and only
   if the site was in the incarnation directly before it.
 - **Script:** tests/known_bugs/operations/repeated_init_refuses_receipts_of_seen_rounds.py.
-- **Why it is open:** No fix has been attempted yet.
+- **Why it is open:** No fix was tried, and the site alone cannot have one. If the first of the two commands is a restore of a backup of
+  version 0 instead, the cluster reports the same `restores`, and the refusals are correct. A fix needs a new field in the ledger, the
+  backup and the API that tells earlier starts of studies from restores.

@@ -7,3 +7,6 @@
 - **Cause:** `create_cluster` in crates/server/src/api/administration.rs takes the caller's last known version as the version of the
   unknown restore's backup. `restored-version.json` (restored_version.rs) does not record the true one.
 - **Script:** tests/known_bugs/operations/second_init_refuses_receipts_of_restored_rounds.py.
+- **Fix:** After a restore, `restored-version.json` also holds the ledger's restores, and the new study takes those.
+- **Limit:** If the unrecorded event is the start of a study, the caller's last known version still counts (UC4b, YC1).
+- **Test:** Case YD2.

@@ -14,13 +14,13 @@ use moefed_provision::{LockedDeployment, can_update_history, connect_admin};
 
 use crate::context::Context;
 use crate::describe::describe_action;
-use crate::exit::ExitStatus;
+use crate::exit::{ExitStatus, get_exit_status};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest delay of a command's exit, if the cluster fails after the command's own requests.
 const HISTORY_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The client that copies the cluster's new actions to its deployment directory once the command has succeeded.
+/// The client that copies the cluster's new actions to its deployment directory once the command has ended.
 #[derive(Clone, Default)]
 pub struct HistoryClient(Arc<Mutex<Option<Admin>>>);
 
@@ -29,8 +29,12 @@ impl HistoryClient {
         std::mem::replace(&mut self.0.lock().expect("no holder of the lock panics"), client)
     }
 
-    pub async fn update_history(&self) {
-        if let Some(client) = self.replace_client(None) {
+    /// Does nothing if the command has failed with `error` and the cluster is not known to be available.
+    pub async fn update_history(&self, error: Option<&anyhow::Error>) {
+        if let Some(client) = self.replace_client(None)
+            && error
+                .is_none_or(|error| client.has_reached_ledger() && get_exit_status(error) != ExitStatus::Unavailable)
+        {
             client.try_update_history(HISTORY_UPDATE_TIMEOUT).await;
         }
     }

@@ -38,7 +38,7 @@ pub fn create_error(status: ExitStatus, message: impl Display) -> anyhow::Error 
 
 /// Prints `error` to standard error and, if `is_json`, to standard output too. Returns its exit status.
 pub fn report_error(error: &anyhow::Error, is_json: bool, mut stderr: impl Write) -> ExitStatus {
-    let status = error.chain().find_map(classify_error).unwrap_or(ExitStatus::Failure);
+    let status = get_exit_status(error);
     let message = format!("{error:#}");
     let message = message.trim_start_matches("error: ").trim_end();
     let _ = stderr.write_all(format!("error: {message}\n").as_bytes());
@@ -47,6 +47,10 @@ pub fn report_error(error: &anyhow::Error, is_json: bool, mut stderr: impl Write
         let _ = print_line(&serde_json::json!({"error": message, "kind": status}).to_string());
     }
     status
+}
+
+pub fn get_exit_status(error: &anyhow::Error) -> ExitStatus {
+    error.chain().find_map(classify_error).unwrap_or(ExitStatus::Failure)
 }
 
 fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatus> {

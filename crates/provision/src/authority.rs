@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use moefed_platform::https::tls::parse_certificates;
 use moefed_protocol::config::CertificateFiles;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -70,7 +71,8 @@ impl Authority {
     }
 
     /// Writes a certificate for `hosts` to `directory`. An existing key is kept, so that a renewal replaces one file
-    /// atomically and a running node never reads a certificate with the wrong key.
+    /// atomically and a running node never reads a certificate with the wrong key. The key of an external API
+    /// certificate, which all nodes share, is replaced.
     pub fn issue_certificate(
         &self,
         directory: &Path,
@@ -78,10 +80,14 @@ impl Authority {
         mut hosts: Vec<String>,
         valid_days: u16,
     ) -> Result<()> {
+        let files = self.listener.get_certificate_files(directory);
         if matches!(self.listener, Listener::Api) {
             hosts.push(PROXY_HOST_NAME.into());
+            let issuer_name = fs::read(&files.certificate_file).ok().and_then(|pem| parse_issuer_name(&pem));
+            if issuer_name.is_some() && issuer_name != parse_issuer_name(self.certificate_pem.as_bytes()) {
+                write_new_key(&files.key_file)?;
+            }
         }
-        let files = self.listener.get_certificate_files(directory);
         let mut parameters = build_parameters(name, hosts, Duration::days(valid_days.into()))?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -106,10 +112,20 @@ fn build_parameters(common_name: &str, hosts: Vec<String>, validity: Duration) -
     Ok(parameters)
 }
 
+/// Returns the DER name of the issuer of the first certificate in `pem`.
+fn parse_issuer_name(pem: &[u8]) -> Option<Vec<u8>> {
+    let chain = parse_certificates(pem).ok()?;
+    Some(x509_parser::parse_x509_certificate(chain.first()?).ok()?.1.issuer().as_raw().to_vec())
+}
+
+fn write_new_key(path: &Path) -> Result<()> {
+    // The default of rcgen is P-384, whose handshakes take several times the CPU (journal/separate-machines.md).
+    write_private_file(path, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?.serialize_pem())
+}
+
 fn load_or_generate_key(path: &Path) -> Result<KeyPair> {
     if !path.try_exists()? {
-        // The default of rcgen is P-384, whose handshakes take several times the CPU (journal/separate-machines.md).
-        write_private_file(path, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?.serialize_pem())?;
+        write_new_key(path)?;
     }
     load_key(path)
 }

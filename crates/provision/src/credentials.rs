@@ -133,17 +133,18 @@ impl LockedDeployment {
         }
     }
 
-    /// A deleted kit may have been edited since its copy was written, so the site's declared mode applies if stricter.
+    /// The site's kit may differ from the directory's copies, so its declared mode applies if stricter.
     async fn apply_declared_privacy_mode(&self, client: &Admin, name: &str) -> Result<()> {
         let privacy = self.read_site_privacy(name)?;
-        if privacy.get_mode() == PrivacyMode::Differential
-            || get_site_config_path(&self.directory, name).try_exists()?
-        {
+        if privacy.get_mode() == PrivacyMode::Differential {
             return Ok(());
         }
         let declared_mode = client.get_status().await?.site_privacy.get(name).map(|declared| declared.mode);
         match declared_mode.filter(|mode| *mode < privacy.get_mode()) {
             None => Ok(()),
+            mode if get_site_config_path(&self.directory, name).try_exists()? => {
+                self.set_privacy_mode(&[name.into()], mode)
+            }
             mode => self.write_privacy_copy(name, &PrivacyConfig { mode, ..privacy }),
         }
     }

@@ -77,7 +77,8 @@ impl LockedDeployment {
     /// Returns the other operators' tokens that empty nodes may accept instead of the one with `caller_hash`.
     ///
     /// After a suspension or a revocation without a response, a node's bootstrap token depends on whether the action took
-    /// effect and on when `node.toml` was provisioned. Only operators that no confirmed action has deactivated count.
+    /// effect and on when `node.toml` was provisioned. A `node.toml` from while the caller was inactive names another
+    /// operator too. Only operators that no confirmed action has deactivated count.
     pub fn list_bootstrap_candidates(&self, caller_hash: Hash) -> Result<Vec<Token>> {
         let mut history = self.read_history_of_stored_tokens()?;
         let unconfirmed_names = history.remove_unconfirmed_state_changes();
@@ -85,8 +86,10 @@ impl LockedDeployment {
         operators.retain(|account| (account.spec.role, account.state) == (Role::Operator, AccountState::Active));
         let caller = operators.iter().find(|account| account.spec.token_hash == caller_hash);
         let Some(caller_name) = caller.map(|account| &account.spec.name) else { return Ok(Vec::new()) };
+        let is_reinstated = find_bootstrap_operator(&operators) == caller && history.has_deactivation(caller_name);
         let names = operators.iter().map(|account| &account.spec.name).filter(|name| {
-            *name != caller_name && (unconfirmed_names.contains(*name) || unconfirmed_names.contains(caller_name))
+            *name != caller_name
+                && (is_reinstated || unconfirmed_names.contains(*name) || unconfirmed_names.contains(caller_name))
         });
         // The caller's own token may suffice, so an unreadable file is no error.
         Ok(names.filter_map(|name| self.read_token(name, Role::Operator).ok()?).collect())

@@ -116,9 +116,9 @@ impl Command {
 
 fn block_on_command(context: &Context, command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
     block_on(async {
-        let exit_status = command.await?;
-        context.history_client.update_history().await;
-        Ok(exit_status)
+        let result = command.await;
+        context.history_client.update_history(result.as_ref().err()).await;
+        result
     })
 }
 

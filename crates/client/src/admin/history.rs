@@ -205,11 +205,16 @@ pub(super) struct KnownAction<'a> {
     pub previous_settings: Option<&'a Settings>,
     /// See [`SentAction::min_action_index`]. It is 0 for other actions.
     min_action_index: u64,
+    /// Set for an action of this operator that no copy of its incarnation's log has.
+    entry_index: Option<usize>,
 }
 
 impl KnownAction<'_> {
     /// Returns whether this action is known to precede `unconfirmed`, whatever their timestamps are.
     fn precedes_action(&self, unconfirmed: &Self) -> bool {
+        if self.entry_index.is_some() && self.entry_index < unconfirmed.entry_index {
+            return true;
+        }
         let min_position = LogPosition::Copied { action_index: unconfirmed.min_action_index };
         match unconfirmed.incarnation {
             // A complete copy after the attempt would have resolved it.
@@ -293,6 +298,14 @@ impl OperatorHistory {
         names
     }
 
+    /// Returns whether a known action has ever suspended or revoked account `name`.
+    pub fn has_deactivation(&self, name: &str) -> bool {
+        self.list_positions(None).iter().any(|action| {
+            matches!(&action.record.action, AdminAction::SetAccountState { name: other, state }
+                if other == name && *state != AccountState::Active)
+        })
+    }
+
     /// Removes the actions that were attempted and never sent. Only a restore names and applies those.
     pub fn remove_unsent_actions(&mut self) {
         for entry in &mut self.entries {
@@ -335,6 +348,7 @@ impl OperatorHistory {
                     is_rolled_back,
                     previous_settings,
                     min_action_index: 0,
+                    entry_index: None,
                 });
                 copied_ids.insert((incarnation, record.request_id));
             }
@@ -354,6 +368,7 @@ impl OperatorHistory {
                     is_rolled_back: false,
                     previous_settings: None,
                     min_action_index: sent.min_action_index,
+                    entry_index: Some(entry_index),
                 },
                 HistoryEntry::Unpositioned(record) => {
                     let copies = self.logs.iter().map(|(incarnation, log)| (log.entry_count, *incarnation));
@@ -370,6 +385,7 @@ impl OperatorHistory {
                         is_rolled_back: false,
                         previous_settings: None,
                         min_action_index: 0,
+                        entry_index: None,
                     }
                 }
                 HistoryEntry::Restore(version) => {

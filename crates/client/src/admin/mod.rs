@@ -91,6 +91,11 @@ impl Admin {
         Some(Self { operator: None, reader, ..self.clone() })
     }
 
+    /// Returns whether a node with a ledger has responded to this client.
+    pub fn has_reached_ledger(&self) -> bool {
+        self.operator.iter().chain(&self.auditor).any(|connection| connection.has_reached_ledger())
+    }
+
     pub fn get_cluster_id(&self) -> &str {
         &self.reader.cluster_id
     }

@@ -11,7 +11,7 @@ use moefed_protocol::admin::{ActionRecord, AdminAction};
 use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::backup::{Backup, Restore, RestoreOutcome, create_running_node_error};
 use moefed_protocol::evaluation::MAX_REPORT_AGE;
-use moefed_protocol::{ErrorCode, NodeSpec, Version};
+use moefed_protocol::{ErrorCode, FeatureLevel, NodeSpec, Version};
 
 use super::history::{get_action_id, get_added_node, get_incarnation, select_effective_actions};
 use super::later_actions::LaterAction;
@@ -97,10 +97,20 @@ fn has_unpublished_final_version(saved_actions: &[ActionRecord], backup_version:
     false
 }
 
-/// Returns whether `saved_actions` finished the study in the incarnation of `backup`. Release 0.2.0 omits `is_finished`
-/// from its backup of a later release's cluster.
+/// Returns the latest version of `backup` that neither a restore nor a revert has published.
+fn find_last_round(saved_actions: &[ActionRecord], backup: &Backup) -> Version {
+    let reverts = saved_actions.iter().filter(|record| matches!(record.action, AdminAction::RevertModel { .. }));
+    let mut predecessors = backup.restores.clone();
+    predecessors.extend(reverts.filter_map(|record| record.version).map(|it| (it, Version(it.0.saturating_sub(1)))));
+    let steps = predecessors.into_iter().rev().take_while(|(version, _)| *version > backup.first_version);
+    steps.fold(backup.version, |latest, (version, predecessor)| if version == latest { predecessor } else { latest })
+}
+
+/// Returns whether `saved_actions` finished the study in the incarnation of `backup`, or with its last round. Release
+/// 0.2.0 omits `is_finished` and `site_sizes` from its backup of a later release's cluster.
 fn is_finished_at(saved_actions: &[ActionRecord], backup: &Backup) -> bool {
-    let versions = Some(get_incarnation(&backup.restores))..=Some(backup.version);
+    let last_round = if backup.site_sizes.is_none() { find_last_round(saved_actions, backup) } else { backup.version };
+    let versions = Some(get_incarnation(&backup.restores).min(last_round))..=Some(backup.version);
     let mut records =
         saved_actions.iter().rev().take_while(|record| !matches!(record.action, AdminAction::ResumeRounds));
     records.any(|record| matches!(record.action, AdminAction::FinishStudy) && versions.contains(&record.version))
@@ -182,7 +192,8 @@ impl Admin {
         self.check_former_nodes(&restore.former_nodes, &restore.nodes).await?;
         // Release 0.1.0 refuses version 0 itself, but would create a ledger with any other.
         if restore.version != Version(0) {
-            self.refuse_first_release("import a backup's records from this release's `moefed`").await?;
+            self.require_feature_level(FeatureLevel::V2, "import a backup's records from this release's `moefed`")
+                .await?;
         }
         let mut restore = restore.clone();
         if restore.backup.stripe_hashes.values().map(Vec::len).sum::<usize>() > MAX_INLINE_HASH_COUNT {
@@ -192,7 +203,7 @@ impl Admin {
         let response = self.send_creation_request(&request).await;
         let error_code = response.as_ref().err().and_then(ClientError::get_api_code);
         if restore.version == Version(0) && error_code == Some(ErrorCode::InvalidInput) {
-            self.refuse_first_release("choose the version of a restore").await?;
+            self.require_feature_level(FeatureLevel::V2, "choose the version of a restore").await?;
         }
         Ok(parse_json::<RestoreOutcome>(&request, &response?)?.version)
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::Version;
 use moefed_protocol::admin::{Account, AccountState, PreviousStudy, Role};
 use moefed_protocol::backup::choose_first_version;
+use moefed_protocol::{FeatureLevel, Version};
 
 use super::history::get_incarnation;
 use super::{Admin, BackupDirectory, ClusterSpec, OperatorHistory};
@@ -82,7 +82,8 @@ impl Admin {
             let message = "none of the previous study's active operators has the configuration's operator_token";
             return Err(ClientError::InvalidInput(message.into()));
         }
-        self.refuse_first_release("continue the versions and revocations of an earlier study").await?;
+        self.require_feature_level(FeatureLevel::V3, "continue the versions and revocations of an earlier study")
+            .await?;
         spec.accounts = accounts.iter().map(|account| account.spec.clone()).collect();
         previous.account_states = accounts.iter().map(|account| (account.spec.name.clone(), account.state)).collect();
         previous.next_first_version = choose_first_version(previous.final_version, get_unix_millis());

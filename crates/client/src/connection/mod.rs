@@ -314,4 +314,8 @@ impl Connection {
         }
         Ok(response)
     }
+
+    pub fn has_reached_ledger(&self) -> bool {
+        self.log_index.load(Ordering::Relaxed) > 0
+    }
 }

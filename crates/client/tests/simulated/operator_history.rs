@@ -14,6 +14,7 @@ use moefed_protocol::admin::{Account, AccountSpec, AccountState, AdminAction, Ro
 use moefed_protocol::{ErrorCode, Hash, Settings, Version};
 use moefed_test_cluster::{
     ClusterOptions, Fault, TestCluster, build_admin_config, build_connection_config, create_source, get_test_seed,
+    run_with_cluster,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -244,4 +245,31 @@ fn restore_applies_acknowledged_actions_in_order_after_any_rollbacks() {
             scenario.run_steps().await;
         });
     }
+}
+
+#[test]
+fn earlier_action_with_a_later_timestamp_does_not_supersede_an_unconfirmed_revocation() {
+    run_with_cluster(ClusterOptions { node_count: 1, uses_admin_link: true, ..Default::default() }, async |cluster| {
+        let store = Arc::<MemoryStore>::default();
+        let admin = cluster.admin.clone().with_history(store.clone());
+        let backup = admin.create_backup(Path::new("/backup"), cluster.simulation.create_disk()).await.unwrap();
+        let mut is_link_down = false;
+        cluster.admin_link.set_faults(move |request| {
+            let fault = is_link_down.then_some(Fault::Refuse);
+            is_link_down |= request.starts_with("POST");
+            fault
+        });
+        let rotation = AdminAction::RotateToken { name: SITES[0].into(), token_hash: Hash::compute(b"new token") };
+        admin.execute(rotation.clone()).await.unwrap();
+        // The node's clock was one hour ahead.
+        match &mut store.0.lock().entries[..] {
+            [.., HistoryEntry::Sent(sent)] => sent.record.time_ms += 3_600_000,
+            entries => panic!("expected the entry of the rotation, got {entries:?}"),
+        }
+        let revocation = AdminAction::SetAccountState { name: SITES[0].into(), state: AccountState::Revoked };
+        admin.execute(revocation.clone()).await.unwrap_err();
+        let history = store.read_history().unwrap();
+        let (restore, _) = admin.plan_restore(&backup, cluster.options.list_node_specs(), &history).await.unwrap();
+        assert_eq!(Vec::from_iter(restore.later_actions.into_iter().map(|it| it.action)), [rotation, revocation]);
+    });
 }

@@ -9,7 +9,7 @@ use axum::extract::State;
 use http::StatusCode;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Genesis};
+use moefed_protocol::admin::{AccountState, ActionRecord, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, Version, quote_excerpt};
@@ -20,7 +20,7 @@ use super::authentication::{Caller, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, convert_json_error, get_stripe_bytes, read_body, read_json};
 use super::omitted_settings::check_omitted_settings;
-use super::restored_version::read_recorded_version;
+use super::restored_version::read_version_record;
 use crate::fencing::check_configured_nodes;
 use crate::node::NodeContext;
 use crate::probes::NodeProbes;
@@ -59,17 +59,26 @@ pub(super) async fn create_cluster(
     // A caller that omits `next_first_version` computes the default itself, so that one is kept.
     if let Some(previous) = genesis.previous_study.as_mut().filter(|previous| previous.next_first_version > Version(0))
     {
-        let recorded_version = read_recorded_version(&context).await;
-        if previous.next_first_version <= recorded_version {
-            previous.next_first_version = choose_first_version(recorded_version, get_unix_millis());
+        let recorded = read_version_record(&context).await;
+        if previous.next_first_version <= recorded.version {
+            previous.next_first_version = choose_first_version(recorded.version, get_unix_millis());
         }
         // A repeated request must give the same `genesis`, although the recorded version is the new study's by then.
-        let final_version =
-            context.ledger.read(|ledger| ledger.get_restores().get(&ledger.get_first_version()).copied());
-        let final_version = final_version.unwrap_or(recorded_version);
-        // The caller has no record of this restore, which may have discarded every round that the caller has not seen.
+        let read_previous_study = |ledger: &Ledger| {
+            let mut restores = ledger.get_restores().clone();
+            restores.remove(&ledger.get_first_version()).map(|final_version| (final_version, restores))
+        };
+        let (final_version, restores) =
+            context.ledger.read(read_previous_study).unwrap_or((recorded.version, recorded.restores));
+        // The caller has no record of this restore.
         if final_version > previous.final_version {
-            previous.restores.insert(final_version, std::mem::replace(&mut previous.final_version, final_version));
+            let known_version = std::mem::replace(&mut previous.final_version, final_version);
+            if restores.contains_key(&final_version) {
+                previous.restores = restores;
+            } else {
+                // It may have discarded every round that the caller has not seen.
+                previous.restores.insert(final_version, known_version);
+            }
         }
     }
     context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
@@ -164,6 +173,10 @@ pub(super) async fn execute_action(
         context.ledger.wait_for_barrier().await?;
     }
     let operator = caller.name.to_string();
+    let retry = context
+        .ledger
+        .read(|ledger| authorizes_operator(ledger, &request.action))
+        .then(|| Operation::ExecuteAction { operator: operator.clone(), request: request.clone() });
     let outcome = if uses_settings && context.ledger.read(Ledger::get_feature_level) == FeatureLevel::V1 {
         caller.credential.check_token(&context)?;
         forward_update(&context, operator, request).await?
@@ -173,6 +186,13 @@ pub(super) async fn execute_action(
     let Outcome::Action(record) = outcome else {
         unreachable!("the ledger answers an action with its record");
     };
+    // A voter stores its commit index with the next entry, and after a power loss it applies only that much of its log
+    // before `cluster resume`, which may need the new token. A retry is an entry without an effect.
+    if let Some(retry) = retry
+        && let Err(error) = context.ledger.propose(retry).await
+    {
+        tracing::warn!(%error, "the commit index of the action may not be durable yet");
+    }
     // The parameters include token hashes, so only the action's name is logged.
     let action = serde_json::to_value(&record.action).expect("wire types have a JSON form");
     tracing::info!(
@@ -195,4 +215,15 @@ pub(super) async fn resume_consensus(
     tracing::warn!(operator = &*caller.name, "resuming the ledger on a majority of its voters");
     context.ledger.consensus.resume_on_majority().await.map_err(convert_consensus_error)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Returns whether `action` makes the token of an operator valid.
+fn authorizes_operator(ledger: &Ledger, action: &AdminAction) -> bool {
+    match action {
+        AdminAction::AddAccounts { accounts } => accounts.iter().any(|spec| spec.role == Role::Operator),
+        AdminAction::RotateToken { name, .. } | AdminAction::SetAccountState { name, state: AccountState::Active } => {
+            ledger.get_account(name).is_ok_and(|account| account.spec.role == Role::Operator)
+        }
+        _ => false,
+    }
 }
