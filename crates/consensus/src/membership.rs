@@ -86,8 +86,11 @@ impl<M: StateMachine> MembershipDriver<M> {
             let metrics = raft.metrics().borrow_watched().clone();
             let current_ids = self.list_current_nodes(&metrics);
             let Some(step) = self.choose_step(&metrics, &current_ids) else { continue };
+            let membership = metrics.membership_config.membership();
+            let is_joint = membership.get_joint_config().len() > 1;
             if let Step::SetVoters(voter_ids) = &step
-                && !self.are_new_voters_complete(metrics.membership_config.membership(), voter_ids).await
+                && !(self.are_new_voters_complete(membership, voter_ids).await
+                    && (is_joint || self.confirm_majority(raft, voter_ids).await))
             {
                 continue;
             }
@@ -123,6 +126,24 @@ impl<M: StateMachine> MembershipDriver<M> {
             }
         }
         true
+    }
+
+    /// Returns whether a majority of `voter_ids` acknowledges a message that is sent after this call. A node counts as
+    /// current for an election timeout after its crash, and a joint configuration without a quorum cannot be undone.
+    async fn confirm_majority(&self, raft: &RaftHandle<M>, voter_ids: &BTreeSet<u32>) -> bool {
+        let started_at = tokio::time::Instant::now();
+        while started_at.elapsed() < 2 * self.local.config.tuning.election_timeout {
+            sleep(MAINTENANCE_INTERVAL).await;
+            let times = raft.metrics().borrow_watched().heartbeat.clone().unwrap_or_default();
+            let has_acknowledged = |node_id: &&u32| {
+                **node_id == self.local.config.node_id
+                    || times.get(*node_id).copied().flatten().is_some_and(|time| time.elapsed() < started_at.elapsed())
+            };
+            if 2 * voter_ids.iter().filter(has_acknowledged).count() > voter_ids.len() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns this node, which leads, and the nodes that respond and have caught up.

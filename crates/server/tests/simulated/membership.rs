@@ -122,6 +122,22 @@ fn single_node_grows_into_a_cluster_that_survives_its_loss() {
 }
 
 #[test]
+fn voters_do_not_shrink_to_a_set_whose_majority_has_just_crashed() {
+    run_with_cluster(create_options(5, 0), async |cluster| {
+        assert_eq!(cluster.find_leader().await, 0);
+        let execute_action = async |request_id, action| {
+            let body = serde_json::to_vec(&ActionRequest { request_id, expected_settings: None, action }).unwrap();
+            cluster.get_node(0).call("operator", "POST /v1/actions", body).await.unwrap();
+        };
+        [1, 2].into_iter().for_each(|index| cluster.get_node(index).process.crash());
+        // The desired voters are now nodes 0, 1 and 2.
+        execute_action(1, AdminAction::DrainNode { name: "node-4".into() }).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        execute_action(2, AdminAction::PauseRounds).await;
+    });
+}
+
+#[test]
 fn ledger_leader_is_drained_and_another_node_removed() {
     run_with_cluster(create_options(5, 0), async |cluster| {
         let drained = cluster.find_leader().await;
