@@ -6,16 +6,17 @@ use bytes::Bytes;
 use futures::future::{join_all, select_all};
 use moefed_platform::simulation::run_simulation;
 use moefed_protocol::admin::AdminAction;
-use moefed_protocol::status::ClusterStatus;
+use moefed_protocol::status::{ClusterStatus, StripeStatus};
 use moefed_protocol::{NodeSpec, Version};
 use moefed_server::Node;
 use moefed_test_cluster::{
     ClusterOptions, TestCluster, build_node_config, create_input, create_source, format_host, get_test_seed,
-    run_with_cluster, serve_node,
+    parse_node_index, run_with_cluster, serve_node,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::monitoring::read_metric;
+use crate::requests::RawSubmission;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -218,6 +219,61 @@ fn move_onto_a_leader_without_inbound_connections_completes_only_after_their_rep
         cluster.network.heal_partitions();
         cluster.wait_for_status("the moves to complete", |status| count_replicas(status) > initial_count).await;
     });
+}
+
+/// Cuts a node off from the other replicas of one stripe, which only round 1 may change. Returns the duration of
+/// the publication of round 2, which needs that node for another stripe.
+fn measure_publication_beside_unreachable_stripe(is_stripe_changed: bool) -> Duration {
+    let mut duration = Duration::ZERO;
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let (status, leader) = (cluster.admin.get_status().await.unwrap(), cluster.find_leader().await);
+        let stripes = status.gate.iter().chain(status.experts.iter().flat_map(|expert| &expert.stripes));
+        let replicas: Vec<Vec<u32>> =
+            stripes.map(|stripe| stripe.replicas.iter().map(|name| parse_node_index(name)).collect()).collect();
+        let cut_replicas = replicas.iter().find(|nodes| !nodes.contains(&leader)).unwrap();
+        let crashed_node = (0..5).find(|node| *node != leader && !cut_replicas.contains(node)).unwrap();
+        let is_needed =
+            |node: &&u32| replicas.iter().any(|nodes| nodes.contains(node) && nodes.contains(&crashed_node));
+        let cut_node = *cut_replicas.iter().find(is_needed).unwrap();
+        for node in cut_replicas.iter().filter(|node| **node != cut_node) {
+            cluster.network.partition_hosts(&format_host(cut_node), &format_host(node));
+        }
+        let is_cut =
+            |stripe: &StripeStatus| stripe.replicas.iter().all(|name| cut_replicas.contains(&parse_node_index(name)));
+        for round in [1, 2] {
+            let experts = status
+                .experts
+                .iter()
+                .filter(|expert| (round == 1 && is_stripe_changed) || !expert.stripes.iter().any(is_cut));
+            let experts = Vec::from_iter(experts.map(|expert| expert.index.0));
+            let submission = RawSubmission::new(&cluster, 0, round - 1, &experts);
+            submission.begin(&cluster.get_node(leader)).await.unwrap();
+            for (index, chunk) in submission.manifest.chunks.iter().enumerate() {
+                let nodes = &replicas[chunk.stripe.to_usize()];
+                let node = nodes.iter().max_by_key(|node| (**node == crashed_node, **node != cut_node)).unwrap();
+                submission.upload_chunk(&cluster.get_node(*node), index).await.unwrap();
+            }
+            submission.commit(&cluster.get_node(leader)).await.unwrap();
+            if round == 2 {
+                // The third copies complete.
+                sleep(Duration::from_millis(100)).await;
+                cluster.get_node(crashed_node).process.crash();
+            }
+            let started_at = Instant::now();
+            assert_eq!(cluster.admin.close_round().await.unwrap(), Version(round));
+            duration = started_at.elapsed();
+        }
+    });
+    duration
+}
+
+/// Known issue XE3. A node begins a round's merge only after its fetches for the previous round have timed out.
+#[test]
+#[should_panic(expected = "bug XE3")]
+fn publication_does_not_wait_for_a_fetch_of_the_previous_round() {
+    let [control_duration, duration] = [false, true].map(measure_publication_beside_unreachable_stripe);
+    assert!(control_duration < PROGRESS_TIMEOUT, "control_duration = {control_duration:?}");
+    assert!(duration < PROGRESS_TIMEOUT, "bug XE3: duration = {duration:?}");
 }
 
 /// Runs a round over limited links, so that the next round usually has a byte limit.
