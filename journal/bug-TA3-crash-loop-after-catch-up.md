@@ -1,15 +1,17 @@
-# TA3: A node that crashes soon after each catch-up is never replaced
+# TA3: a node that crashed soon after each catch-up was never replaced
 
 **Found by.** A model, as tester.
 
-**Promise.** CORE-13, docs/consensus.md: if each restart ends with an fsync error, the node counts as failed after `replace_node_after`.
+**Symptom.** A node that was killed 0.5 s after each catch-up kept its stripes through 12 starts (CORE-13).
 
-**Symptom.** One node's fsync fails for its store's segments, but not for its ledger. With `replace_node_after` of 8 s, it still holds its 5
-stripes after 15 starts in 30 s. If it stays down, it holds none. By reading, a node that is killed for memory after each start behaves
-alike.
+**Cause.** The first report of each process that had caught up reset the node's time as unavailable.
 
-**Cause.** `record_report` in `crates/server/src/controller/node_health.rs` resets `unavailable_tick_count` at the first report that is not
-`is_catching_up`, and `list_updates` in `controller/membership.rs` ends a failure on the same report. The store is first written after the
-catch-up, by the repair.
+**Fix.** The leader counts the processes that answer and then refuse connections. After three, and `replace_node_after` since the first, the node
+is failed. The count and the failure end when one process has answered for 60 s, or for `replace_node_after` if that is shorter.
 
-**Script.** `tests/known_bugs/nodes/crash_loop_after_catch_up_keeps_stripes.py`.
+**Test.** Case TA3. The finder's trigger, fsync errors in the store (7e9fec5), also fails without the fix, and passed 4 of 4 runs with it.
+Its result depends on timing, however: such a node stays up while it has nothing to write, so moves onto it still begin repeatedly, and
+`stripe_count` includes them. Their stripes keep three other replicas.
+
+**Cost and limits.** A repaired node gets stripes back up to 60 s later. A new leader counts from zero, and a host that drops
+connections between the starts, instead of refusing them, is not counted.

@@ -1,13 +1,14 @@
-# TA4: Leader changes postpone the replacement of a dead node
+# TA4: leader changes postponed the replacement of a dead node
 
 **Found by.** A model, as tester.
 
-**Promise.** CORE-13: after `replace_node_after`, others take a down node's stripes and vote.
+**Symptom.** With elections more often than `replace_node_after`, a dead node kept its stripes and its vote (CORE-13).
 
-**Symptom.** With `replace_node_after` of 10 s and an election every 7 s, a dead node still has its 6 stripes and its vote after 30 s.
-Without the elections it has neither. With the default, one election in 5 minutes suffices.
+**Cause.** Each leader counted from the start of its own term.
 
-**Cause.** `run_heartbeats` in `crates/server/src/controller/heartbeats.rs` clears `health` on a follower. A new leader inherits
-`down_nodes` from the view, but not their `unavailable_tick_count`.
+**Fix.** A leader also uses the time for which all views that it received have listed the node as down. It must itself have had no answer
+for 4 s, because its predecessor may have had broken links.
 
-**Script.** `tests/known_bugs/nodes/leader_changes_prevent_replacement.py`.
+**Test.** Case TA4.
+
+**Cost and limits.** That time restarts on a node that restarts, or that hears no leader for 2 s.

@@ -1,14 +1,14 @@
-# TA5: A running node that receives no ledger entry is never replaced
+# TA5: a running node that received no ledger entry was never replaced
 
 **Found by.** A model, as tester.
 
-**Promise.** CORE-13, docs/guarantees.md: other nodes take the vote and the stripes of a node that cannot catch up for `replace_node_after`.
+**Symptom.** A node that received only small packets answered heartbeats, stored nothing, and kept its stripes and its vote (CORE-13).
 
-**Symptom.** Packets of over 1,400 bytes to one node's peer port are dropped. It answers heartbeats, but applies no entry and stores no
-chunk. After five times `replace_node_after` and ten rounds, it has its 20 stripes and its vote, while the status says that it has not
-caught up. If all packets are dropped, it has neither.
+**Cause.** A process reports that it is catching up only until it has done so once.
 
-**Cause.** `has_been_down_for` in `crates/server/src/controller/node_health.rs` relies on `is_catching_up`, which
-`crates/consensus/src/consensus.rs` clears once per process. No later lag of `applied_index` counts.
+**Fix.** A node is also failed if, for `replace_node_after`, each of its reports is behind the leader and shows no newly applied entry.
+It returns when it applies one.
 
-**Script.** `tests/known_bugs/nodes/running_node_without_ledger_keeps_stripes.py`.
+**Test.** Case TA5.
+
+**Cost and limits.** The time counts only while the node is behind, and a new leader counts from zero.

@@ -1,13 +1,13 @@
-# TA8: A node that can write no segment is never replaced if a small write succeeds
+# TA8: a node that could write no segment was never replaced if a small write succeeded
 
 **Found by.** A model, as tester.
 
-**Promise.** CORE-13, docs/storage-and-network.md: after a write error and `replace_node_after`, other nodes take the node's stripes.
+**Symptom.** Every write of at least 4 KiB in a node's store failed, and it kept its stripes (CORE-13).
 
-**Symptom.** Every write of at least 4 KiB in one node's store fails with EIO. After five times `replace_node_after` and ten rounds, it has
-stored nothing and still holds its 6 stripes. If shorter writes fail too, it holds none.
+**Cause.** A buffered test write of 4 bytes cleared the write error twice a second, which restarted `replace_node_after`.
 
-**Cause.** `retry_failed_write` in `crates/store/src/writer.rs` clears `write_error` every 500 ms after a buffered write of 4 bytes. One
-report without the error resets `write_blocked_since` in `crates/server/src/controller/node_health.rs`.
+**Fix.** The test writes and syncs a whole block with direct I/O, as a segment does.
 
-**Script.** `tests/known_bugs/nodes/segment_write_errors_keep_stripes.py`.
+**Test.** Case TA8.
+
+**Cost and limits.** A fault that spares new files of one block still clears the error.

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::OpenMode;
+use moefed_platform::file_system::BLOCK_BYTES;
 use moefed_platform::process::{abort_process, generate_random_u64, run_blocking, spawn_essential};
 use moefed_protocol::Hash;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::buffer::BatchBuffer;
+use crate::buffer::{BatchBuffer, allocate_blocks};
 use crate::index::{Index, Location, OpenSegment};
 use crate::key::{BlobClass, BlobKey};
 use crate::segment::{Extent, RecordHeader, SegmentId, encode_blob_record, get_record_bytes, write_footer};
@@ -238,14 +239,19 @@ impl SharedState {
         admissions.into_iter().map(|admission| admission.and(result.clone())).collect()
     }
 
-    /// Clears the write error if a new file can be written again.
+    /// Clears the write error if a new file can be written again in the same way as a segment.
     pub async fn retry_failed_write(self: &Arc<Self>) {
         if self.write_error.lock().is_none() {
             return;
         }
         let (file_system, path) = (self.file_system.clone(), self.directory.join("write-test"));
-        let write =
-            move || file_system.write_file_atomically(&path, b"test").and_then(|()| file_system.remove_file(&path));
+        let write = move || {
+            let (allocation, block) = allocate_blocks(BLOCK_BYTES);
+            let file = file_system.open_direct(&path, OpenMode::Create)?;
+            file.write_all_at(&allocation[block], 0)?;
+            file.sync()?;
+            file_system.remove_file(&path)
+        };
         if self.stall_detector.monitor_write(run_blocking(write)).await.is_ok() {
             *self.write_error.lock() = None;
         }

@@ -11,6 +11,7 @@ use moefed_rpc::CallError;
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
+use super::membership::get_replacement_delay;
 use super::node_health::NodeHealth;
 use crate::cluster_view::ClusterView;
 use crate::disk_admission::REFUSAL_LIFETIME;
@@ -101,15 +102,16 @@ impl Controller {
     }
 
     async fn send_heartbeat(self: Arc<Self>, node: NodeSpec, view: Arc<ClusterView>) {
-        let sent_at = Instant::now();
+        let (sent_at, leader_index) = (Instant::now(), self.context.ledger.get_applied_index());
+        let replacement_delay = self.context.ledger.read(get_replacement_delay);
         let result =
             self.context.rpc.call_node(&node, &HEARTBEAT, &HeartbeatRequest::Heartbeat(view), HEARTBEAT_TIMEOUT).await;
         let mut health_by_node = self.health.lock();
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
-            Ok(report) => health.record_report(report, sent_at.elapsed()),
-            Err(CallError::Transport(TransportError::Connect(_))) => health.detector.record_refused_connection(),
+            Ok(report) => health.record_report(report, sent_at.elapsed(), leader_index, replacement_delay),
+            Err(CallError::Transport(TransportError::Connect(_))) => health.record_refused_connection(),
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),
         }
     }

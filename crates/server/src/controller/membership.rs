@@ -38,6 +38,10 @@ struct PlanInput {
     unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
+pub(super) fn get_replacement_delay(ledger: &Ledger) -> Duration {
+    ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY)
+}
+
 impl Controller {
     pub(super) async fn run_membership(self: Arc<Self>) {
         loop {
@@ -157,12 +161,20 @@ impl Controller {
         let mut operations = Vec::new();
         for node in ledger.iterate_nodes() {
             let Some(health) = health_by_node.get(&node.spec.id) else { continue };
-            let delay = ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY);
+            let delay = get_replacement_delay(ledger);
             let is_failed = if node.is_failed {
                 health.get_current_report().is_none_or(|report| report.consensus.is_catching_up)
                     || health.write_blocked_since.is_some()
+                    || health.lagging_report_count > 0
+                    || health.has_been_crashing_for(delay)
             } else {
+                // The views include the terms of earlier leaders, whose own links may have been broken.
+                let is_down_across_terms = health.has_been_down_for(MIN_REPLACEMENT_DELAY)
+                    && self.context.view.get_down_duration(node.spec.id) >= delay;
                 health.has_been_down_for(delay)
+                    || is_down_across_terms
+                    || health.has_been_lagging_for(delay)
+                    || (health.detector.is_down() && health.has_been_crashing_for(delay))
                     || health.write_blocked_since.is_some_and(|time| time.elapsed() >= delay)
             };
             if is_failed != node.is_failed {

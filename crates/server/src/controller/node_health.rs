@@ -11,6 +11,9 @@ use crate::probes::NodeReport;
 
 /// The first report after a node's pause includes the pause in a barrier's age.
 const MIN_STALLED_REPORT_COUNT: u32 = 2;
+const MIN_CRASH_LOOP_COUNT: u32 = 3;
+/// A crash loop ends once a process has answered for this long, or for `replace_node_after` if that is shorter.
+const MAX_CRASH_LOOP_UPTIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct NodeHealth {
@@ -28,6 +31,14 @@ pub(super) struct NodeHealth {
     pub unavailable_tick_count: u32,
     /// Since when every answer of the node says that it is catching up.
     pub catching_up_since: Option<Instant>,
+    /// The consecutive reports in which the node has applied no entry, although the leader had applied more.
+    pub lagging_report_count: u32,
+    /// The reports since the last refused connection.
+    pub process_report_count: u32,
+    /// The consecutive processes that have answered and then ended, with no long uptime between them.
+    pub crash_count: u32,
+    /// The ticks since the first of those crashes.
+    pub crash_loop_tick_count: u32,
     /// The consecutive failed checks of the node's link with each peer that is up.
     pub link_failure_counts: BTreeMap<NodeId, u32>,
     /// Since when the node cannot write its ledger or its store.
@@ -43,6 +54,21 @@ impl NodeHealth {
         self.detector.record_tick();
         self.unavailable_tick_count =
             self.unavailable_tick_count.saturating_add(1).max(self.detector.silent_tick_count);
+        self.crash_loop_tick_count =
+            if self.crash_count > 0 { self.crash_loop_tick_count.saturating_add(1) } else { 0 };
+    }
+
+    pub fn record_refused_connection(&mut self) {
+        self.detector.record_refused_connection();
+        self.crash_count += u32::from(std::mem::take(&mut self.process_report_count) > 0);
+    }
+
+    pub fn has_been_crashing_for(&self, duration: Duration) -> bool {
+        self.crash_count >= MIN_CRASH_LOOP_COUNT && TICK_INTERVAL * self.crash_loop_tick_count >= duration
+    }
+
+    pub fn has_been_lagging_for(&self, duration: Duration) -> bool {
+        TICK_INTERVAL * self.lagging_report_count >= duration
     }
 
     /// A node that has been catching up for all of `duration` counts as down, because it stores nothing.
@@ -60,8 +86,23 @@ impl NodeHealth {
         self.detector.is_down() || self.is_api_unreachable || self.stalled_report_count >= MIN_STALLED_REPORT_COUNT
     }
 
-    pub fn record_report(&mut self, report: NodeReport, round_trip: Duration) {
+    /// `leader_index` is the leader's applied index when it sent the heartbeat.
+    pub fn record_report(
+        &mut self,
+        report: NodeReport,
+        round_trip: Duration,
+        leader_index: u64,
+        replacement_delay: Duration,
+    ) {
         self.detector.record_answer();
+        self.process_report_count = self.process_report_count.saturating_add(1);
+        if TICK_INTERVAL * self.process_report_count >= replacement_delay.min(MAX_CRASH_LOOP_UPTIME) {
+            self.crash_count = 0;
+        }
+        let index = report.consensus.applied_index;
+        let is_lagging = index < leader_index
+            && self.report.as_ref().is_none_or(|previous| index <= previous.consensus.applied_index);
+        self.lagging_report_count = if is_lagging { self.lagging_report_count.saturating_add(1) } else { 0 };
         self.peak_round_trip = round_trip.max(self.peak_round_trip * 7 / 8);
         // A node that stores chunks late is overloaded, and its queue already counts that delay.
         let is_stalled = report.load.has_stalled_barrier && !report.load.has_delayed_chunks;

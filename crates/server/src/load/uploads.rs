@@ -32,7 +32,7 @@ pub(crate) struct UploadReport {
 impl UploadReport {
     /// Returns whether a commit would be accepted into the open round. The begin may still be on its way to the ledger.
     pub(super) fn is_undecided(&self, ledger: &Ledger) -> bool {
-        self.base_version.get_next() == ledger.get_open_round()
+        ledger.get_open_round().get_previous() == Some(self.base_version)
             && matches!(
                 ledger.look_up_submission(&self.site, self.id, self.base_version),
                 SubmissionLookup::Pending | SubmissionLookup::Unknown
