@@ -7,3 +7,9 @@
 - **Cause:** Since the fix of UB7c, `TokenizerObserver._observe_input` (python/moefed/torch/observe/words.py) examines every input. The
   initial state needs no gradient, so it makes the matrix a word table. The later states need one, so they are skipped and count no record.
 - **Script:** tests/known_bugs/training/zero_initial_state_withholds_recurrent_matrix.py.
+
+**Fix.** An input does not make the matrix a word table if it is zero or, after the first input, has zeros in the same columns of all rows.
+
+**Test.** The script, and `test_constant_initial_state_makes_no_row_rare` in python/tests/test_word_counts.py.
+
+**Cost.** One device synchronization for each such input. Codes in a later input that always has one row are treated as in UB7d.

@@ -8,3 +8,9 @@
 - **Cause:** `AdapterCopyDetector.find_outdated_matrix` (python/moefed/torch/model/adapter_copies.py) exempts only submissions with the same
   base version number. A revert republishes the same weights under another number, so the same training gives the same matrices.
 - **Script:** tests/known_bugs/training/repeated_adapter_training_is_refused.py.
+
+**Fix.** The history also has a hashed sample of each submission's base weights, and exempts the submissions with the present base.
+
+**Test.** The script.
+
+**Cost.** An earlier round's checkpoint is accepted if the loaded weights equal those that it was trained from.

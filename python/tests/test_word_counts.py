@@ -230,6 +230,26 @@ def test_feature_tokenizer_counts_the_codes_of_its_second_input(observe_model, c
     assert list_common_words(counter, "stem.weight") == [1, 2, 3]
 
 
+class StateTokenizer(Tokenizer):
+    def forward(self, *inputs, state_index):
+        state = inputs[state_index]
+        for _ in range(2):
+            output = super().forward(state)
+            state = output.mean(1, keepdim=True).sigmoid().expand_as(state)
+        return output
+
+
+@pytest.mark.parametrize(("state_index", "first_value"), [(0, 0), (1, 0), (1, 1)])
+def test_constant_initial_state_makes_no_row_rare(observe_model, state_index, first_value):
+    def encode(model, codes):
+        state = torch.zeros_like(codes).index_fill(1, ROWS[0], first_value)
+        return model.stem(*[codes] * state_index, state, state_index=state_index) + codes.mean(1, keepdim=True)
+
+    stem = StateTokenizer(torch.matmul)
+    counter = train_encoder(observe_model, encode, create_codes, stem=stem)
+    assert list_common_words(counter, "stem.weight") == list(range(len(stem.weight)))
+
+
 def test_feature_tokenizer_of_sorted_rows_sends_a_sparse_feature_of_every_step(observe_model):
     stem = Tokenizer(lambda codes, weight: (codes[..., None] * weight).sum(1))
     counter = train_encoder(observe_model, lambda model, it: model.stem(it.flip(0)).flip(0), create_codes, stem=stem)

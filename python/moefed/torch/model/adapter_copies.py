@@ -25,15 +25,15 @@ class AdapterCopyDetector:
         self._model, self._adapter_set = model, adapter_set
         self._path = state_directory / "adapter-hashes.json"
         stored_history = read_record(self._path, FORMAT_VERSION).get("history", [])
-        self._history: deque[tuple[int, dict[str, str]]] = deque(stored_history, maxlen=MAX_HISTORY_LENGTH)
-        """The base version of each earlier submission, and the hashed samples of its non-zero matrices."""
+        self._history: deque[tuple[int, str, dict[str, str]]] = deque(stored_history, maxlen=MAX_HISTORY_LENGTH)
+        """Each earlier submission's base version, and the hashed samples of that base and of its non-zero matrices."""
         self._submitted_samples: dict[str, str] = {}
-        self._version = 0
+        self._version, self._base_hash = 0, ""
         self.record_load(0)
 
     def record_load(self, version: int) -> None:
         if self._submitted_samples:
-            self._history.append((self._version, self._submitted_samples))
+            self._history.append((self._version, self._base_hash, self._submitted_samples))
         self._version, self._submitted_samples = version, {}
         self._is_in_place = weakref.WeakKeyDictionary[Optimizer, bool]()
         self._suspect_masters = weakref.WeakKeyDictionary[Optimizer, list[tuple[str, Tensor, Tensor]]]()
@@ -43,6 +43,10 @@ class AdapterCopyDetector:
         self._outdated_masters: list[tuple[str, Tensor]] = []
         self._sampler: WeightSampler | None = None
         self._start_sample = self._stepped_sample = torch.zeros(0)
+
+    def record_base(self, sample: Tensor) -> None:
+        """`sample` is of the loaded weights, which a revert publishes again under another version number."""
+        self._base_hash = _hash_sample(sample)
 
     def observe_step(self, optimizer: Optimizer, has_stepped: bool) -> None:
         if not self._history:
@@ -63,7 +67,7 @@ class AdapterCopyDetector:
         if matrices and self._sampler is None:
             self._sampler = WeightSampler(matrices)
             self._start_sample = self._stepped_sample = self._sampler.read_sample()
-        names_by_sample = {sample: name for _, samples in self._history for name, sample in samples.items()}
+        names_by_sample = {sample: name for *_, samples in self._history for name, sample in samples.items()}
         formats = {(it.shape, it.dtype) for it in matrices.values()}
         for master in (parameters[it] for it in parameters.keys() - map(id, self._model.parameters())):
             for dtype in (dtype for shape, dtype in formats if shape == master.shape and not master.is_sparse):
@@ -85,11 +89,13 @@ class AdapterCopyDetector:
             start, stepped = (_split_sample(self._sampler, it) for it in (self._start_sample, self._stepped_sample))
             trained = {_hash_sample(sample_tensor(master).to(dtype)) for master, dtype in self._masters}
             assigned = {it for it in samples.items() - start.items() - stepped.items() if it[1] not in trained}
-            if assigned and any(version != self._version and assigned <= it.items() for version, it in self._history):
-                return min(assigned)[0]
+            for version, base_hash, earlier in self._history if assigned else ():
+                if version != self._version and base_hash != self._base_hash and assigned <= earlier.items():
+                    return min(assigned)[0]
         self._submitted_samples = samples
         if samples:
-            write_record(self._path, FORMAT_VERSION, {"history": [*self._history, (self._version, samples)]})
+            history = [*self._history, (self._version, self._base_hash, samples)]
+            write_record(self._path, FORMAT_VERSION, {"history": history})
         return None
 
 

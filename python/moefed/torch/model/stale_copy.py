@@ -117,6 +117,8 @@ class StaleCopyDetector:
         yield
         self._last_sample = self._sampler.read_sample()
         loaded = self._last_sample.cpu()
+        if self._adapter_copies is not None:
+            self._adapter_copies.record_base(loaded)
         if not self._history or not torch.equal(loaded, self._history[-1]):
             self._history.append(loaded)
         if len(self._history) > MAX_HISTORY_LENGTH:

@@ -260,6 +260,8 @@ class TokenizerObserver(_TableObserver):
                 return
             if not any(is_use(output, features, self._matrix) for is_use in (scales_matrix_rows, sums_matrix_rows)):
                 return
+            if index not in self._input_indexes and _may_be_initial_state(features, index):
+                return
             self._input_indexes.add(index)
         if index not in self._input_indexes or not self.needs_records():
             return
@@ -348,6 +350,13 @@ def _credit_unknown_records(indexes: Indexes) -> Credits:
 def _mark_words(features: Tensor) -> Tensor:
     """Return flags for the non-zero `features`. A last flag counts every token, which gives the others' density."""
     return torch.nn.functional.pad(features.to_dense() != 0, (0, 1), value=True)
+
+
+def _may_be_initial_state(features: Tensor, input_index: int) -> bool:
+    """Return whether `features` is zero or, after a module's first input, has zeros in the same columns of all rows."""
+    is_nonzero = _mark_words(features).flatten(0, -2)[:, :-1]
+    has_fixed_zeros = (is_nonzero == is_nonzero[:1]).all() & ~is_nonzero.all()
+    return bool(has_fixed_zeros if input_index else ~is_nonzero.any())
 
 
 def _select_label_indexes(gradient: Tensor) -> Tensor:
