@@ -1,9 +1,10 @@
 # XB14b: a late restart shows whether the private passes had ended
 
 - **Found by:** A model, while fixing XB14.
-- **Symptom:** A site is killed in a round, and restarts in its last quarter or after it. It sends a step for that round only if its passes
+- **Symptom:** A site is killed in a round, and restarts after half of the time to its upload, or in the round's last quarter.
+  It sends a step for that round only if its passes
   had ended before the kill. The same holds for an evaluation after `submit`, or of the study's last version.
-- **Cause:** The site whose passes were interrupted has no time to repeat them.
+- **Cause:** The site whose passes were interrupted may have no time to repeat them.
 - **Why it is open:** Only discarding the finished step would make both sites absent. That wastes its charge, and the next witnessed
   epsilon would show the charge anyway. docs/privacy.md excludes a step that stops because the process dies.
 - **Test:** `test_late_restart_does_not_show_which_passes_had_ended` in python/tests/test_private_release.py, which is expected to fail.

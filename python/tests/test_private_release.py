@@ -102,6 +102,21 @@ def test_restart_does_not_show_which_passes_had_ended(cluster, model, clock):
     assert len(epsilons) == 1
 
 
+def test_overrun_after_a_restart_hides_which_passes_had_ended(cluster, model, clock, caplog, monkeypatch):
+    monkeypatch.setattr(private_round.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
+    for index in 0, 2:
+        interrupt_round(cluster, model, index, completed_call_count=index)
+        clock.monotonic.return_value = 0.0
+        caplog.clear()
+        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+            training_round = next(site.iterate_rounds())
+            clock.sleep(1000)
+            training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.submit()
+        assert "now waits for a later period" in caplog.text
+        assert clock.monotonic() > 1350
+
+
 class DistinguishableSitesError(Exception):
     pass
 

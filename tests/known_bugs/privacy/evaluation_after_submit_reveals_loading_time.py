@@ -47,4 +47,4 @@ is_control = parse_control_flag(__doc__)
 delays = [round(measure_report_delay(has_patient), 1) for has_patient in (False, True)]
 summary = f"the report arrived {delays[0]} s after the deadline without the patient, and {delays[1]} s with the patient"
 print(summary)
-exit_with_violations([summary] if abs(delays[1] - delays[0] - READ_SECONDS) < READ_SECONDS / 2 else [])
+exit_with_violations([summary] if abs(delays[1] - delays[0]) > READ_SECONDS / 2 else [])

@@ -27,7 +27,7 @@ from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.data_pass import PassHistory
 from moefed.torch.loop.deadline import check_is_running, wait_for_deadline
-from moefed.torch.loop.private.release_plan import read_release_plan
+from moefed.torch.loop.private.release_plan import ReleasePlan, read_release_plan
 from moefed.torch.loop.private.update import UpdateRule
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import Arrays, WorkingCopy
@@ -92,21 +92,30 @@ class ClusterSession:
         """
         plan, self.repeated_version = read_release_plan(self.client._native_site), None
         receipts = self._resume_released_submissions()
-        if plan is not None and self._can_repeat_round(plan.version, last_version):
+        if plan is not None and self._can_repeat_round(plan, last_version):
             self.repeated_version = plan.version
         elif plan is not None:
             self.client._native_site.release_charges()
             receipts += self._resume_released_submissions()
         return receipts
 
-    def _can_repeat_round(self, version: int, last_version: float) -> bool:
-        round_info = self.client.get_round()
+    def _can_repeat_round(self, plan: ReleasePlan, last_version: float) -> bool:
+        """The script may need all of the window's elapsed time again, and that must end before the release time."""
+        round_info, version = self.client.get_round(), plan.version
+        remaining_seconds = round_info.get_remaining_seconds(version + 1)
+        elapsed_seconds = max(0.0, plan.window_seconds - remaining_seconds)
         return (
             round_info.version == version < last_version
             and round_info.final_version is None
-            and round_info.get_remaining_seconds(version + 1) >= MIN_REMAINING_SHARE * round_info.duration_seconds
+            and remaining_seconds >= MIN_REMAINING_SHARE * round_info.duration_seconds
+            and 2 * elapsed_seconds <= self.estimate_release_delay(round_info, plan.window_seconds)
             and self._select_min_version(last_version) <= version
         )
+
+    def estimate_release_delay(self, round_info: RoundInfo, window_seconds: float) -> float:
+        """Return the seconds from a window's start to the release of the largest upload, which no patient affects."""
+        plan = self.planner.plan_upload(dict.fromkeys(self._all_experts, 1), round_info, window_seconds)
+        return window_seconds - plan.limit_reserved_seconds(window_seconds)
 
     def send_held_results(self) -> None:
         """Send the charged step and metrics of an interrupted round that is not repeated."""

@@ -76,6 +76,10 @@ class UploadPlan:
     reserved_seconds: float
     """How long before the deadline training must end, for the deadline and for the cluster's schedule."""
 
+    def limit_reserved_seconds(self, window_seconds: float) -> float:
+        """In a window of a few seconds, `reserved_seconds` would leave no time for a private step's passes."""
+        return min(self.reserved_seconds, (window_seconds + self.link_seconds) / 2)
+
 
 class UploadPlanner:
     def __init__(self, site: Site, policy: UploadPolicy) -> None:

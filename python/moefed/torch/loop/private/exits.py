@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 
 
 def find_main_frame() -> FrameType | None:
-    """Return the outermost frame of the main thread, or that of `Process.run`, whose return leads to `sys.exit`."""
+    """Return the outermost frame of the main thread, or that of a worker, whose return leads to `sys.exit`."""
     frame = sys._current_frames().get(threading.main_thread().ident or 0)
     while frame is not None and frame.f_back is not None and not _is_worker_frame(frame):
         frame = frame.f_back
@@ -26,7 +26,11 @@ def find_main_frame() -> FrameType | None:
 
 
 def _is_worker_frame(frame: FrameType) -> bool:
-    return frame.f_back is not None and frame.f_back.f_code.co_qualname == "BaseProcess._bootstrap"
+    """torch's `_wrap` returns after a `KeyboardInterrupt`, so only the frame that it calls shows that signal."""
+    if (caller := frame.f_back) is None:
+        return False
+    module_name, name = caller.f_globals.get("__name__"), caller.f_code.co_qualname
+    return name == "BaseProcess._bootstrap" or (module_name, name) == ("torch.multiprocessing.spawn", "_wrap")
 
 
 @contextmanager

@@ -51,6 +51,8 @@ MAX_PARAMETER_COUNT = 1 << 29
 """The experts of one step. Each parameter takes 20 bytes of host memory."""
 MIN_CLOSE_TIMEOUT_SECONDS = 15
 MIN_UPLOAD_TIME_FACTOR = 1.05
+MIN_RESTART_SECONDS = 1
+"""No script restarts before a release time that is this close, and a write for that case could delay the upload."""
 AMPLE_BUDGET_SHARE = 0.2
 """If every patient has this share of the budget left, a low noisy count is that of a small site."""
 
@@ -85,7 +87,7 @@ class PrivateRound:
         """As loaded. The cache that they came from can receive a newer version during the round."""
         if session.client.privacy_mode == "differential" and round_info.feature_level >= 3:
             self._merged_noise = json.loads(self._client.witness_charges())
-        self._has_planned_charge = False
+        self._has_unsaved_momentum = False
         self._held_step = self._client.find_held_step(self.version) if is_repeated else None
         """The step that was charged before a restart, until its upload starts."""
         if is_repeated and read_release_plan(self._client) is None:
@@ -150,14 +152,15 @@ class PrivateRound:
             "period_ms": round(1000 * self._round_info.duration_seconds),
         }
         charge = self._client.plan_charge(json.dumps(terms), list(ranks))
-        if charge is not None:
-            self._has_planned_charge = True
-            if read_release_plan(self._client) is None and not self._has_released:
-                self._hold_charges(ReleasePlan(self.version, self._window_seconds))
+        if charge is not None and read_release_plan(self._client) is None and not self._has_released:
+            self._hold_charges(ReleasePlan(self.version, self._window_seconds))
         return charge
 
     def _hold_charges(self, plan: ReleasePlan) -> None:
-        if self._session.client.privacy_mode == "differential":
+        if self._session.client.privacy_mode == "differential" and (
+            read_release_plan(self._client) is not None
+            or self._session.estimate_release_delay(self._round_info, self._window_seconds) > MIN_RESTART_SECONDS
+        ):
             hold_charges(self._client, plan, self._started_at + self._window_seconds - time.monotonic())
 
     def _check_model_is_public(self) -> None:
@@ -400,8 +403,7 @@ class PrivateRound:
         if can_finish := missing_round_count <= self._spare_round_count:
             window_seconds += missing_round_count * self._round_info.duration_seconds
         self._is_last_period = 0 < missing_round_count == self._spare_round_count
-        # In a round of a few seconds, the planner's margin would leave no time for the pass.
-        reserved_seconds = min(plan.reserved_seconds, (window_seconds + plan.link_seconds) / 2)
+        reserved_seconds = plan.limit_reserved_seconds(window_seconds)
         self._release_at = self._started_at + window_seconds - reserved_seconds
         if session.client.privacy_mode == "differential":
             self._track_overrun(self._release_at - time.monotonic(), reserved_seconds, can_finish * plan.link_seconds)
@@ -452,7 +454,10 @@ class PrivateRound:
         )
         self._submission = self._client.prepare_private_step(submission_input, charge, deviation, rule.deviation)
         self.selection = selection
-        write_momentum(session.client.state_directory, rule.momentum)
+        remaining_seconds = (self._release_at or 0) - time.monotonic()
+        self._has_unsaved_momentum = self._is_last_period and remaining_seconds < MIN_RESTART_SECONDS
+        if not self._has_unsaved_momentum:
+            write_momentum(session.client.state_directory, rule.momentum)
         session.history.record_round(counts, session.working_set, {*rates, *self._round_info.excluded_experts})
 
     def _build_selection(self, plan: Selection, counts: dict[int, int], sent_experts: list[int]) -> Selection:
@@ -518,10 +523,10 @@ class PrivateRound:
         if self._release_at is None or (tracker := self._overrun_tracker) is None:
             return
         period_seconds = self._window_seconds if self._has_released else self._round_info.duration_seconds
-        is_from_earlier_process = self._repeated_plan is not None and not self._has_planned_charge
-        overrun_seconds = 0 if is_from_earlier_process else time.monotonic() - self._release_at
+        overrun_seconds = time.monotonic() - self._release_at
         # In a later period, the upload of such a charged step would expire.
-        must_start = self._is_last_period and self._submission is not None
+        is_last_period = self._is_last_period or (self._held_step is not None and self._spare_round_count <= 0)
+        must_start = is_last_period and self._submission is not None
         if overrun_seconds > 0:
             LOGGER.warning(
                 "the patients' passes ended %.1f s after the time of the upload, which %s. "
@@ -586,6 +591,8 @@ class PrivateRound:
             upload = Upload(start_task, self._submission.encoded_bytes, {})
             self._held_step, self._has_started_upload = None, True
         session.record_upload(upload if self._submission else None, version)
+        if self._has_unsaved_momentum:
+            write_momentum(session.client.state_directory, session.update_rule.momentum)
         self.start_next_window()
         return upload
 
