@@ -12,6 +12,9 @@ use tokio::time::Instant;
 /// An upload is active for this long after each of its chunks that this node stores.
 const ACTIVE_UPLOAD_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The first and the last version of each range. After a revert, several ranges can contain the same weights.
+pub(crate) type VersionRanges = Vec<(Version, Version)>;
+
 /// All sizes are disk space, which includes the headers and padding of records.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,8 +27,8 @@ pub struct DiskReport {
     pub missing_bytes: u64,
     /// Some of those have no disk space.
     pub is_repair_blocked: bool,
-    /// The missing weights, by the first and the last version that contain them. Their release frees nothing.
-    pub missing_weights_bytes: Vec<((Version, Version), u64)>,
+    /// The missing weights, by the versions that contain them. Their release frees nothing.
+    pub missing_weights_bytes: Vec<(VersionRanges, u64)>,
     /// The chunks of pending submissions that have yet to arrive.
     pub upload_bytes: u64,
     /// The part of `upload_bytes` beyond the largest submission of each site.

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::blob_id::BlobId;
 use crate::catalog::ExpectedBlobs;
+use crate::disk_report::VersionRanges;
 use crate::replica::Replica;
 
 /// A scan loads manifests for at most this long, so that they do not delay urgent repairs.
@@ -52,8 +53,8 @@ pub(crate) fn count_record_bytes(payload_lengths: impl Iterator<Item = u64>) -> 
 #[derive(Default)]
 pub(crate) struct Inventory {
     pub missing_blobs: Vec<MissingBlob>,
-    /// The disk space of the missing weights, by the first and the last version that contain them.
-    pub missing_weights_bytes: BTreeMap<(Version, Version), u64>,
+    /// The disk space of the missing weights, by the versions that contain them.
+    pub missing_weights_bytes: BTreeMap<VersionRanges, u64>,
     /// Submissions whose manifests are not loaded yet.
     pub unscanned_count: u64,
     /// The store's count before the scan.
@@ -145,17 +146,22 @@ impl Scanner {
             let is_incoming = !holders.replicas.contains(&node);
             let length = stripe_bytes[stripe.to_usize()];
             version_bytes += get_record_bytes(length as usize) as u64;
-            let mut previous_hash = None;
+            let (mut previous_hash, mut ranges_by_hash) = (None, BTreeMap::<_, VersionRanges>::new());
             for (version, hashes) in versions.iter().filter(|_| !are_weights_complete) {
                 let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
                 if previous_hash.replace(blob.hash) != Some(blob.hash) && !replica.contains_blob(blob) {
-                    let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
-                    missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
+                    let ranges = ranges_by_hash.entry(blob.hash).or_default();
+                    if ranges.is_empty() {
+                        let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
+                        missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
+                    }
                     let sharing_versions =
                         versions.range(version..).take_while(|(_, it)| it[stripe.to_usize()] == blob.hash);
-                    let range = (*version, *sharing_versions.last().map_or(version, |(version, _)| version));
-                    *missing_weights_bytes.entry(range).or_default() += get_record_bytes(length as usize) as u64;
+                    ranges.push((*version, *sharing_versions.last().map_or(version, |(version, _)| version)));
                 }
+            }
+            for ranges in ranges_by_hash.into_values() {
+                *missing_weights_bytes.entry(ranges).or_default() += get_record_bytes(length as usize) as u64;
             }
         }
         self.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();

@@ -42,6 +42,7 @@ impl Ledger {
             if previous_level < FeatureLevel::V4 && feature_level >= FeatureLevel::V4 {
                 self.begin_archive_indexing(first_scored_version);
                 self.thin_version_series();
+                self.choose_voters();
             }
         }
         Ok(Outcome::Applied)

@@ -144,7 +144,8 @@ impl Ledger {
     /// Prefers nodes that have not failed, then zones with the fewest voters, then the current voters.
     ///
     /// Five voters need five nodes that have not failed: the group cannot promote a failed node, so with one among the
-    /// desired voters it would never finish changing.
+    /// desired voters it would never finish changing. From feature level 4 on, three voters in distinct zones take
+    /// precedence over five with a majority in one zone.
     pub(crate) fn choose_voters(&mut self) {
         let mut candidates: Vec<_> = self.nodes.values().filter(|record| record.state == NodeState::Active).collect();
         let eligible_count = candidates.iter().filter(|record| record.is_eligible()).count();
@@ -156,6 +157,16 @@ impl Ledger {
             });
             let (.., best_index) = ranks.min().expect("voter_count does not exceed the candidates");
             voters.push(&candidates.remove(best_index).spec);
+        }
+        let has_zone_majority = |voters: &[&NodeSpec]| {
+            voters.iter().any(|spec| 2 * count_zone_peers(spec, voters.iter().copied()) > voters.len())
+        };
+        if self.feature_level >= FeatureLevel::V4
+            && voter_count == 5
+            && has_zone_majority(&voters)
+            && !has_zone_majority(&voters[..3])
+        {
+            voters.truncate(3);
         }
         let voter_ids: BTreeSet<_> = voters.iter().map(|spec| spec.id).collect();
         for (id, record) in &mut self.nodes {

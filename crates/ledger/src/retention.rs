@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use moefed_protocol::evaluation::parse_best_metric;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, Version};
 
 use crate::state::create_conflict;
@@ -146,8 +147,11 @@ impl Ledger {
         let history_length = self.settings.retained_rounds + self.settings.max_staleness;
         let oldest_version = Version(self.latest_version.0.saturating_sub(history_length));
         let has_best_version = self.find_current_result().is_some() || !self.list_candidate_versions().is_empty();
+        let is_awaiting_reports = self.feature_level >= FeatureLevel::V4
+            && matches!(self.settings.best_metric.as_deref().map(parse_best_metric), Some(Ok(Some(_))));
         let is_expired = |version: &Version| {
-            let may_become_best = has_best_version && self.get_open_evaluations().contains_key(version);
+            let may_become_best = (has_best_version && self.get_open_evaluations().contains_key(version))
+                || (is_awaiting_reports && *version >= self.get_min_reportable_version());
             // The status recommends a revert to this version.
             let undoes_outlier =
                 self.feature_level >= FeatureLevel::V4 && self.merged_outliers.contains_key(&version.get_next());

@@ -121,7 +121,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
     let (time_ms, stripes) = (get_unix_millis(), &ledger.get_placement().stripes);
     let convert_to_seconds = |duration_ms: Option<u64>| duration_ms.unwrap_or(0) as f64 / 1000.0;
     let closing_round = ledger.get_closing_round().and_then(|round| ledger.get_round(round));
-    let late_ms = closing_round.map(|round| time_ms.saturating_sub(round.deadline_ms));
+    let late_ms = closing_round.and_then(|round| Some(time_ms.saturating_sub(round.closed_at_ms?)));
     let publication_ms = ledger
         .get_round(ledger.get_latest_version())
         .and_then(|round| Some(round.published_at_ms?.saturating_sub(round.deadline_ms)));
@@ -135,7 +135,7 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
         ("rounds_paused", "1 while rounds are paused", ledger.is_paused().into()),
         ("round_duration_seconds", "The round_duration setting", ledger.get_settings().round_duration.as_secs_f64()),
         ("round_remaining_seconds", "Time until the deadline", convert_to_seconds(ledger.get_remaining_ms(time_ms))),
-        ("round_unpublished_seconds", "Time since the closing round was due, or 0", convert_to_seconds(late_ms)),
+        ("round_unpublished_seconds", "Time since the unpublished round closed, or 0", convert_to_seconds(late_ms)),
         ("close_to_publish_seconds", "Close-to-publish time of the latest round", convert_to_seconds(publication_ms)),
         ("close_delay_seconds", "How long the last close waited", convert_to_seconds(Some(load.close_delay_ms))),
         ("headroom_ratio", "Capacity over offered uploads in the last round, less 1", load.headroom),

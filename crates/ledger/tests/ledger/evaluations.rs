@@ -56,6 +56,23 @@ fn invalid_excess_early_and_late_reports_change_nothing() {
 }
 
 #[test]
+fn late_reports_select_the_best_version_with_the_shortest_retention() {
+    for (retained_rounds, max_staleness) in [(2, 1), (1, 1), (2, 0), (1, 0)] {
+        let harness = &mut create_study();
+        harness.update_settings(|it| (it.retained_rounds, it.max_staleness) = (retained_rounds, max_staleness));
+        harness.run_rounds(3);
+        for (version, loss) in (0..).zip([9.0, 2.0, 3.0]) {
+            report_metric(harness, 0, version, "loss", loss).unwrap();
+            harness.run_rounds(1);
+        }
+        assert_eq!(find_retained_best(harness), Some(1), "retained_rounds {retained_rounds}");
+        assert_eq!(harness.list_versions(), [1, 3, 4, 5, 6]);
+        harness.update_settings(|settings| settings.best_metric = Some("off".into()));
+        assert_eq!(harness.list_versions(), Vec::from_iter(6 - retained_rounds - max_staleness..=6));
+    }
+}
+
+#[test]
 fn best_version_outlasts_retention_full_disks_and_a_mean_that_later_reports_worsen() {
     let harness = &mut create_study();
     let get_best = |harness: &Harness| harness.ledger.find_best_version().map(|best| (best.version.0, best.mean));

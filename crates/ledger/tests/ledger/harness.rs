@@ -88,9 +88,13 @@ impl Harness {
         harness
     }
 
-    /// Creates the cluster with the first entry that the release of `feature_level` proposes.
     pub fn with_feature_level(feature_level: FeatureLevel) -> Self {
-        let (mut harness, mut genesis) = (Self::default(), create_genesis(5, 0, 2));
+        Self::from_genesis_at_level(create_genesis(5, 0, 2), feature_level)
+    }
+
+    /// Creates the cluster with the first entry that the release of `feature_level` proposes.
+    pub fn from_genesis_at_level(mut genesis: Genesis, feature_level: FeatureLevel) -> Self {
+        let mut harness = Self::default();
         genesis.settings = genesis.settings.restrict_to(feature_level);
         harness.apply(Operation::CreateCluster(Arc::new(genesis)).wrap_first_entry(feature_level)).unwrap();
         harness.apply(Operation::OpenCluster).unwrap();

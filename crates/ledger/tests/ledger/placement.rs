@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::AdminAction;
-use moefed_protocol::{ErrorCode, NodeId, StripePlacement};
+use moefed_protocol::{ErrorCode, FeatureLevel, NodeId, StripePlacement};
 
 use crate::harness::{Harness, STRIPES_PER_EXPERT, assert_error, create_genesis, create_node};
 
@@ -152,6 +152,33 @@ fn failed_node_is_not_chosen_as_one_of_five_voters() {
     assert_eq!(list_voters(&harness.ledger), [0, 1, 3]);
     set_failed(&mut harness, &[2], false);
     assert_eq!(list_voters(&harness.ledger), [0, 1, 2, 3, 4]);
+}
+
+fn create_zoned_harness(zones: &[u32], feature_level: FeatureLevel) -> Harness {
+    let mut genesis = create_genesis(0, 0, 2);
+    genesis.nodes = (0..).zip(zones).map(|(index, zone)| create_node(index, Some(*zone))).collect();
+    Harness::from_genesis_at_level(genesis, feature_level)
+}
+
+#[test]
+fn three_voters_are_chosen_if_five_would_give_one_of_three_zones_a_majority() {
+    let mut harness = create_zoned_harness(&[0, 1, 2], FeatureLevel::LATEST);
+    for (index, zone, voter_count) in [(3, 0, 3), (4, 0, 3), (5, 1, 5)] {
+        harness.execute(AdminAction::AddNode { node: create_node(index, Some(zone)) }).unwrap();
+        assert_eq!(list_voters(&harness.ledger), [0, 1, 2, 3, 5][..voter_count]);
+    }
+    set_failed(&mut harness, &[1], true);
+    assert_eq!(list_voters(&harness.ledger), [0, 2, 5]);
+    let harness = create_zoned_harness(&[0, 0, 0, 1, 1], FeatureLevel::LATEST);
+    assert_eq!(list_voters(&harness.ledger).len(), 5, "one of two zones has a majority of any voters");
+}
+
+#[test]
+fn upgrade_ends_the_voter_majority_of_one_zone() {
+    let mut harness = create_zoned_harness(&[0, 0, 0, 1, 2], FeatureLevel::V3);
+    assert_eq!(list_voters(&harness.ledger).len(), 5);
+    harness.upgrade_ledger();
+    assert_eq!(list_voters(&harness.ledger), [0, 3, 4]);
 }
 
 #[test]

@@ -19,8 +19,9 @@ impl Controller {
             let published_at_ms = ledger.get_round(version).and_then(|round| round.published_at_ms).unwrap_or(0);
             ((version, deadline_ms), duration_ms, published_at_ms.max(deadline_ms.saturating_sub(duration_ms)))
         });
+        let unavailable_nodes = &view.down_nodes | &view.unwritable_nodes;
         let has_majorities =
-            view.down_nodes.is_empty() || self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
+            unavailable_nodes.is_empty() || self.has_stripe_majorities(|node| !unavailable_nodes.contains(&node));
         let is_available = has_majorities
             && !self.is_freeing_space.load(Ordering::Relaxed)
             && !self.is_api_unreachable.load(Ordering::Relaxed);

@@ -42,10 +42,11 @@ pub(super) fn count_chunk_bytes(ledger: &Ledger, report: &DiskReport) -> u64 {
 
 /// Returns the disk space of the node's missing weights in the versions that `ledger` retains.
 pub(super) fn count_missing_weights_bytes(ledger: &Ledger, report: &DiskReport) -> u64 {
-    let is_retained = |(first, last): (Version, Version)| {
+    let is_retained = |&(first, last): &(Version, Version)| {
         ledger.iterate_versions().any(|(version, _)| (first..=last).contains(&version))
     };
-    report.missing_weights_bytes.iter().filter(|(range, _)| is_retained(*range)).map(|(_, bytes)| bytes).sum()
+    let entries = report.missing_weights_bytes.iter().filter(|(ranges, _)| ranges.iter().any(is_retained));
+    entries.map(|(_, bytes)| bytes).sum()
 }
 
 fn choose_next_release(ledger: &Ledger, may_release_fresh_bases: bool) -> Option<Operation> {

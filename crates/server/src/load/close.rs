@@ -36,7 +36,8 @@ impl OverdueRound {
         // Transfers take at most three quarters of a period, so a site absorbs a shorter delay by training less.
         let earlier_delay =
             upload.first_reading.saturating_sub(clock.period_start_reading + clock.failover_reading + clock.period / 4);
-        let later_delay = clock.reading.saturating_sub(upload.first_reading.max(clock.period_start_reading));
+        let later_delay = clock.reading.saturating_sub(upload.first_reading.max(clock.period_start_reading))
+            + clock.get_overlap_delay(upload.first_reading);
         // A long overload blurs a site's estimate of its link, and the wait for others has paid for most of this one.
         upload.lateness <= earlier_delay + overdue / 2
             && upload.idle_duration.min(clock.healthy_duration)
@@ -126,6 +127,31 @@ mod tests {
     fn wait_includes_the_retries_after_an_outage_and_the_failover_from_a_lost_node() {
         assert_eq!(compute_wait_seconds(&[(90, Healthy), (10, Outage)], false, Upload::default()), 20);
         assert_eq!(compute_wait_seconds(&[(100, Healthy)], true, Upload::default()), 8);
+    }
+
+    #[test]
+    fn overlapping_failovers_count_once() {
+        // A failover takes 8 s. The node fails ten times, and the upload begins before failure `first_index`.
+        for (interval_seconds, first_index, expected_seconds) in [(1, 0, 17..=25), (1, 9, 8..=9), (9, 0, 80..=80)] {
+            let (mut clock, mut upload) = (DelayClock::default(), Upload::default());
+            clock.start_period(100 * SECOND);
+            for index in 0..10 {
+                if index == first_index {
+                    upload.first_reading = clock.healthy_reading;
+                }
+                for has_down_node in [true, false] {
+                    clock.record_interval(interval_seconds * SECOND / 2, Healthy, has_down_node);
+                }
+            }
+            let count_wait_seconds = |upload| {
+                (0..)
+                    .take_while(|it| OverdueRound { clock, overdue: SECOND * *it }.should_wait_for_upload(upload))
+                    .count()
+            };
+            let seconds = count_wait_seconds(upload);
+            assert!(expected_seconds.contains(&seconds), "the wait is {seconds} s, expected {expected_seconds:?}");
+            assert_eq!(count_wait_seconds(Upload { first_reading: clock.healthy_reading, ..upload }), 0);
+        }
     }
 
     #[test]

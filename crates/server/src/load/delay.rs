@@ -41,12 +41,17 @@ pub(crate) struct DelayClock {
     /// The part of this period's reading that stands for failovers, which delay only the uploads in progress.
     pub(super) failover_reading: Duration,
     pub(super) period: Duration,
+    /// The part of the last counted failover that has not elapsed yet. A further failover overlaps it.
+    remaining_failover: Duration,
+    /// The reading after this period's last failover that overlapped another, or zero.
+    overlap_reading: Duration,
 }
 
 impl DelayClock {
     pub(super) fn start_period(&mut self, period: Duration) {
         (self.healthy_reading, self.period_start_reading) = (self.reading, self.reading);
         (self.remaining_recovery, self.failover_reading, self.period) = (Duration::ZERO, Duration::ZERO, period);
+        (self.remaining_failover, self.overlap_reading) = (Duration::ZERO, Duration::ZERO);
     }
 
     pub fn is_running(&self) -> bool {
@@ -56,13 +61,28 @@ impl DelayClock {
     /// Returns what a node that is down can cost an upload. The chunks in flight to it are sent again, and their size
     /// grows with the period.
     pub(super) fn get_failover_delay(&self) -> Duration {
-        if self.has_down_node { MAX_FAILOVER_DURATION + self.period / 50 } else { Duration::ZERO }
+        if self.has_down_node { self.compute_failover_duration() } else { Duration::ZERO }
+    }
+
+    /// Returns the most that the readings since `first_reading` omit, because an earlier failover had counted it.
+    pub(super) fn get_overlap_delay(&self, first_reading: Duration) -> Duration {
+        if self.overlap_reading > first_reading { self.compute_failover_duration() } else { Duration::ZERO }
+    }
+
+    fn compute_failover_duration(&self) -> Duration {
+        MAX_FAILOVER_DURATION + self.period / 50
     }
 
     pub(super) fn record_interval(&mut self, elapsed: Duration, condition: Condition, has_down_node: bool) {
-        if !has_down_node {
-            self.reading += self.get_failover_delay();
-            self.failover_reading += self.get_failover_delay();
+        self.remaining_failover = self.remaining_failover.saturating_sub(elapsed);
+        if self.has_down_node && !has_down_node {
+            let duration = self.compute_failover_duration();
+            let overlap = std::mem::replace(&mut self.remaining_failover, duration);
+            self.reading += duration.saturating_sub(overlap);
+            self.failover_reading += duration.saturating_sub(overlap);
+            if !overlap.is_zero() {
+                self.overlap_reading = self.reading;
+            }
         }
         self.has_down_node = has_down_node;
         if condition == Condition::Healthy && self.remaining_recovery.is_zero() {

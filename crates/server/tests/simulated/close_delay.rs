@@ -9,6 +9,7 @@ use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
 use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
+use crate::monitoring::read_metric;
 use crate::requests::RawSubmission;
 
 fn create_options(node_count: u32) -> ClusterOptions {
@@ -38,6 +39,45 @@ fn close_after_an_outage_waits_for_a_site_that_has_only_a_refusal() {
         sleep(Duration::from_secs(3)).await;
         let receipt = RawSubmission::new(&cluster, 1, version.0, &[1]).submit(&cluster.get_node(0)).await.unwrap();
         assert_eq!(receipt.status, Verdict::Accepted);
+    });
+}
+
+/// Round 1 has one submission, and the followers cannot write their stores from 6 s before its deadline.
+async fn block_follower_stores(cluster: &TestCluster) {
+    cluster.submit_accepted(0).await;
+    let leader_index = cluster.find_leader().await;
+    sleep_until_before_deadline(cluster, 6000).await;
+    for index in (0..3).filter(|index| *index != leader_index) {
+        cluster.get_node(index).disk.set_unwritable_directory(Some("/data/store"));
+    }
+}
+
+#[test]
+fn close_waits_while_a_stripe_has_no_writable_majority() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let site = cluster.open_site(1).await;
+        site.sync(None).await.unwrap();
+        block_follower_stores(&cluster).await;
+        let repair_stores = async {
+            sleep(Duration::from_secs(8)).await;
+            (0..3).for_each(|index| cluster.get_node(index).disk.set_unwritable_directory(None));
+        };
+        let (receipt, ()) = tokio::join!(biased; site.submit(create_input(Version(0), 1)), repair_stores);
+        assert_eq!(receipt.unwrap().status, Verdict::Accepted);
+    });
+}
+
+#[test]
+fn unpublished_time_of_a_round_excludes_its_close_delay() {
+    run_with_cluster(create_options(3), async |cluster| {
+        block_follower_stores(&cluster).await;
+        let leader_index = cluster.find_leader().await;
+        (0..3).for_each(|index| cluster.get_node(index).process.pause());
+        sleep(Duration::from_secs(70)).await;
+        (0..3).for_each(|index| cluster.get_node(index).process.resume());
+        sleep(Duration::from_secs(10)).await;
+        let seconds = read_metric(&cluster.get_node(leader_index), "moefed_round_unpublished_seconds").await;
+        assert!(0.0 < seconds && seconds <= 10.0, "round_unpublished_seconds = {seconds}");
     });
 }
 

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use crate::full_disks::{ALL_EXPERTS, publish_round};
 use crate::membership::add_node;
+use crate::monitoring::read_metric;
 use crate::requests::RawSubmission;
 
 const STORE_DIRECTORY: &str = "/data/store";
@@ -128,6 +129,28 @@ fn node_that_cannot_write_its_store_is_replaced_until_it_can() {
         cluster.get_node(1).disk.set_unwritable_directory(None);
         cluster.wait_for_status("the return", |status| status.nodes[1].stripe_count > 0).await;
         cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn missing_weights_that_a_revert_republishes_count_once() {
+    let mut options = ClusterOptions { node_count: 3, ..Default::default() };
+    options.settings.retained_rounds = 10;
+    run_with_cluster(options, async |cluster| {
+        let node = cluster.get_node(1);
+        let count_missing_blobs = async || {
+            sleep(Duration::from_secs(10)).await;
+            read_metric(&node, "moefed_missing_blobs").await
+        };
+        node.disk.set_unwritable_directory(Some(STORE_DIRECTORY));
+        cluster.run_round().await;
+        cluster.run_round().await;
+        let expected_count = count_missing_blobs().await;
+        assert!(expected_count > 0.0);
+        cluster.execute_action(AdminAction::RevertModel { version: Version(1) }).await;
+        assert_eq!(count_missing_blobs().await, expected_count);
+        node.disk.set_unwritable_directory(None);
+        assert_eq!(count_missing_blobs().await, 0.0);
     });
 }
 
