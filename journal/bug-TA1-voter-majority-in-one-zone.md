@@ -13,3 +13,10 @@ a, and the status lists no problem. The loss of zone a then stops the ledger, al
 a zone and three voters in distinct zones are available.
 
 **Script.** `tests/known_bugs/nodes/added_nodes_put_voter_majority_in_one_zone.py`.
+
+**Fix.** From feature level 4 on, three voters in distinct zones replace five with a majority in one zone. The upgrade applies that too.
+
+**Tests.** Case TA1. In crates/ledger/tests/ledger/placement.rs, `three_voters_are_chosen_if_five_would_give_one_of_three_zones_a_majority`
+and the test after it.
+
+**Cost.** Such a cluster's ledger survives one failed voter instead of two. Two failures in different zones already block its stripes.

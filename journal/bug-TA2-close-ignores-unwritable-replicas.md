@@ -11,3 +11,9 @@ site that began 5 s before it is deferred. If the two nodes are paused instead, 
 `view.unwritable_nodes`. The uploads fail at once, so no request counts as delayed either.
 
 **Script.** `tests/known_bugs/nodes/close_ignores_unwritable_replicas.py`.
+
+**Fix.** A node that cannot write counts towards no majority there, as in the status and the metrics.
+
+**Tests.** Case TA2, and `close_waits_while_a_stripe_has_no_writable_majority` in crates/server/tests/simulated/close_delay.rs.
+
+**Cost.** During that fault a round closes up to `max_close_delay` later.

@@ -10,4 +10,4 @@ capacity and a phone's privacy column were missing.
 **Fix.** Those are corrected. A successful `simulate` still ends on the red banner, because the page cannot tell a stopped cluster from a
 failed one.
 
-**Test.** crates/cli/tests/end_to_end/dashboard.rs and dashboard_findings.rs. The phone's column and the open part have no test.
+**Test.** crates/cli/tests/end_to_end/dashboard.rs and dashboard_findings.rs. The phone's column has no test, and the open part is U10b.

@@ -127,3 +127,15 @@ def test_training_of_an_expert_outside_the_working_set_is_carried(cluster, model
         training_round = next(rounds)
         run_training_step(model, [1, 2, 2])
         assert training_round.submit().selection.carried_tokens == {2: 2}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="YB5b: the cache stores no version for an expert")
+def test_experts_that_were_cached_after_a_revert_are_not_downloaded_again(cluster, model, publish_version):
+    publish_version()
+    cluster.run_command("model", "revert", "--version", 0)
+    with moefed.Site(cluster.get_site_config(0)) as client:
+        client.sync(min_version=2)
+    publish_version()
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[1]) as site:
+        if (experts := next(site.iterate_rounds()).snapshot.downloaded_experts) != [1]:
+            pytest.fail(f"downloaded_experts is {experts}, expected [1]")
