@@ -7,3 +7,6 @@
 - **Cause:** `AdapterSet.has_nonzero_product` (python/moefed/torch/model/adapters.py) exempts that initialization by its name, whatever the
   product is.
 - **Script:** tests/known_bugs/training/trained_orthogonal_adapter_reports_metrics.py.
+
+**Open.** No fix was tried, for lack of time. The initial product is zero only up to rounding, so a fix needs a tolerance for each dtype,
+and a collective operation for sharded factors. By the code, PiSSA, OLoRA and CorDA have the same exemption.

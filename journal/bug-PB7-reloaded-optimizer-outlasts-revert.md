@@ -7,3 +7,8 @@
 - **Cause:** `LocalState.observe_step` (python/moefed/torch/model/local_state.py) resets at a first step only an optimizer that it has not
   seen. A known one is reset at the load, before the script restores it.
 - **Script:** tests/known_bugs/training/reloaded_optimizer_outlasts_revert.py.
+
+**Fix.** After a revert or a skipped round, every `torch.optim` optimizer is reset again before its first step. Other classes are not,
+as in TB13.
+
+**Test.** The script.

@@ -6,3 +6,9 @@
   NaNs.
 - **Cause:** `AdapterSet.restore_new_adapters` (python/moefed/torch/model/adapters.py) restores only A. Only the next load sets B to zero.
 - **Script:** tests/known_bugs/training/skipped_round_keeps_nan_in_new_adapter.py.
+
+**Fix.** Both factors are copied before the round's first step, and restored.
+
+**Test.** The script.
+
+**Cost.** A copy of the B matrices of the adapters that a round adds.

@@ -7,3 +7,5 @@
 - **Cause:** By the code, `StaleCopyDetector` (python/moefed/torch/model/stale_copy.py) takes the weights that the first load replaces for
   outdated, even if the step log has them as a step on the same version.
 - **Script:** tests/known_bugs/training/checkpoint_loaded_before_site_is_refused.py.
+
+**Open.** No fix was tried, for lack of time. A candidate exempts the replaced weights if the step log has them for the loaded version.

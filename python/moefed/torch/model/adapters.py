@@ -78,7 +78,7 @@ class AdapterSet:
         """Whether B was non-zero before the round's first step, on the device."""
         self._used_adapters: set[Adapter] = set()
         """Those that were applied at an optimizer's first step of this round, or at its submission."""
-        self._initial_a_matrices: dict[Adapter, Tensor] = {}
+        self._initial_factors: dict[Adapter, list[Tensor]] = {}
         """Of the adapters that were added in this round."""
 
     def find_adapters(self, bound_ids: set[int]) -> None:
@@ -108,7 +108,7 @@ class AdapterSet:
             if adapter.is_in_model or has_started_at_zero or adapter in self._used_adapters:
                 adapter.get_b_matrix().data.zero_()
         self._known_adapters, self._used_adapters = set(self.adapters), set()
-        self._start_flags, self._initial_a_matrices = {}, {}
+        self._start_flags, self._initial_factors = {}, {}
 
     def record_start(self) -> None:
         """Call it before an optimizer's first step of a round. It does not synchronize with the device."""
@@ -117,13 +117,15 @@ class AdapterSet:
             if adapter not in self._start_flags:
                 self._start_flags[adapter] = get_local_shard(adapter.get_b_matrix()).any()
                 if adapter not in self._known_adapters:
-                    self._initial_a_matrices[adapter] = get_local_shard(adapter.list_factors()[0].weight).clone()
+                    factors = adapter.list_factors()
+                    self._initial_factors[adapter] = [get_local_shard(it.weight).clone() for it in factors]
 
     def restore_new_adapters(self) -> None:
-        """Undo the training of the A matrices that did not exist at the last load."""
-        for adapter, values in self._initial_a_matrices.items():
+        """Undo the training of the adapters that did not exist at the last load."""
+        for adapter, initial_factors in self._initial_factors.items():
             if adapter in self.adapters:
-                get_local_shard(adapter.list_factors()[0].weight).copy_(values)
+                for factor, values in zip(adapter.list_factors(), initial_factors, strict=True):
+                    get_local_shard(factor.weight).copy_(values)
 
     def check_start(self) -> bool:
         """Check the last two invariants. Return whether an adapter's initialization has changed its weight."""

@@ -55,11 +55,11 @@ class LocalState:
             parameter_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
             if is_own := not parameter_ids.isdisjoint(map(id, self._tensors.model.parameters())):
                 self.has_stepped = self._has_ever_stepped = self._has_stepped_since_reset = True
-                if optimizer not in self._optimizers:
-                    self._optimizers[optimizer] = initial_state = InitialOptimizerState(optimizer)
-                    is_torch = type(optimizer).__module__.startswith("torch.optim.")
-                    if self._resets_new_optimizers or (self._resets_torch_optimizers and is_torch):
-                        initial_state.reset_optimizer(optimizer)
+                if is_new := optimizer not in self._optimizers:
+                    self._optimizers[optimizer] = InitialOptimizerState(optimizer)
+                is_torch = type(optimizer).__module__.startswith("torch.optim.")
+                if (self._resets_new_optimizers and is_new) or (self._resets_torch_optimizers and is_torch):
+                    self._optimizers[optimizer].reset_optimizer(optimizer)
             # An optimizer of master weights has none of the model's parameters.
             if is_own or self._thread is threading.current_thread():
                 self._tensors.adapter_set.record_start()
