@@ -171,13 +171,16 @@ class Site:
 
         After `moefed study finish`, or the last round of `moefed run --rounds`, the model holds the last version.
         """
-        last_version = float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
+
+        def get_last_version() -> float:
+            return float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
 
         def resume_submissions() -> list[Receipt]:
-            return self._session.resume_submissions(last_version if round_count is None or round_count > 0 else 0)
+            return self._session.resume_submissions(get_last_version() if round_count is None or round_count > 0 else 0)
 
         def load_version() -> bool:
             """Return False if the version is the last one."""
+            last_version = get_last_version()
             try:
                 version = self._session.load_next_version(last_version).version
                 if version < last_version:
