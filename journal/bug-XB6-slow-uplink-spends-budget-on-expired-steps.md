@@ -14,3 +14,6 @@
   measures its uplink in each round.
 - **Test:** Case XB6, and `test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish`.
 - **Limit:** The first expiry is charged. The estimate alone would also stop sites whose rounds stay open for lack of other submissions.
+- **Limit:** The case still fails intermittently on an overloaded host. In one traced run, an upload with a planned margin of 0.5 s
+  expired without an overrun. In another, the window had shrunk to 0.85 s, and the step was charged although its upload could not end in
+  time: a step is withheld only after an expired one. No fix was tried.
