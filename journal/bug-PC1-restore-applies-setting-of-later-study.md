@@ -8,3 +8,6 @@
 - **Cause:** `list_later_actions` in crates/client/src/admin/later_actions.rs accumulates `settings` over the actions of all studies.
   `select_repeated_actions` drops the other studies' actions only afterwards.
 - **Script:** tests/known_bugs/operations/restore_applies_setting_of_later_study.py.
+- **Fix:** The merging of settings by key is undone. A restore repeats a change of the settings as recorded, unless the backup has a later one.
+- **Test:** Case PC1.
+- **Cost:** TD1 is open again.

@@ -7,3 +7,6 @@
 - **Cause:** crates/client/src/admin/study.rs refuses any result of `list_later_actions`, which now has the rolled-back change,
   although that precedes the backup.
 - **Script:** tests/known_bugs/operations/rolled_back_setting_blocks_next_study.py.
+- **Fix:** The merging of settings by key is undone. A restore repeats a change of the settings as recorded, unless the backup has a later one.
+- **Test:** Case PC2.
+- **Cost:** TD1 is open again.

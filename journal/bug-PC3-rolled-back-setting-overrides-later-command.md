@@ -7,3 +7,6 @@
 - **Cause:** `merge_settings` in crates/client/src/admin/later_actions.rs infers a command's keys from the values that differ.
   The history does not record which keys the command named.
 - **Script:** tests/known_bugs/operations/rolled_back_setting_overrides_later_command.py.
+- **Fix:** The merging of settings by key is undone. A restore repeats a change of the settings as recorded, unless the backup has a later one.
+- **Test:** Case PC3.
+- **Cost:** TD1 is open again.

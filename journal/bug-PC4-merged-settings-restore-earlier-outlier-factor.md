@@ -7,3 +7,6 @@
 - **Cause:** `list_later_actions` in crates/client/src/admin/later_actions.rs merges into the backup's unmigrated settings.
   `has_later_level_3_settings` in crates/ledger/src/restore.rs then infers the wrong level from the merged action.
 - **Script:** tests/known_bugs/operations/merged_settings_restore_earlier_outlier_factor.py.
+- **Fix:** The merging of settings by key is undone. A restore repeats a change of the settings as recorded, unless the backup has a later one.
+- **Test:** Case PC4.
+- **Cost:** TD1 is open again.

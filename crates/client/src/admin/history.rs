@@ -13,7 +13,7 @@ use moefed_protocol::admin::{
     Account, AccountInfo, AccountSpec, AccountState, ActionRecord, AdminAction, round_up_study_version,
 };
 use moefed_protocol::backup::Backup;
-use moefed_protocol::{Hash, NodeSpec, Settings, Version};
+use moefed_protocol::{Hash, NodeSpec, Version};
 use serde::{Deserialize, Serialize};
 
 /// A copy of a prefix of one incarnation's action log, whoever sent those actions.
@@ -57,9 +57,6 @@ pub struct ActionLogCopy {
     /// The copied actions that rollbacks have removed from the log.
     #[serde(default)]
     pub rolled_back_actions: Vec<RolledBackAction>,
-    /// The settings before the log's first change of them, if an update has seen those.
-    #[serde(default)]
-    pub initial_settings: Option<Settings>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,7 +64,6 @@ pub struct RolledBackAction {
     record: ActionRecord,
     epoch: u64,
     action_index: u64,
-    previous_settings: Option<Settings>,
 }
 
 impl ActionLogCopy {
@@ -99,7 +95,6 @@ impl ActionLogCopy {
             record: record.clone(),
             epoch: self.get_epoch(action_index),
             action_index,
-            previous_settings: self.find_previous_settings(action_index).cloned(),
         }));
         self.rolled_back_actions.extend(actions);
     }
@@ -109,13 +104,6 @@ impl ActionLogCopy {
         self.records.split_off(&action_count);
         self.epoch_end_indexes.retain(|end_index| *end_index < action_count);
         (self.action_count, self.last_action_id) = (action_count, self.records.values().next_back().map(get_action_id));
-    }
-
-    /// Returns the settings that the action at `action_index` has replaced, if it changes them and they are known.
-    fn find_previous_settings(&self, action_index: u64) -> Option<&Settings> {
-        self.records.get(&action_index).and_then(get_updated_settings)?;
-        let previous = self.records.range(..action_index).rev().find_map(|(_, record)| get_updated_settings(record));
-        previous.or(self.initial_settings.as_ref())
     }
 
     /// Updates `accounts`, which result from the earlier incarnations. A revoked token stays revoked.
@@ -201,8 +189,6 @@ pub(super) struct KnownAction<'a> {
     pub incarnation: Version,
     pub position: LogPosition,
     pub is_rolled_back: bool,
-    /// The settings that this action has replaced, if it changes them and they are known.
-    pub previous_settings: Option<&'a Settings>,
     /// See [`SentAction::min_action_index`]. It is 0 for other actions.
     min_action_index: u64,
     /// Set for an action of this operator that no copy of its incarnation's log has.
@@ -332,12 +318,9 @@ impl OperatorHistory {
     pub(super) fn list_positions(&self, backup: Option<&Backup>) -> Vec<KnownAction<'_>> {
         let (mut actions, mut copied_ids) = (Vec::new(), BTreeSet::new());
         for (&incarnation, log) in &self.logs {
-            let current = (log.records.iter()).map(|(&index, record)| {
-                (record, log.get_epoch(index), index, log.find_previous_settings(index), false)
-            });
-            let rolled_back = (log.rolled_back_actions.iter())
-                .map(|it| (&it.record, it.epoch, it.action_index, it.previous_settings.as_ref(), true));
-            for (record, epoch, action_index, previous_settings, is_rolled_back) in current.chain(rolled_back) {
+            let current = (log.records.iter()).map(|(&index, record)| (record, log.get_epoch(index), index, false));
+            let rolled_back = (log.rolled_back_actions.iter()).map(|it| (&it.record, it.epoch, it.action_index, true));
+            for (record, epoch, action_index, is_rolled_back) in current.chain(rolled_back) {
                 actions.push(KnownAction {
                     record,
                     is_confirmed: true,
@@ -346,7 +329,6 @@ impl OperatorHistory {
                     incarnation,
                     position: LogPosition::Copied { action_index },
                     is_rolled_back,
-                    previous_settings,
                     min_action_index: 0,
                     entry_index: None,
                 });
@@ -366,7 +348,6 @@ impl OperatorHistory {
                     incarnation: sent.incarnation,
                     position: LogPosition::Following { time_ms: sent.record.time_ms },
                     is_rolled_back: false,
-                    previous_settings: None,
                     min_action_index: sent.min_action_index,
                     entry_index: Some(entry_index),
                 },
@@ -383,7 +364,6 @@ impl OperatorHistory {
                         incarnation,
                         position,
                         is_rolled_back: false,
-                        previous_settings: None,
                         min_action_index: 0,
                         entry_index: None,
                     }
@@ -563,13 +543,6 @@ pub(super) fn is_revocation(action: &AdminAction) -> bool {
 pub(super) fn get_changed_account(action: &AdminAction) -> Option<&String> {
     match action {
         AdminAction::SetAccountState { name, .. } | AdminAction::RotateToken { name, .. } => Some(name),
-        _ => None,
-    }
-}
-
-pub(super) fn get_updated_settings(record: &ActionRecord) -> Option<&Settings> {
-    match &record.action {
-        AdminAction::UpdateSettings { settings } => Some(settings),
         _ => None,
     }
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::admin::{AccountSpec, AccountState, ActionRecord, AdminAction};
 use moefed_protocol::backup::Backup;
-use moefed_protocol::{MergePolicy, Settings};
 
 use super::backup::compute_action_hash;
 use super::history::{KnownAction, LogPosition, get_action_id, get_changed_account, get_incarnation, is_revocation};
@@ -35,7 +34,7 @@ impl BackupDirectory {
         let unordered_records =
             Vec::from_iter(saved_records.iter().filter(|record| !ordered_ids.contains(&get_action_id(record))));
         let has_later_epoch = actions.iter().any(|action| action.is_confirmed && action.epoch > 0);
-        let (mut settings, mut selected_actions) = (backup.settings.clone(), Vec::new());
+        let mut selected_actions = Vec::new();
         for known in later_actions {
             let mut repeated_action = known.record.action.clone();
             if !known.is_confirmed {
@@ -47,17 +46,10 @@ impl BackupDirectory {
             let unordered_successors = (unordered_records.iter())
                 .filter(|it| it.time_ms > known.record.time_ms && (has_diverged || is_revocation(&it.action)));
             let saved_successors: Vec<_> = (earlier_actions.iter().filter(|saved| saved.epoch > known.epoch))
-                .map(|saved| (&saved.record.action, saved.previous_settings))
-                .chain(unordered_successors.map(|record| (&record.action, None)))
+                .map(|saved| &saved.record.action)
+                .chain(unordered_successors.map(|record| &record.action))
                 .collect();
             let is_repeated = match &mut repeated_action {
-                AdminAction::UpdateSettings { settings: updated }
-                    if has_later_epoch || !saved_successors.is_empty() =>
-                {
-                    let merged = merge_settings(&settings, known.previous_settings, updated);
-                    let merged = reapply_saved_settings(merged, &settings, &saved_successors);
-                    merged.map(|merged| (*updated, settings) = (merged.clone(), merged)).is_some()
-                }
                 AdminAction::AddAccounts { accounts } if has_later_epoch => {
                     remove_replaced_accounts(accounts, known.epoch, &actions, backup);
                     !accounts.is_empty()
@@ -68,7 +60,7 @@ impl BackupDirectory {
                         && matches!(other.record.action, AdminAction::RevertModel { .. })
                 }),
                 action => {
-                    !saved_successors.iter().any(|(saved, _)| is_superseded_by(action, saved))
+                    !saved_successors.iter().any(|saved| is_superseded_by(action, saved))
                         && (saved_successors.is_empty() || !precedes_saved_readmission(&known, &actions, &earlier_ids))
                 }
             };
@@ -140,6 +132,8 @@ fn is_superseded_by(earlier: &AdminAction, later: &AdminAction) -> bool {
             PinVersion { version } | UnpinVersion { version },
             PinVersion { version: other } | UnpinVersion { version: other },
         ) => version == other,
+        // An action carries all settings, and does not record which of them its command named.
+        (UpdateSettings { .. }, UpdateSettings { .. }) => true,
         (FinishStudy | ResumeRounds, FinishStudy | ResumeRounds) => true,
         _ => false,
     }
@@ -183,49 +177,4 @@ fn remove_replaced_accounts(specs: &mut Vec<AccountSpec>, epoch: u64, actions: &
         }
     }
     specs.retain(|spec| !replaced_names.contains(&spec.name));
-}
-
-/// Applies the changes of `saved_successors` to `merged`. Returns `None` if they leave no difference from `current`.
-fn reapply_saved_settings(
-    mut merged: Settings,
-    current: &Settings,
-    saved_successors: &[(&AdminAction, Option<&Settings>)],
-) -> Option<Settings> {
-    let mut has_successor = false;
-    for (action, previous) in saved_successors {
-        if let AdminAction::UpdateSettings { settings } = action {
-            (merged, has_successor) = (merge_settings(&merged, Some((*previous)?), settings), true);
-        }
-    }
-    (!has_successor || merged != *current).then_some(merged)
-}
-
-/// Returns `current` with the keys that an action changed from `previous` to `updated`. If it is not known to have
-/// changed any, all of its values apply.
-fn merge_settings(current: &Settings, previous: Option<&Settings>, updated: &Settings) -> Settings {
-    let Some(previous) = previous.filter(|previous| *previous != updated) else { return updated.clone() };
-    macro_rules! select_value {
-        ($($key:ident).+) => {
-            if previous.$($key).+ == updated.$($key).+ { current } else { updated }.$($key).+.clone()
-        };
-    }
-    Settings {
-        round_duration: select_value!(round_duration),
-        policy: MergePolicy {
-            gate_weighting: select_value!(policy.gate_weighting),
-            site_token_cap: select_value!(policy.site_token_cap),
-        },
-        max_staleness: select_value!(max_staleness),
-        retained_rounds: select_value!(retained_rounds),
-        version_history: select_value!(version_history),
-        max_token_count: select_value!(max_token_count),
-        max_abs_delta: select_value!(max_abs_delta),
-        replace_node_after: select_value!(replace_node_after),
-        outlier_count_factor: select_value!(outlier_count_factor),
-        outlier_rms_factor: select_value!(outlier_rms_factor),
-        best_metric: select_value!(best_metric),
-        training_config: select_value!(training_config),
-        reservations: select_value!(reservations),
-        max_close_delay: select_value!(max_close_delay),
-    }
 }

@@ -9,9 +9,7 @@ use moefed_protocol::api::RoundInfo;
 use moefed_protocol::backup::Backup;
 use moefed_protocol::{ErrorCode, Version};
 
-use super::history::{
-    ActionLogCopy, SentAction, UNKNOWN_INCARNATION, get_action_id, get_incarnation, get_updated_settings,
-};
+use super::history::{ActionLogCopy, SentAction, UNKNOWN_INCARNATION, get_action_id, get_incarnation};
 use super::{Admin, OperatorHistory};
 use crate::connection::Request;
 use crate::{ClientError, Result};
@@ -111,9 +109,6 @@ impl Admin {
             if is_complete {
                 (log.completed_at_ms, log.entry_count) = (Some(started_at_ms), entry_count);
                 log.accounts = accounts.take().unwrap_or(log.accounts);
-                if log.records.values().all(|record| get_updated_settings(record).is_none()) {
-                    log.initial_settings = Some(round.settings.clone());
-                }
             } else if self.get_round_with_restores().await?.restores != log.restores {
                 return Err(ClientError::InvalidResponse("the cluster was restored during this command".into()));
             }

@@ -97,9 +97,7 @@ impl Scenario {
     /// Returns whether the cluster has acknowledged `action`.
     async fn execute_action(&mut self, action: AdminAction, description: String) -> bool {
         let is_foreign = self.random.random_ratio(1, 4);
-        // Without a copy of the log, the history cannot tell which of the settings an action has changed.
-        let fails_copy =
-            !is_foreign && self.random.random_ratio(1, 5) && !matches!(action, AdminAction::UpdateSettings { .. });
+        let fails_copy = !is_foreign && self.random.random_ratio(1, 5);
         let mut is_failing = fails_copy && self.random.random();
         self.trace.push(format!(
             "{description}: is_foreign={is_foreign}, fails_copy={fails_copy}, fails_first_copy={is_failing}"
@@ -139,13 +137,13 @@ impl Scenario {
     async fn change_settings(&mut self, step: u64) {
         let (mut settings, key_index) =
             (self.admin.get_round().await.unwrap().settings, self.random.random_range(0..3));
-        for settings in [&mut settings, &mut self.expected_settings] {
-            match key_index {
-                0 => settings.retained_rounds = 10 + step,
-                1 => settings.max_token_count = 10 + step as u32,
-                _ => settings.policy.site_token_cap = Some(10 + step),
-            }
+        match key_index {
+            0 => settings.retained_rounds = 10 + step,
+            1 => settings.max_token_count = 10 + step as u32,
+            _ => settings.policy.site_token_cap = Some(10 + step),
         }
+        // An action carries all settings, so it also replaces a rolled-back change of another key (case TD1).
+        self.expected_settings = settings.clone();
         let description = format!("set key {key_index} to {}", 10 + step);
         assert!(self.execute_action(AdminAction::UpdateSettings { settings }, description).await);
     }
