@@ -7,3 +7,4 @@
 - **Cause:** `check_directory` in crates/checkpoint/src/model_files.rs compares the bytes of tokenizer_config.json. `save_pretrained`
   rewrites that file, and moves its chat template to a file of its own.
 - **Script:** tests/known_bugs/training/export_refuses_own_tokenizer.py.
+- **Fix:** That comparison was undone, which leaves TB8b open.

@@ -8,7 +8,6 @@
 - **Cause:** `ExportedFiles::check_directory` (crates/checkpoint/src/model_files.rs) accepts any directory without config.json, and
   `FILE_NAME_PATTERN` lacks adapter_config.json.
 - **Script:** tests/known_bugs/training/export_keeps_adapter_of_other_model.py.
-- **Fix:** A directory with adapter_config.json is refused. One with another tokenizer_config.json counts as another model's. A file
-  such as a chat template, alone, shows no owner and stays.
-- **Test:** The script, and `directory_without_config_is_refused_for_an_adapter_or_the_files_of_another_tokenizer`.
+- **Fix:** A directory with adapter_config.json is refused. Tokenizer files remain as TB8b.
+- **Test:** The script, and `directory_with_an_adapter_is_refused`.
 - **Cost:** An export beside an adapter is refused.

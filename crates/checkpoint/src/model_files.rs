@@ -191,9 +191,7 @@ impl ExportedFiles {
         } else {
             self.contents.iter().all(is_present)
         };
-        let has_other_tokenizer = (self.contents.get_key_value("tokenizer_config.json"))
-            .is_some_and(|file| directory.join(file.0).exists() && !is_present(file));
-        if !(directory.join("config.json").exists() || has_other_tokenizer) || is_same_model {
+        if !directory.join("config.json").exists() || is_same_model {
             return Ok(());
         }
         let (file_pattern, mut paths) = (compile_pattern(FILE_NAME_PATTERN), list_paths(directory)?);
