@@ -7,3 +7,9 @@
 - **Cause:** `is_site_participating` in crates/ledger/src/best_version.rs needs a recent commit or a report of an open version. A restore
   makes all reports final, so `has_remaining_quorum` finds no reporter, and `promote_sparse_best` keeps the earlier version.
 - **Script:** tests/known_bugs/operations/restore_changes_best_of_evaluating_site.py.
+- **Fix:** From feature level 4 on, the import of the metrics records the reporters of the last four versions in `restored_reporters`.
+  They participate for as many publications as they would have without the restore. The backup's format is unchanged.
+- **Test:** The script, and `site_that_only_evaluates_participates_equally_long_after_restores` in crates/ledger/tests/ledger/evaluations.rs.
+- **Cost:** One version number per site in the state of a restored cluster.
+- **Not checked:** The tester's random test, in which 6 of 189 restores changed the best version, was not repeated. Those may have
+  further causes.

@@ -57,6 +57,9 @@ pub(crate) struct BestVersions {
     /// keeps an entry for each search that began before, and no other search considers the repaired record.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_versions: BTreeMap<String, Version>,
+    /// From level 4 on, each site's last reported version among those whose metrics a restore made final early.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    restored_reporters: BTreeMap<String, Version>,
 }
 
 impl Score {
@@ -203,6 +206,14 @@ impl Ledger {
     fn is_site_participating(&self, site: &str) -> bool {
         self.site_sizes.sites.get(site).is_some_and(|size| size.age <= MAX_ABSENT_ROUND_COUNT)
             || self.get_open_evaluations().values().any(|sites| sites.contains_key(site))
+            || self.evaluations.best_versions.restored_reporters.get(site).is_some_and(|it| self.is_recent_version(*it))
+    }
+
+    /// Returns whether `version` would accept reports if there had been no restore.
+    fn is_recent_version(&self, version: Version) -> bool {
+        let versions = self.iterate_published_versions(self.latest_version);
+        let min_version = versions.filter(|it| !self.restores.contains_key(it)).nth(MAX_REPORT_AGE as usize);
+        version >= min_version.unwrap_or_default()
     }
 
     fn find_sparse_best(&self, criterion: &str, best: &Score, end_version: Version) -> Option<Score> {
@@ -426,8 +437,8 @@ impl Ledger {
         });
     }
 
-    /// Adds the score of `version` to the searches if it is retained, and only then calls `decode_reports`. Below feature
-    /// level 4 it only completes the score of a backup's best version.
+    /// Adds the score of `version` to the searches if it is retained, and records its reporters if it is recent. Only
+    /// then does it call `decode_reports`. Below feature level 4 it only completes the score of a backup's best version.
     pub(crate) fn import_score(&mut self, version: Version, decode_reports: impl FnOnce() -> Option<SiteMetrics>) {
         self.add_score(version, Version(0), decode_reports);
     }
@@ -449,8 +460,17 @@ impl Ledger {
         default_first_version: Version,
         decode_reports: impl FnOnce() -> Option<SiteMetrics>,
     ) {
-        let Some(reports) = self.versions.contains_key(&version).then(decode_reports).flatten() else { return };
         let may_add = self.feature_level >= FeatureLevel::V4;
+        let is_retained = self.versions.contains_key(&version);
+        let is_recent = may_add && self.is_recent_version(version);
+        let Some(reports) = (is_retained || is_recent).then(decode_reports).flatten() else { return };
+        for site in reports.keys().filter(|_| is_recent) {
+            let last_version = self.evaluations.best_versions.restored_reporters.entry(site.clone()).or_default();
+            *last_version = version.max(*last_version);
+        }
+        if !is_retained {
+            return;
+        }
         if let Some(criterion) =
             self.settings.best_metric.clone().filter(|it| may_add && self.find_search(it).is_none())
         {

@@ -359,3 +359,23 @@ fn upgrade_does_not_resume_a_search_that_ended_at_level_3() {
     harness.execute(AdminAction::RevertModel { version: Version(5) }).unwrap();
     assert_eq!(find_retained_best(harness), Some(5));
 }
+
+#[test]
+fn site_that_only_evaluates_participates_equally_long_after_restores() {
+    for restore_count in 0..3 {
+        let mut harness = create_study();
+        (0..3).for_each(|site| drop(report_metric(&mut harness, site, 0, "loss", 5.0).unwrap()));
+        harness.run_rounds(1);
+        for (version, loss) in (1..).zip([4.0, 3.0, 2.0, 1.0, 2.0, 3.0]) {
+            report_metric(&mut harness, 0, version, "loss", loss).unwrap();
+            harness.run_rounds(1);
+        }
+        for index in 1..=restore_count {
+            harness = restore_cluster(&harness, Restore { version: Version(1000 * index), ..create_restore(&harness) });
+        }
+        for expected_version in [4, 4, 4, 0] {
+            assert_eq!(find_retained_best(&harness), Some(expected_version), "restore_count {restore_count}");
+            harness.run_rounds(1);
+        }
+    }
+}
