@@ -112,7 +112,7 @@ impl BestVersions {
     }
 
     /// Returns whether `descendant` is `version`, or its weights descend from it.
-    fn is_ancestor(&self, version: Version, descendant: Version) -> bool {
+    pub fn is_ancestor(&self, version: Version, descendant: Version) -> bool {
         let later_reverts = self.reverts.range(version.get_next()..).rev();
         let follow_revert = |ancestor, (round, target): (&Version, &Version)| match *round <= ancestor {
             true => *target,

@@ -42,10 +42,17 @@ impl Ledger {
 
     /// Returns each site with an outlier in a recent round that no revert has undone, with the first such round.
     pub fn list_merged_outliers(&self) -> BTreeMap<&str, (Version, Outlier)> {
-        let rounds = self.merged_outliers.iter().rev();
+        let rounds = self.merged_outliers.iter().rev().filter(|(round, _)| !self.is_round_reverted(**round));
         rounds
             .flat_map(|(round, sites)| sites.iter().map(|(site, outlier)| (site.as_str(), (*round, *outlier))))
             .collect()
+    }
+
+    /// Returns whether a published revert has undone `round`. False below feature level 4, which deletes its outliers.
+    fn is_round_reverted(&self, round: Version) -> bool {
+        self.feature_level >= FeatureLevel::V4
+            && round <= self.latest_version
+            && !self.evaluations.best_versions.is_ancestor(round, self.latest_version)
     }
 
     /// Returns the reason to refuse a submission that is being committed, if there is one.
@@ -276,7 +283,8 @@ impl Ledger {
         }
     }
 
-    /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported.
+    /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported. The same holds
+    /// separately among the reverted rounds, since their revert can be undone.
     fn remove_expired_outliers(&mut self, closing_round: Version) {
         let is_recent = |round: &Version| {
             // Only a backup from feature level 4 on carries an outlier across a restore.
@@ -286,16 +294,21 @@ impl Ledger {
             round.0 + skipped_count + REPORTED_ROUND_COUNT > closing_round.0
         };
         let recent_rounds = self.merged_outliers.iter().filter(|(round, _)| is_recent(round));
-        let recent_sites = recent_rounds.flat_map(|(_, sites)| sites.keys().cloned());
+        let reverted_rounds =
+            BTreeSet::from_iter(self.merged_outliers.keys().copied().filter(|it| self.is_round_reverted(*it)));
+        let create_key = |round: &Version, site: &String| (reverted_rounds.contains(round), site.clone());
+        let recent_sites = recent_rounds.flat_map(|(round, sites)| sites.keys().map(|site| create_key(round, site)));
         let mut reported_sites = BTreeSet::from_iter(recent_sites.filter(|_| self.feature_level >= FeatureLevel::V4));
         self.merged_outliers.retain(|round, sites| {
-            sites.retain(|site, _| reported_sites.remove(site) || is_recent(round));
+            sites.retain(|site, _| reported_sites.remove(&create_key(round, site)) || is_recent(round));
             !sites.is_empty()
         });
     }
 
     pub(crate) fn revert_sizes(&mut self, target: Version) {
-        self.merged_outliers.retain(|round, _| *round <= target);
+        if self.feature_level < FeatureLevel::V4 {
+            self.merged_outliers.retain(|round, _| *round <= target);
+        }
         if self.feature_level >= FeatureLevel::V4 && self.evaluations.best_versions.has_last_revert_undone_another() {
             let reverts = &self.evaluations.best_versions.reverts;
             let targets = std::iter::successors(Some(target), |version| reverts.get(version).copied());

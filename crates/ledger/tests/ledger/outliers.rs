@@ -237,6 +237,26 @@ fn outlier_that_could_not_be_judged_is_reported_by_the_close_until_a_revert() {
 }
 
 #[test]
+fn merged_outlier_is_reported_again_after_its_revert_is_undone() {
+    for is_restored in [false, true] {
+        let mut harness = Harness::from_genesis(create_federation_genesis());
+        assert_eq!(run_round(&mut harness, &scale_sites([USUAL; SITE_COUNT], [0], 1000.0)), NONE);
+        harness.execute(AdminAction::PinVersion { version: Version(1) }).unwrap();
+        harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+        assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        if is_restored {
+            harness = restore_backup(&harness);
+        }
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+        let version_without_outlier = harness.ledger.get_latest_version();
+        harness.execute(AdminAction::RevertModel { version: Version(1) }).unwrap();
+        assert_eq!(harness.ledger.list_merged_outliers().get("site-0").map(|(round, _)| *round), Some(Version(1)));
+        harness.execute(AdminAction::RevertModel { version: version_without_outlier }).unwrap();
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+    }
+}
+
+#[test]
 fn zero_deltas_are_no_reference() {
     assert_eq!(run_round(&mut create_federation(&[USUAL.scale_deltas(0.0); SITE_COUNT]), &[USUAL; 3]), NONE);
 }
