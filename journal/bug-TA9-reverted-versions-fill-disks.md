@@ -13,3 +13,15 @@ s, while the unpinned versions 1 and 3 stay. The status advises to unpin version
 ever, and `find_releasable_fresh_base` in `retention.rs` releases no final candidate.
 
 **Script.** `tests/known_bugs/nodes/reverted_versions_fill_disks_permanently.py`.
+
+**Fix.** Once nothing else is releasable, `find_releasable_fresh_base` returns an unpinned reverted version, if every search that has its
+score has a result with better values.
+
+**Test.** The script, and `full_disks_release_reverted_best_versions_only_if_the_best_version_is_better` in
+`crates/ledger/tests/ledger/evaluations.rs`.
+
+**Cost.** After that release the revert cannot be undone. A reverted version that is at least as good as the best one still stays on full
+disks, like the best version itself, because its release would lose the study's best weights after a mistaken revert.
+
+**Changed case.** It first filled the disks 7 MiB beyond their unreserved space. Other history then covered the shortage, and it passed 4
+of 4 runs without the fix. It now fills 10 MiB.

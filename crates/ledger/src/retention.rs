@@ -101,7 +101,8 @@ impl Ledger {
     /// eviction may free space. A site that is one round late always keeps its base.
     ///
     /// Once nothing else is releasable, it returns a recent version that only further reports could make the best. Its
-    /// metrics become final only through publications, which the shortage prevents.
+    /// metrics become final only through publications, which the shortage prevents. Last comes a reverted version that is
+    /// worse than the best one.
     pub fn find_releasable_fresh_base(&self) -> Option<Version> {
         let is_allowed = self.feature_level >= FeatureLevel::V4
             && !self.is_waiting_for_close()
@@ -111,7 +112,10 @@ impl Ledger {
         let (candidates, others): (Vec<_>, Vec<_>) =
             self.iterate_unrequired_versions(end_version).partition(|version| candidates.contains(version));
         if others.is_empty() && self.find_releasable_round().is_none() {
-            return candidates.into_iter().find(|version| *version >= self.get_min_reportable_version());
+            let open_candidate = candidates.into_iter().find(|version| *version >= self.get_min_reportable_version());
+            return open_candidate.or_else(|| {
+                self.iterate_unreferenced_versions(end_version).find(|it| self.is_reverted_and_superseded(*it))
+            });
         }
         others.into_iter().find(|version| *version >= self.get_min_fresh_base())
     }
@@ -175,8 +179,13 @@ impl Ledger {
 
     /// Yields the retained versions below `end_version` that no pin, best mean, revert, round or submission requires.
     fn iterate_unrequired_versions(&self, end_version: Version) -> impl Iterator<Item = Version> {
+        let best_versions = BTreeSet::from_iter(self.iterate_best_versions());
+        self.iterate_unreferenced_versions(end_version).filter(move |version| !best_versions.contains(version))
+    }
+
+    /// Yields the retained versions below `end_version` that no pin, revert, round or submission requires.
+    fn iterate_unreferenced_versions(&self, end_version: Version) -> impl Iterator<Item = Version> {
         let mut required_versions = self.pinned_versions.clone();
-        required_versions.extend(self.iterate_best_versions());
         required_versions.extend(self.revert.map(|revert| revert.target));
         required_versions.extend(self.rounds.keys().flat_map(|round| [Some(*round), round.get_previous()]).flatten());
         required_versions.extend(self.submissions.values().map(|record| record.manifest.base_version));

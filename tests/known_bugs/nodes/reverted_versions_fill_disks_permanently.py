@@ -34,9 +34,9 @@ for _ in range(4):
 publish_version(1.0)
 assert get_best_version(cluster) == 9
 time.sleep(6)  # The nodes delete released chunks every 5 s.
-# Without the latest round's chunks and version 7, each node still lacks 3 MiB of a submission's 4 MiB.
+# Without the latest round's chunks and version 7, each node still has no space for a submission of 4 MiB.
 for node, state in zip(cluster.nodes, cluster.get_status()["nodes"], strict=True):
-    remaining_bytes = state["shard"]["unreserved_bytes"] + 7 * harness.MIB
+    remaining_bytes = state["shard"]["unreserved_bytes"] + 10 * harness.MIB
     with (node.disk / "other-file").open("ab", buffering=0) as file:
         while remaining_bytes > 0:
             assert harness.wait_until(lambda node=node: node.get_free_bytes() > 4 * harness.MIB, 20), "no compaction"

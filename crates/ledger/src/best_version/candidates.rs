@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use moefed_protocol::Version;
+use moefed_protocol::evaluation::parse_best_metric;
 
 use super::Score;
 use crate::Ledger;
@@ -30,6 +31,20 @@ impl Ledger {
             candidates.extend(select_reverted(&|_| true));
         }
         candidates
+    }
+
+    /// Returns whether `version` is reverted, and every search that has its score has a result with better values.
+    pub(crate) fn is_reverted_and_superseded(&self, version: Version) -> bool {
+        let is_superseded = |criterion: &String| {
+            let scores = self.list_retained_scores(criterion);
+            let Some(score) = scores.iter().find(|score| score.summary.version == version) else { return true };
+            let Ok(Some((_, sign))) = parse_best_metric(criterion) else { return true };
+            self.find_retained_result(criterion).is_some_and(|best| {
+                best.improves_on(score, sign, self.feature_level)
+                    && best.has_better_values(score, sign, self.feature_level)
+            })
+        };
+        self.evaluations.best_versions.is_reverted(version) && self.iterate_backup_criteria().all(is_superseded)
     }
 
     pub(super) fn list_retained_scores(&self, criterion: &str) -> Vec<Score> {

@@ -379,3 +379,29 @@ fn site_that_only_evaluates_participates_equally_long_after_restores() {
         }
     }
 }
+
+#[test]
+fn full_disks_release_reverted_best_versions_only_if_the_best_version_is_better() {
+    for (loss, expected_versions) in [(1.0, &[][..]), (8.5, &[3]), (10.0, &[1, 3])] {
+        let harness = &mut create_study();
+        for (version, reverted_loss) in [(1, 9.0), (3, 8.0)] {
+            harness.run_rounds(1);
+            report_metric(harness, 0, version, "loss", reverted_loss).unwrap();
+            harness.execute(AdminAction::RevertModel { version: Version(version - 1) }).unwrap();
+        }
+        run_scored_rounds(harness, &[&[], &[loss], &[], &[], &[], &[]]);
+        loop {
+            let ledger = &harness.ledger;
+            let versions = Some(ledger.list_releasable_versions()).filter(|versions| !versions.is_empty());
+            let operation = (ledger.find_releasable_round().map(|round| Operation::ReleaseRound { round }))
+                .or(versions.map(Operation::ReleaseVersions))
+                .or(ledger.find_releasable_fresh_base().map(Operation::ReleaseFreshBase));
+            let Some(operation) = operation else { break };
+            harness.apply(operation).unwrap();
+        }
+        assert_eq!(harness.list_versions(), [expected_versions, &[5, 9, 10]].concat(), "loss {loss}");
+        harness.run_rounds(1);
+        harness.execute(AdminAction::RevertModel { version: Version(5) }).unwrap();
+        assert_eq!(find_retained_best(harness), Some(5));
+    }
+}
