@@ -14,3 +14,11 @@ both rounds closed.
 was applied.
 
 **Script.** `tests/known_bugs/nodes/stalled_publication_shortens_next_round.py`.
+
+**Fix.** From feature level 4 on, a leader that sees its publication applied over 1 s after the proposal proposes `ExtendDeadline`, which
+leaves the open round 80% of a period from that entry. TA7b is the remainder.
+
+**Test.** The script. `deadline_extension_applies_only_to_the_open_round_and_never_shortens_it` in `crates/ledger/tests/ledger/rounds.rs`
+covers the entry.
+
+**Cost.** A new ledger entry at feature level 4.

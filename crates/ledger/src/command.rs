@@ -129,6 +129,10 @@ pub enum Operation {
     SetStudyReadOnly,
     /// Releases a base within `max_staleness`, if [`crate::Ledger::find_releasable_fresh_base`] returns it.
     ReleaseFreshBase(Version),
+    /// Extends the deadline of `round`, if it is open, as if its predecessor were published by this entry.
+    ExtendDeadline {
+        round: Version,
+    },
 }
 
 /// No pattern has `..`, so a new field does not compile until its level is given here.
@@ -160,6 +164,7 @@ impl RequiredLevel for Operation {
             Self::RaiseFeatureLevel { feature_level: _ } => FeatureLevel::V1,
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
             Self::SetStudyReadOnly => FeatureLevel::V4,
+            Self::ExtendDeadline { round } => combine_levels!(V4, round),
             Self::ReleaseFreshBase(version) => combine_levels!(V4, version),
             Self::RegisterSubmission { id, manifest } => combine_levels!(V2, id, manifest),
             Self::ReportMetrics { site, report, sequence: None } => combine_levels!(V2, site, report),

@@ -62,6 +62,17 @@ impl Round {
     pub fn is_deadline_skewed(&self, time_ms: u64) -> bool {
         self.deadline_ms.saturating_sub(time_ms) > 2 * self.duration_ms
     }
+
+    /// Returns how far the deadline must move if the previous round's version becomes visible at `time_ms`.
+    pub fn compute_extension_ms(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_add(self.duration_ms * MIN_REMAINING_PERCENT / 100).saturating_sub(self.deadline_ms)
+    }
+
+    fn extend_deadline(&mut self, time_ms: u64) {
+        let extension_ms = self.compute_extension_ms(time_ms);
+        self.deadline_extension_ms += extension_ms;
+        self.deadline_ms += extension_ms;
+    }
 }
 
 impl Ledger {
@@ -275,12 +286,18 @@ impl Ledger {
         }
         self.rounds.get_mut(&round).expect("the closing round is retained").published_at_ms = Some(time_ms);
         self.record_version(round, hashes, None, archive);
-        let open_round = self.get_open_round_mut();
-        let min_deadline_ms = time_ms.saturating_add(open_round.duration_ms * MIN_REMAINING_PERCENT / 100);
-        open_round.deadline_extension_ms = min_deadline_ms.saturating_sub(open_round.deadline_ms);
-        open_round.deadline_ms += open_round.deadline_extension_ms;
+        self.get_open_round_mut().extend_deadline(time_ms);
         self.advance_revert(time_ms, archive);
         self.release_expired_data();
+        Ok(Outcome::Applied)
+    }
+
+    pub(crate) fn extend_deadline(&mut self, round: Version, time_ms: u64) -> Response {
+        if round == self.open_round
+            && let Some(state) = self.rounds.get_mut(&round)
+        {
+            state.extend_deadline(time_ms);
+        }
         Ok(Outcome::Applied)
     }
 

@@ -157,6 +157,7 @@ impl Ledger {
                 self.record_late_refusal(create_duplicate_refusal(id, original), time_ms)
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
+            Operation::ExtendDeadline { round } => self.extend_deadline(round, time_ms),
             Operation::ArchiveManifests(ids) => self.archive_manifests(&ids, archive),
             Operation::ReleaseFreshBase(version) => self.release_fresh_base(version),
             Operation::ReleaseVersions(versions) => self.release_versions_early(&versions),

@@ -2,10 +2,11 @@
 
 Rounds last 6 s. Each node's disk stalls for 10 s after it has synced the weights of round 1, as in an outage of shared
 storage. A late site commits meanwhile. Another site submits 2 s after version 1 becomes visible. With `--control`, the
-stall begins before that sync. It needs a C compiler.
+stall begins before that sync. With `--kill-leader`, the leader is killed during the stall. It needs a C compiler.
 """
 
 import os
+import sys
 import threading
 import time
 
@@ -42,6 +43,7 @@ assert cluster.execute_action("pause_rounds")[0] == 200
 assert cluster.submit_deltas("s0", EXPERTS)["status"] == "accepted"
 late_submission = cluster.create_submission("s1", 0, EXPERTS)
 assert cluster.send_submission(*late_submission, should_commit=False) == {}
+leader = cluster.get_leader()
 marker_path.touch()
 assert cluster.execute_action("resume_rounds")[0] == 200
 deadline = time.monotonic() + 6
@@ -50,6 +52,8 @@ time.sleep(deadline + 7 - time.monotonic())
 threading.Thread(target=cluster.send_submission, args=late_submission, daemon=True).start()
 assert cluster.get_version(timeout=0) < 1, "version 1 was published during the stall"
 time.sleep(max(0, deadline + 10 - time.monotonic()))
+if "--kill-leader" in sys.argv:
+    leader.kill_process()
 stall_end_ms = int(time.time() * 1000)
 marker_path.unlink()
 assert harness.wait_until(lambda: cluster.get_version() >= 1, 20, 0.05), "version 1 is not published"

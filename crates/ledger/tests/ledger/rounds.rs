@@ -75,6 +75,19 @@ fn round_waits_for_its_predecessor_and_a_late_publication_leaves_80_percent_of_a
 }
 
 #[test]
+fn deadline_extension_applies_only_to_the_open_round_and_never_shortens_it() {
+    let mut harness = Harness::new();
+    harness.submit(0, 0);
+    check_deadline(&mut harness, 1, PERIOD_MS);
+    harness.publish_round();
+    for (round, time_ms, expected_ms) in [(1, 30_000, 10_000), (2, 11_000, 20_000), (2, 30_000, 38_000)] {
+        harness.time_ms = time_ms;
+        harness.apply(Operation::ExtendDeadline { round: Version(round) }).unwrap();
+        assert_eq!(harness.ledger.get_round(Version(round)).unwrap().deadline_ms, expected_ms);
+    }
+}
+
+#[test]
 fn deadline_from_a_clock_far_ahead_is_brought_back() {
     let mut harness = Harness::new();
     check_deadline(&mut harness, 1, 1000 * PERIOD_MS);

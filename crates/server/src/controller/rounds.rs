@@ -13,9 +13,12 @@ use super::Controller;
 /// The wall clock is read at least this often, in case it jumps.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A publication that is applied later than this after its proposal extends the next deadline again.
+const MAX_COMMIT_DELAY_MS: u64 = 1000;
 
 enum Step {
     Publish(Version),
+    ExtendDeadline(Version),
     CheckDeadline(Version),
     Wait(Duration),
 }
@@ -33,8 +36,22 @@ fn choose_due_step(ledger: &Ledger, time_ms: u64) -> Step {
     }
 }
 
+/// Returns whether the publication of `round`, first observed at `time_ms`, has left the next round too little time.
+fn is_extension_due(ledger: &Ledger, round: Version, time_ms: u64) -> bool {
+    let published_at_ms = ledger.get_round(round).and_then(|state| state.published_at_ms);
+    published_at_ms.is_some_and(|published_at_ms| time_ms.saturating_sub(published_at_ms) > MAX_COMMIT_DELAY_MS)
+        && ledger.get_round(round.get_next()).is_some_and(|state| state.compute_extension_ms(time_ms) > 0)
+        && ledger.check_feature_level(&Operation::ExtendDeadline { round }).is_ok()
+}
+
 impl Controller {
-    fn choose_step(&self) -> Step {
+    /// `publishing_round` is the round that the previous step of this term tried to publish.
+    fn choose_step(&self, publishing_round: Option<Version>) -> Step {
+        if let Some(round) = publishing_round
+            && self.context.ledger.read(|ledger| is_extension_due(ledger, round, get_unix_millis()))
+        {
+            return Step::ExtendDeadline(round.get_next());
+        }
         match self.context.ledger.read(|ledger| choose_due_step(ledger, get_unix_millis())) {
             Step::CheckDeadline(round) if !self.prepare_close(round) => Step::Wait(RETRY_DELAY),
             step => step,
@@ -44,11 +61,19 @@ impl Controller {
     pub(super) async fn run_rounds(self: Arc<Self>) {
         let ledger = &self.context.ledger;
         let mut applied = ledger.consensus.subscribe_applied();
+        let mut publication = None;
         loop {
             let term = self.wait_for_leader_term().await;
             applied.mark_unchanged();
-            let result = match self.choose_step() {
-                Step::Publish(round) => self.publish_round(round).await,
+            let publishing_round = publication.take().filter(|(_, it)| *it == term).map(|(round, _)| round);
+            let result = match self.choose_step(publishing_round) {
+                Step::Publish(round) => {
+                    publication = Some((round, term));
+                    self.publish_round(round).await
+                }
+                Step::ExtendDeadline(round) => {
+                    ledger.propose_in_term(Operation::ExtendDeadline { round }, term).await.map(drop)
+                }
                 Step::CheckDeadline(round) => {
                     ledger.propose_in_term(Operation::CheckDeadline { round }, term).await.map(drop)
                 }
