@@ -7,3 +7,4 @@
   Commit 47c48929 refuses it.
 - **Cause:** `is_usual_at_continued_rate` in crates/ledger/src/outliers.rs compares only `rms`, and then raises the limit of `group_rms` too.
 - **Script:** tests/known_bugs/recovery/replaced_rate_hides_faulty_expert.py.
+- **Fix:** Both `rms` and `group_rms` must be usual at the replaced rate.

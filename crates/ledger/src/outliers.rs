@@ -171,8 +171,9 @@ impl Ledger {
     fn is_usual_at_continued_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> bool {
         self.find_continued_rate(base_version).zip(self.find_oldest_rate()).is_some_and(|(rate, oldest_rate)| {
             let peers = Peers::select(&self.site_sizes, site, |other| !other.has_noise());
-            let [reference_rms, _] = peers.scale_to_rate(rate, oldest_rate).scale_rms_references(size);
-            size.rms <= MAX_UNCHANGED_RMS_RATIO * reference_rms as f32
+            let references = peers.scale_to_rate(rate, oldest_rate).scale_rms_references(size);
+            let [max_rms, max_group_rms] = references.map(|reference| MAX_UNCHANGED_RMS_RATIO * reference as f32);
+            size.rms <= max_rms && size.group_rms <= max_group_rms
         })
     }
 
