@@ -5,3 +5,4 @@
 - Symptom: Writes of over 4 KiB in one node's store fail with EIO. After five times `replace_node_after`, it still has its 6 stripes. If shorter writes fail too, it has none.
 - Cause: `retry_failed_write` in `crates/store/src/writer.rs` clears `write_error` after a write of one block, although segment writes keep failing. One report without the error resets `write_blocked_since` in `crates/server/src/controller/node_health.rs`.
 - Script: `tests/known_bugs/nodes/large_write_errors_keep_stripes.py`
+- **Open:** No fix was tried, for lack of time.

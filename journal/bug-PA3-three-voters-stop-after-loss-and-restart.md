@@ -5,3 +5,5 @@
 - Symptom: Five nodes are in zones a, a, a, b and c. The voter of zone a is lost, and the node of zone b restarts within `replace_node_after`. Four nodes run, but the ledger waits for the lost one, and the status advises `cluster resume`. Before the fix, the submission is accepted.
 - Cause: `choose_voters` in `crates/ledger/src/nodes.rs` takes three voters for these zones. With one of three missing, one restart leaves no majority that kept running.
 - Script: `tests/known_bugs/nodes/three_voters_stop_after_loss_and_restart.py`
+
+**Open.** The cause is that of V14. TA1's fix stays, because this bug needs two faults and `cluster resume` ends it.

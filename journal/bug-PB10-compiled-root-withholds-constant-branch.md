@@ -7,3 +7,4 @@
 - **Cause:** `PlaceholderFilter._observe_earlier_values` (python/moefed/torch/observe/row_contents.py) assumes that the image layer is its
   source.
 - **Script:** tests/known_bugs/training/compiled_root_withholds_constant_branch.py.
+- **Open:** No fix was tried, for lack of time.

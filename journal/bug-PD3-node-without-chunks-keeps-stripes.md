@@ -6,3 +6,4 @@
   10 stripes. The status says that it stores chunks late.
 - **Cause:** By reading, `record_report` in crates/server/src/controller/node_health.rs counts only a lag in the ledger, whose entries fit.
 - **Script:** tests/known_bugs/nodes/running_node_without_chunks_keeps_stripes.py.
+- **Open:** No fix was tried, for lack of time.

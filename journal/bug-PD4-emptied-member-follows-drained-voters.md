@@ -8,3 +8,4 @@
   restore. At commit 47c48929 the old nodes wait for n2. It also happens after `remove-node`, until n2 has `removed-nodes.txt`.
 - **Cause:** `detect_undone_restore` in crates/server/src/fencing.rs polls the voters of the notice. Nothing updates that list.
 - **Script:** tests/known_bugs/operations/emptied_member_follows_drained_voters.py.
+- **Fix:** That detection was undone, which reopens YE1.

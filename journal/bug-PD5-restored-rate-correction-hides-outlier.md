@@ -7,3 +7,4 @@
 - **Cause:** `assign_backup_rate` in crates/ledger/src/outliers.rs gives the figures the rate in the backup's settings, which no round
   has used. The correction then counts as a rise.
 - **Script:** tests/known_bugs/operations/restored_rate_correction_hides_outlier.py.
+- **Fix:** That assignment was undone, which reopens TC11.

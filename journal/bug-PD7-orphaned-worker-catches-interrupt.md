@@ -6,3 +6,4 @@
   state directory is in use. With the Python code of commit 47c48929 the worker exits.
 - **Cause:** `find_exit_exception` (python/moefed/torch/loop/private/exits.py) takes the return for a normal end, although the parent is dead.
 - **Script:** tests/known_bugs/privacy/orphaned_worker_catches_interrupt.py.
+- **Fix:** A worker whose parent has ended does not wait at its exit.

@@ -319,16 +319,6 @@ impl Ledger {
         self.record_initial_rate();
     }
 
-    /// Gives the restored figures without a `learning_rate` that of `backup_settings`, which later actions can change.
-    pub(crate) fn assign_backup_rate(&mut self, backup_settings: &Settings) {
-        if self.feature_level >= FeatureLevel::V4 {
-            let rate = backup_settings.training_config.as_ref().and_then(find_learning_rate);
-            for site in self.site_sizes.sites.values_mut().filter(|site| !site.latest.has_noise()) {
-                site.learning_rate = site.learning_rate.or(rate);
-            }
-        }
-    }
-
     /// Replaces the default factor of feature level 2, whose reference was a maximum, in settings from that level.
     pub(crate) fn migrate_outlier_factor(&mut self) {
         if self.settings.outlier_rms_factor == Settings::get_defaults(FeatureLevel::V2).outlier_rms_factor {

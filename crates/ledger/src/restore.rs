@@ -136,7 +136,6 @@ impl Ledger {
             None => ledger.migrate_outlier_factor(),
         }
         restore.reverted_to.into_iter().for_each(|target| ledger.revert_sizes(target));
-        ledger.assign_backup_rate(&backup.settings);
         ledger.authorize_caller(restore.operator_token_hash)?;
         Ok(ledger)
     }

@@ -3,7 +3,7 @@
 //! The restored cluster sends a notice to its former nodes and to its members that do not answer. A former node that
 //! gets it refuses all requests, also after a restart. A member moves its data aside and restarts as an empty node.
 //! Only a node that reaches a majority of its voters sends notices, so a single misplaced disk cannot stop a cluster.
-//! An emptied member avoids older clusters, unless most other voters of the restored cluster are in one of them.
+//! An emptied member avoids older clusters, until it starts with the ledger of one again.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -27,7 +27,6 @@ use crate::peer_filter::{REJECTED_INCARNATIONS_PATH, create_superseded_error, pa
 pub(crate) const NOTICE_PATH: &str = "/peer/restore-notice";
 const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const VOTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node without a ledger cannot compare versions, so it obeys only notices that persist for this long.
 const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
@@ -35,7 +34,8 @@ const MIN_NOTICE_DURATION: Duration = Duration::from_secs(5);
 const MARKER_PATH: &str = "ledger/superseded";
 /// A former node's record of the version in the notice that it got.
 const FORMER_NODE_MARKER_PATH: &str = "ledger/replaced";
-/// A member's [`RestoreRecord`]. It stays when the ledger moves aside, and applies while any incarnation is rejected.
+/// The highest version in a member's notices, or `None` once that restore has been undone. It stays when the ledger
+/// moves aside, and applies while any incarnation is rejected.
 const MIN_VERSION_PATH: &str = "min-restored-version";
 /// The nodes of the configuration with which the ledger was last found consistent.
 const CONFIRMED_NODES_PATH: &str = "ledger/configured-nodes";
@@ -46,17 +46,6 @@ struct RestoreNotice {
     version: Version,
     /// The member that the restored cluster expects at the recipient's address.
     member: Option<NodeId>,
-    /// The peer addresses of the voters other than the recipient. Releases before 0.3.1 send none.
-    #[serde(default)]
-    voter_addresses: Vec<String>,
-}
-
-/// What a member retains of the notice with the highest version.
-#[derive(Default, Serialize, Deserialize)]
-struct RestoreRecord {
-    /// `None` once the restore has been undone.
-    min_version: Option<Version>,
-    voter_addresses: Vec<String>,
 }
 
 /// Returns the response of a node of any incarnation.
@@ -157,12 +146,7 @@ pub(crate) async fn send_notices(context: NodeContext) {
     let Some(version) = context.ledger.read(Ledger::get_restored_version) else { return };
     loop {
         for (address, member) in list_recipients(&context) {
-            let voter_addresses = context.ledger.read(|ledger| {
-                let voters = ledger.iterate_nodes().filter(|node| node.is_voter && node.spec.peer_address != address);
-                voters.map(|node| node.spec.peer_address.clone()).collect()
-            });
-            let notice =
-                RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member, voter_addresses };
+            let notice = RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member };
             spawn(send_request(context.clone(), address, encode_message(&notice).into()));
         }
         sleep(NOTICE_INTERVAL).await;
@@ -187,7 +171,7 @@ fn list_recipients(context: &NodeContext) -> Vec<(String, Option<NodeId>)> {
 }
 
 pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(), ApiError> {
-    let RestoreNotice { incarnation, version, member, voter_addresses } =
+    let RestoreNotice { incarnation, version, member } =
         decode_message(&body).map_err(|error| ApiError::invalid_input(error.to_string()))?;
     if !context.peer_filter.is_other_incarnation(incarnation) {
         return Ok(());
@@ -210,8 +194,7 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
     if !has_no_ledger || find_resumed_incarnation(&context).is_some() {
         // The unreached nodes of an earlier restore send notices too.
         if context.peer_filter.get_min_restored_version() <= Some(version) {
-            let record = RestoreRecord { min_version: Some(version), voter_addresses };
-            write_data_file(&context, MIN_VERSION_PATH, encode_message(&record)).await?;
+            write_data_file(&context, MIN_VERSION_PATH, encode_message(&Some(version))).await?;
         }
         record_rejected_incarnation(&context).await?;
     }
@@ -247,47 +230,21 @@ pub(crate) async fn load_restore_record(context: &NodeContext) {
     let (disk, path) = (context.file_system.clone(), context.config.data_directory.join(MIN_VERSION_PATH));
     let record = run_blocking(move || decode_message(&disk.read_file(&path)?).map_err(io::Error::other)).await;
     // Like the rejected incarnations, an unreadable file is ignored.
-    let RestoreRecord { min_version, voter_addresses } =
+    let min_version: Option<Version> =
         record.inspect_err(|error| tracing::warn!(%error, "cannot read {MIN_VERSION_PATH}")).unwrap_or_default();
     if let Some(incarnation) = find_resumed_incarnation(context) {
-        accept_incarnation(context, incarnation, voter_addresses).await;
+        accept_incarnation(context, incarnation).await;
     } else {
         min_version.into_iter().for_each(|version| _ = context.peer_filter.min_restored_version.set(version));
-        spawn(detect_undone_restore(context.clone(), voter_addresses));
-    }
-}
-
-/// Accepts an incarnation that this node avoids once most of `voter_addresses` are in it. With this node they are a
-/// majority of the restored cluster, which therefore no longer exists. Returns when this node has a ledger to serve.
-async fn detect_undone_restore(context: NodeContext, voter_addresses: Vec<String>) {
-    let filter = &context.peer_filter;
-    loop {
-        sleep(VOTER_POLL_INTERVAL).await;
-        let has_ledger = context.ledger.read(|ledger| ledger.get_layout().is_some());
-        let avoided_incarnations = match (filter.get_incarnation(), filter.get_min_restored_version()) {
-            (None, _) => filter.rejected_incarnations.clone(),
-            (Some(id), Some(version)) if is_older_than_restore(&context, version) => BTreeSet::from([id]),
-            _ if has_ledger => return,
-            _ => continue,
-        };
-        let answers = join_all(voter_addresses.iter().map(|address| fetch_incarnation(&context, address))).await;
-        let has_majority = |id: &u64| 2 * answers.iter().filter(|answer| **answer == Some(*id)).count() > answers.len();
-        if let Some(incarnation) = avoided_incarnations.into_iter().find(has_majority) {
-            tracing::warn!(incarnation, "the restore has been undone on most voters, so this node follows them");
-            accept_incarnation(&context, incarnation, voter_addresses).await;
-            filter.accepted_incarnation.get_or_init(|| incarnation);
-            return;
-        }
     }
 }
 
 /// Lets this node join and serve `incarnation` after later starts, until a notice rejects it again.
-async fn accept_incarnation(context: &NodeContext, incarnation: u64, voter_addresses: Vec<String>) {
+async fn accept_incarnation(context: &NodeContext, incarnation: u64) {
     let mut incarnations = context.peer_filter.rejected_incarnations.clone();
     incarnations.remove(&incarnation);
-    let record = RestoreRecord { min_version: None, voter_addresses };
     if context.peer_filter.check_not_superseded().is_ok()
-        && let Err(error) = write_data_file(context, MIN_VERSION_PATH, encode_message(&record))
+        && let Err(error) = write_data_file(context, MIN_VERSION_PATH, encode_message(&None::<Version>))
             .await
             .and(write_rejected_incarnations(context, incarnations).await)
     {

@@ -29,8 +29,6 @@ pub(crate) struct PeerFilter {
     pub rejected_incarnations: BTreeSet<u64>,
     /// The restore after which this node last left an incarnation. It serves from no older one that it joins.
     pub min_restored_version: OnceLock<Version>,
-    /// Set if the restore has been undone since the start. It overrides the previous two fields.
-    pub accepted_incarnation: OnceLock<u64>,
     /// When a restored cluster of another incarnation first contacted this node.
     pub first_notice_at: OnceLock<tokio::time::Instant>,
     pub removed_names: Mutex<BTreeSet<String>>,
@@ -61,7 +59,6 @@ impl PeerFilter {
             superseding_version: OnceLock::new(),
             rejected_incarnations,
             min_restored_version: OnceLock::new(),
-            accepted_incarnation: OnceLock::new(),
             first_notice_at: OnceLock::new(),
             removed_names: Mutex::default(),
             added_nodes: Mutex::default(),
@@ -83,7 +80,7 @@ impl PeerFilter {
     }
 
     pub fn get_min_restored_version(&self) -> Option<Version> {
-        self.min_restored_version.get().copied().filter(|_| self.accepted_incarnation.get().is_none())
+        self.min_restored_version.get().copied()
     }
 
     pub fn is_other_incarnation(&self, incarnation: Option<u64>) -> bool {
@@ -101,7 +98,7 @@ impl PeerFilter {
                  a restore, or runs release 0.1.0",
             ));
         }
-        let is_rejected = |id| self.rejected_incarnations.contains(&id) && self.accepted_incarnation.get() != Some(&id);
+        let is_rejected = |id| self.rejected_incarnations.contains(&id);
         if incarnation.is_some_and(is_rejected) && self.get_incarnation().is_none() {
             return Err(ApiError::unavailable(format!(
                 "a restore has replaced the incarnation of one of the two nodes, according to the file \

@@ -1,4 +1,4 @@
-"""YE1: after a second restore has been undone, an emptied member joins its cluster, is ready, and refuses all clients.
+"""YE1: after a second restore has been undone, an emptied member joins its cluster, but refuses all clients.
 
 n2 misses the first restore's data: it returns with an older disk after the second restore, and moves that aside. The
 operator then returns n0 and n1 to their data from the first restore, and deletes n2's ledger and store.
@@ -8,6 +8,7 @@ Expected: n2 catches up and serves (CORE-12). With --control n2 never returns wi
 
 import re
 import shutil
+from contextlib import suppress
 
 from harness import IS_CONTROL, Cluster, report_result, wait_until, wait_until_ready
 
@@ -35,7 +36,8 @@ for name in ("n0", "n1"):
 for name in ("ledger", "store"):
     shutil.rmtree(data_directory / "n2" / name)
 cluster.start_nodes()
-wait_until_ready(cluster)
+with suppress(TimeoutError):  # A node that refuses all clients is not ready.
+    wait_until_ready(cluster)
 
 kit = cluster.get_kit(0)
 addresses = f'addresses = ["127.0.0.1:{cluster.ports["n2"][0]}"]'

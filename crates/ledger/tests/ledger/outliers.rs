@@ -442,22 +442,6 @@ fn assert_only_faulty_site_is_refused(harness: &mut Harness, factor: f32) {
 }
 
 #[test]
-fn configured_rise_applies_if_the_restore_of_a_level_3_backup_repeats_it() {
-    for (factor, reverted_to) in [(1.0, None), (100.0, None), (100.0, Some(Version(1)))] {
-        let mut source = Harness::from_genesis_at_level(create_federation_genesis(), FeatureLevel::V3);
-        replace_empty_round_rate(&mut source, 1.0);
-        assert_eq!(run_round(&mut source, &[USUAL; SITE_COUNT]), NONE);
-        source.execute(AdminAction::PinVersion { version: Version(1) }).unwrap();
-        assert_eq!(run_round(&mut source, &[USUAL.scale_deltas(1.1); SITE_COUNT]), NONE);
-        let mut restore = backup::Restore { reverted_to, ..create_restore(&source) };
-        set_rate_factor(&mut source, factor);
-        let key = moefed_ledger::archive::format_action_key(restore.backup.action_count);
-        restore.later_actions.push(moefed_ledger::archive::decode_value(&source.archive[&key]).unwrap());
-        assert_only_faulty_site_is_refused(&mut restore_cluster(&source, restore), factor);
-    }
-}
-
-#[test]
 fn configured_rise_applies_after_a_revert_and_after_a_restore() {
     for factors in [&[1.0, 100.0][..], &[1.0, 5.0, 20.0, 100.0, 100.0]] {
         let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));

@@ -174,35 +174,6 @@ fn member_that_refuses_clients_is_not_ready() {
     });
 }
 
-#[test]
-fn emptied_member_serves_the_old_cluster_only_once_most_other_voters_have_returned_to_it() {
-    for old_ledger in [OldLedger::MovedAside, OldLedger::OfThirdIncarnation] {
-        run_with_cluster(create_options(), async |cluster| {
-            let (_, restored_version, old_disks) = supersede_member(&cluster).await;
-            if old_ledger == OldLedger::OfThirdIncarnation {
-                reject_third_incarnation(&cluster);
-            }
-            cluster.cut_power(4..6);
-            sleep(Duration::from_secs(10)).await;
-            cluster.network.heal_partitions();
-            start_member(&cluster, 3).await;
-            return_old_disk(&cluster, 4, &old_disks).await;
-            sleep(Duration::from_secs(10)).await;
-            assert_eq!(read_version(&cluster).await, None);
-            return_old_disk(&cluster, 5, &old_disks).await;
-            cluster.wait_until_ready().await;
-            let old_version = read_version(&cluster).await.unwrap();
-            assert!(old_version < restored_version);
-
-            // Node 5 is a learner of the old cluster, and no majority of the restored voters answers without it.
-            cluster.cut_power([3, 5]);
-            start_member(&cluster, 3).await;
-            sleep(Duration::from_secs(10)).await;
-            assert_eq!(read_version(&cluster).await, Some(old_version));
-        });
-    }
-}
-
 /// Known issue SG1b. Node 3 receives the same messages as when it is cut off from a restored cluster that still runs.
 #[test]
 #[should_panic(expected = "bug SG1b")]

@@ -87,6 +87,8 @@ def find_exit_exception(main_frame: FrameType | None, last_exit: SystemExit | No
     """`last_exit` is that of the last `sys.exit`. After any other `SystemExit`, the frame has merely not returned."""
     if (exception := getattr(sys, "last_value", None)) is not None or main_frame is None:
         return exception
+    if (parent := multiprocessing.parent_process()) is not None and not parent.is_alive():
+        return SystemExit("the parent process has ended")
     if _get_last_operation(main_frame).startswith("RETURN_"):
         return None
     # Each frame that an uncaught exception has passed ends at the same line, or after a `finally` block.
