@@ -8,3 +8,6 @@
 - **Cause:** torch sends the worker SIGINT, catches its `KeyboardInterrupt` and returns. `find_exit_exception`
   (python/moefed/torch/loop/private/exits.py) takes that return of `Process.run` for a normal end, although the parent is dead.
 - **Script:** tests/known_bugs/privacy/orphaned_worker_locks_state_directory.py.
+- **Fix:** The frame of the worker's own function decides, which also covers Ctrl-C with a parent that is still running.
+- **Test:** Case PB4.
+- **Cost:** It depends on the name of torch's `_wrap`.

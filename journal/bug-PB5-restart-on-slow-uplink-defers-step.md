@@ -10,3 +10,11 @@
   release time, which has already passed. `PrivateRound._set_window` (loop/private/round.py) then keeps the first window, so the site cannot
   plan a smaller upload.
 - **Script:** tests/known_bugs/privacy/restart_on_slow_uplink_defers_step.py.
+- **Fix:** As for PB2, with the release time of the largest upload, which no patient affects. A round that can never be repeated writes no
+  `held-charges`, and an upload that is about to expire starts before the momentum is written: those writes had reduced the margin of case
+  XB6.
+- **Test:** Case PB5.
+- **Cost:** Such a restart shows whether the passes had ended (XB14b).
+- **Changed case:** It failed once on a loaded host, for the site that was killed after its passes. The restart left 14 s for its charged
+  upload of about half a round, so that deferral was probably correct. That site now restarts 3 s earlier. The other site's timing and the
+  expected statuses are unchanged.

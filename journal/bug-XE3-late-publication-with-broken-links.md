@@ -15,3 +15,5 @@ write to sums and results which serve one round at a time. A shorter timeout wou
 
 **Seed 9007993** shows an error of the simulation instead. A `finish_study` that was in transit when the faults stopped took effect 1 s before
 the progress check. The nodes answered with `study_finished` until the simulated operator, which polls every 6 s, resumed the rounds.
+
+Seed 10000806 of the `--quantized` mode at 3e23a50 also had no acknowledgement within 5 s with broken links. It was not diagnosed.

@@ -1,7 +1,8 @@
 """PB5: on a slow uplink, a restart during the passes defers the step, although half of the round is left.
 
-The upload takes about half of the round, so the release time is early. Two sites are killed before it and restart at
-the same time, one after its passes and one during them. Both must be accepted. The control has no restart.
+The upload takes about half of the round, so the release time is early. Two sites are killed before it, one after its
+passes and one during them. The second restarts with half of the round left. The first restarts 3 s earlier, because
+its charged upload cannot shrink. Both must be accepted. The control has no restart.
 """
 
 import multiprocessing
@@ -40,19 +41,20 @@ if __name__ == "__main__":
     is_control, context = parse_control_flag(__doc__), multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["moefed.torch", "torch._dynamo"])
     context.Process().start()  # The imports must precede the round.
-    may_start, may_restart, processes = context.Event(), context.Event(), []
+    may_start, restarts, processes = context.Event(), [context.Event(), context.Event()], []
     model = ClinicModel(hidden_width=HIDDEN_WIDTH)
     with start_cluster(model, site_count=2, round_duration=f"{ROUND_SECONDS}s") as cluster:
         with moefed.Site(cluster.get_site_config(0)) as client:
             restart_at = time.monotonic() + client.get_round().remaining_seconds - 0.5 * ROUND_SECONDS
         for index, kill_point in enumerate(("after", "during")):
             config_path = set_epsilon(cluster, 1000, index)
-            for arguments in [(may_start, None)] if is_control else [(may_start, kill_point), (may_restart, None)]:
+            for arguments in [(may_start, None)] if is_control else [(may_start, kill_point), (restarts[index], None)]:
                 processes.append(context.Process(target=train_site, args=(config_path, *arguments), daemon=True))
                 processes[-1].start()
         may_start.set()
-        time.sleep(restart_at - time.monotonic())
-        may_restart.set()
+        for event, lead_seconds in zip(restarts, (3, 0), strict=True):
+            time.sleep(max(0, restart_at - lead_seconds - time.monotonic()))
+            event.set()
         for process in processes:
             process.join(120)
         statuses = [
