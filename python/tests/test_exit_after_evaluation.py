@@ -1,5 +1,6 @@
 """Charged metrics reach the cluster however a script ends normally, and a signal or an error ends it at once."""
 
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -10,7 +11,7 @@ from plain_model import TIMEOUT_SECONDS
 from private_sites import ClinicModel
 
 PROLOGUE = """
-import os, signal, sys
+import multiprocessing, os, signal, sys, time
 import moefed.torch
 from moefed.torch.loop.private.round import PrivateRound
 from private_sites import ClinicModel
@@ -30,11 +31,31 @@ def iterate_evaluations():
     with open_site() as site:
         yield evaluate_version(site)
 
+def run_orphan():
+    evaluate_version(open_site())
+    os.kill(killed_id := os.getppid(), signal.SIGKILL)
+    while os.getppid() == killed_id:
+        time.sleep(0.01)
+
+def run_torch_orphan(rank, barrier, reader, writer):
+    signal.signal(signal.SIGINT, lambda *_: None)
+    barrier.wait()
+    if rank == 0:
+        return run_orphan()
+    # Rank 1 outlives rank 0, and has inherited the pipe through which multiprocessing tells rank 0 of the parent's end.
+    os.close(writer)
+    os.read(reader, 1)
+
+def start_torch_orphans():
+    import torch.multiprocessing
+    arguments = multiprocessing.get_context("fork").Barrier(2), *os.pipe()
+    torch.multiprocessing.start_processes(run_torch_orphan, arguments, nprocs=2, start_method="fork")
+
 PrivateRound._wait_for_release = wait_for_release
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 """
 WITH_BLOCK = "with open_site() as site: evaluate_version(site); "
-WORKER = "import multiprocessing; multiprocessing.get_context('fork').Process(target=lambda: {}).start()"
+WORKER = "multiprocessing.get_context('fork').Process(target=lambda: {}).start()"
 PROGRAMS = {
     "exit": (WITH_BLOCK + "sys.exit()", 0, True),
     "generator": ("for _ in iterate_evaluations(): break", 0, True),
@@ -46,6 +67,8 @@ PROGRAMS = {
     "unclosed-caught-exit": ("evaluate_version(open_site())\ntry: sys.exit(0)\nexcept: raise SystemExit(3)", 3, False),
     "worker": (WORKER.format("evaluate_version(open_site())"), 0, True),
     "worker-error": (WORKER.format("evaluate_version(open_site()) or 1 / 0"), 0, False),
+    "orphan": (WORKER.format("run_orphan()"), -signal.SIGKILL, True),
+    "orphan-signal": ("start_torch_orphans()", -signal.SIGKILL, False),
     "fork": (WITH_BLOCK + "os.wait() if os.fork() else sys.exit()", 0, True),
     "failure": (WITH_BLOCK + "sys.exit(3)", 3, False),
     "signal": (WITH_BLOCK + "signal.raise_signal(signal.SIGTERM)", 0, False),

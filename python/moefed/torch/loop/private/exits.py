@@ -6,6 +6,7 @@ import functools
 import inspect
 import itertools
 import multiprocessing
+import os
 import sys
 import threading
 import traceback
@@ -26,17 +27,24 @@ def find_main_frame() -> FrameType | None:
 
 
 def _is_worker_frame(frame: FrameType) -> bool:
+    caller = frame.f_back
+    return caller is not None and (caller.f_code.co_qualname == "BaseProcess._bootstrap" or _is_torch_worker(frame))
+
+
+def _is_torch_worker(frame: FrameType | None) -> bool:
     """torch's `_wrap` returns after a `KeyboardInterrupt`, so only the frame that it calls shows that signal."""
-    if (caller := frame.f_back) is None:
+    if frame is None or (caller := frame.f_back) is None:
         return False
-    module_name, name = caller.f_globals.get("__name__"), caller.f_code.co_qualname
-    return name == "BaseProcess._bootstrap" or (module_name, name) == ("torch.multiprocessing.spawn", "_wrap")
+    return (caller.f_globals.get("__name__"), caller.f_code.co_qualname) == ("torch.multiprocessing.spawn", "_wrap")
 
 
 @contextmanager
 def call_at_exit(handler: Callable[[BaseException | None], None], *, wraps_exit: bool) -> Iterator[None]:
     """If the process ends within the block, call `handler` once or twice with the exception that has ended it."""
     main_frame, original_exit, exit_exceptions = find_main_frame(), sys.exit, deque[SystemExit](maxlen=1)
+    # Only torch's workers receive SIGINT when their parent ends. `parent_process().is_alive()` would miss that end
+    # while a forked sibling holds the parent's pipe.
+    torch_parent_id = os.getppid() if _is_torch_worker(main_frame) else None
 
     @functools.wraps(original_exit)
     def record_exit(*arguments: Any) -> NoReturn:
@@ -53,7 +61,10 @@ def call_at_exit(handler: Callable[[BaseException | None], None], *, wraps_exit:
             sys.exit = original_exit
 
     def call_handler() -> None:
-        handler(find_exit_exception(main_frame, exit_exceptions.pop() if exit_exceptions else None))
+        if torch_parent_id not in (None, os.getppid()):
+            handler(KeyboardInterrupt())
+        else:
+            handler(find_exit_exception(main_frame, exit_exceptions.pop() if exit_exceptions else None))
 
     def finalize_worker() -> None:
         """A forked worker runs no `atexit` handlers. It runs its finalizers before it joins its other threads."""
@@ -87,8 +98,6 @@ def find_exit_exception(main_frame: FrameType | None, last_exit: SystemExit | No
     """`last_exit` is that of the last `sys.exit`. After any other `SystemExit`, the frame has merely not returned."""
     if (exception := getattr(sys, "last_value", None)) is not None or main_frame is None:
         return exception
-    if (parent := multiprocessing.parent_process()) is not None and not parent.is_alive():
-        return SystemExit("the parent process has ended")
     if _get_last_operation(main_frame).startswith("RETURN_"):
         return None
     # Each frame that an uncaught exception has passed ends at the same line, or after a `finally` block.
