@@ -17,7 +17,9 @@ MAX_RESERVED_SHARE = 0.9
 
 
 def is_base_stale(base_version: int, round_info: RoundInfo, round_number: int) -> bool:
-    return base_version < round_info.republished_version or round_number > base_version + 1 + round_info.max_staleness
+    """In a finished study, every base is stale."""
+    is_too_old = round_number > base_version + 1 + round_info.max_staleness
+    return is_too_old or base_version < round_info.republished_version or round_info.final_version is not None
 
 
 class OverrunTracker:
@@ -54,7 +56,7 @@ class OverrunTracker:
         round_info, release_at = self._latest
         round_number = round_info.open_round + (release_at < time.monotonic())
         round_number += max(0, math.ceil(self.link_seconds / round_info.duration_seconds - MAX_RESERVED_SHARE))
-        return round_info.final_version is not None or is_base_stale(base_version, round_info, round_number)
+        return is_base_stale(base_version, round_info, round_number)
 
     def wait_for_release(self, timeout_seconds: float) -> bool:
         """Wait for the next release time, or for `timeout_seconds`. Return False at once if no round is known."""
