@@ -13,8 +13,15 @@
 - **Fix:** As for PB2, with the release time of the largest upload, which no patient affects. A round that can never be repeated writes no
   `held-charges`, and an upload that is about to expire starts before the momentum is written: those writes had reduced the margin of case
   XB6.
-- **Test:** Case PB5.
+- **Test:** Case PB5, and `test_restart_on_slow_uplink_meets_the_deadline` in python/tests/test_private_release.py.
 - **Cost:** Such a restart shows whether the passes had ended (XB14b).
-- **Changed case:** It failed once on a loaded host, for the site that was killed after its passes. The restart left 14 s for its charged
-  upload of about half a round, so that deferral was probably correct. That site now restarts 3 s earlier. The other site's timing and the
-  expected statuses are unchanged.
+- **Changed case:** It failed once on a busy host, for the site that was killed after its passes. A trace showed two errors of the case:
+  - That site's charged upload of four experts takes 13.8 s, and the restart leaves 15 s. Opening the `Site` took 0.9 s on a busy host,
+    and the upload started 0.03 s later. A slightly slower start is therefore deferred, correctly.
+  - The test of the uplink takes 5.3 s. If under 21.5 s of the round then remained, the sites planned one expert, and the case passed without its
+    trigger. With the fix removed, both sites can also wait for a second period of the empty round, which accepts them.
+
+  Restarting that site 3 s earlier was less strict, and raced the first process's exit. Both restart at half of the round again. The first
+  processes now run in a paused round, so they always plan four experts, and a third site closes the round. The charged step may be deferred
+  only if `iterate_rounds` sent it before any round. The new test has the same proportions on a simulated clock, and requires that both
+  uploads meet the deadline. It fails without the fix, with a sleep of 2.5% of the round before the charged upload, and with a plan for twice the window.

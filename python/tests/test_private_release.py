@@ -11,8 +11,9 @@ import pytest
 
 import moefed
 import moefed.torch
+from moefed.torch.loop import deadline, session
 from moefed.torch.loop.private import round as private_round
-from private_sites import ClinicModel, create_patients, take_step
+from private_sites import ClinicModel, create_patients, remove_noise, take_step
 
 EVALUATION = dict.fromkeys(range(300), 0.5), lambda value: {"error": value}, {"error": (0, 1)}
 
@@ -115,6 +116,40 @@ def test_overrun_after_a_restart_hides_which_passes_had_ended(cluster, model, cl
             training_round.submit()
         assert "now waits for a later period" in caplog.text
         assert clock.monotonic() > 1350
+
+
+@pytest.mark.parametrize("has_charged_step", [False, True])
+def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeypatch, has_charged_step):
+    """As case PB5: the whole upload takes 48% of the round, and the restart leaves 50%. Only sleeps take time."""
+
+    def get_simulated_round(client, *arguments):
+        return dataclasses.replace(get_round(client, *arguments), remaining_seconds=900 - clock.monotonic())
+
+    model, get_round = ClinicModel(), moefed.Site.get_round
+    cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
+    encoded_bits = 32 * private_round.LOSSLESS_NOISE_FRACTION * sum(it.numel() for it in model.parameters())
+    monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: encoded_bits / 1e6 / (0.48 * 900))
+    monkeypatch.setattr(moefed.Site, "get_round", get_simulated_round)
+    monkeypatch.setattr(private_round.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
+    for module in deadline, session:
+        monkeypatch.setattr(module, "time", clock)
+    arguments = remove_noise(cluster), model, moefed.torch.UploadPolicy(encoding="lossless")
+    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(*arguments) as site:
+        training_round = next(site.iterate_rounds())
+        compute_loss = model.compute_loss if has_charged_step else Mock(side_effect=KeyboardInterrupt)
+        training_round.train_patients(create_patients(20), compute_loss)
+        assert (link_seconds := training_round.get_selection().link_seconds) == pytest.approx(0.48 * 900)
+        raise KeyboardInterrupt
+    clock.sleep(450)
+    with moefed.torch.Site(*arguments) as site:
+        if has_charged_step:
+            # The loop waits for the next version after it has resumed the step.
+            monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", cluster.close_round)
+            next(site.iterate_rounds())
+        else:
+            link_seconds = take_step(site, create_patients(20), model.compute_loss).selection.link_seconds
+        assert [it.status for it in site.client.list_receipts()] == ["accepted"]
+    assert clock.monotonic() + link_seconds < 900
 
 
 class DistinguishableSitesError(Exception):

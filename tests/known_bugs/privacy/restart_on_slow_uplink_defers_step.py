@@ -1,8 +1,9 @@
 """PB5: on a slow uplink, a restart during the passes defers the step, although half of the round is left.
 
-The upload takes about half of the round, so the release time is early. Two sites are killed before it, one after its
-passes and one during them. The second restarts with half of the round left. The first restarts 3 s earlier, because
-its charged upload cannot shrink. Both must be accepted. The control has no restart.
+The upload takes about half of the round, so the release time is early. Two sites are killed before it and restart at
+the same time, one after its passes and one during them. The second must be accepted. The first one's charged upload
+takes 13.8 of the remaining 15 s, so it may be deferred, but only if `iterate_rounds` sent it before any round.
+`test_restart_on_slow_uplink_meets_the_deadline` checks that deadline on a simulated clock. The control has no restart.
 """
 
 import multiprocessing
@@ -10,13 +11,14 @@ import signal
 import time
 
 from harness import ClinicModel, create_patients, exit_with_violations, parse_control_flag, set_epsilon, start_cluster
+from stalling_proxy import run_punctual_site
 
 import moefed.torch
 
 ROUND_SECONDS, HIDDEN_WIDTH = 30, 20000
 
 
-def train_site(config_path, may_start, kill_point):
+def train_site(config_path, may_start, kill_point, has_resumed):
     model = ClinicModel(hidden_width=HIDDEN_WIDTH)
 
     def compute_loss(records):
@@ -29,36 +31,54 @@ def train_site(config_path, may_start, kill_point):
     with moefed.torch.Site(config_path, model, policy, max_uplink_mbps=2) as site:
         for training_round in site.iterate_rounds(1):
             if site.resumed_receipts:
+                has_resumed.set()
                 break
-            print(f"{site.client.name} starts {site.client.get_round().remaining_seconds:.0f} s before the deadline")
             training_round.train_patients(create_patients(20), compute_loss)
+            print(
+                f"{site.client.name} plans an upload of {training_round.get_selection().link_seconds:.1f} s", flush=True
+            )
             if kill_point == "after":
                 signal.raise_signal(signal.SIGKILL)
             training_round.submit()
 
 
+def start_sites(config_paths, may_start, kill_points=(None, None)):
+    arguments = ((path, may_start, it, has_resumed) for path, it in zip(config_paths, kill_points, strict=True))
+    processes = [context.Process(target=train_site, args=it, daemon=True) for it in arguments]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def wait_for_exit_codes(processes):
+    for process in processes:
+        process.join(120)
+    return [process.exitcode for process in processes]
+
+
 if __name__ == "__main__":
     is_control, context = parse_control_flag(__doc__), multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["moefed.torch", "torch._dynamo"])
-    context.Process().start()  # The imports must precede the round.
-    may_start, restarts, processes = context.Event(), [context.Event(), context.Event()], []
+    may_start, may_restart, has_resumed = (context.Event() for _ in range(3))
     model = ClinicModel(hidden_width=HIDDEN_WIDTH)
-    with start_cluster(model, site_count=2, round_duration=f"{ROUND_SECONDS}s") as cluster:
-        with moefed.Site(cluster.get_site_config(0)) as client:
-            restart_at = time.monotonic() + client.get_round().remaining_seconds - 0.5 * ROUND_SECONDS
-        for index, kill_point in enumerate(("after", "during")):
-            config_path = set_epsilon(cluster, 1000, index)
-            for arguments in [(may_start, None)] if is_control else [(may_start, kill_point), (restarts[index], None)]:
-                processes.append(context.Process(target=train_site, args=(config_path, *arguments), daemon=True))
-                processes[-1].start()
-        may_start.set()
-        for event, lead_seconds in zip(restarts, (3, 0), strict=True):
-            time.sleep(max(0, restart_at - lead_seconds - time.monotonic()))
-            event.set()
-        for process in processes:
-            process.join(120)
+    with start_cluster(model, site_count=3, round_duration=f"{ROUND_SECONDS}s") as cluster:
+        # In a paused round, a site plans for a whole period, however long its start and its test of the uplink take.
+        cluster.run_command("round", "pause")
+        config_paths = [set_epsilon(cluster, 1000, index) for index in range(2)]
+        processes = start_sites(config_paths, may_restart)
+        if not is_control:
+            killed_processes = start_sites(config_paths, may_start, ("after", "during"))
+            may_start.set()
+            assert wait_for_exit_codes(killed_processes) == [-signal.SIGKILL] * 2
+        cluster.run_command("round", "resume")
+        # An empty round would not close, and would accept a step that has waited for another period.
+        with run_punctual_site(cluster.get_site_config(2)) as client:
+            time.sleep(0 if is_control else max(0, client.get_round().remaining_seconds - 0.5 * ROUND_SECONDS))
+            may_restart.set()
+            wait_for_exit_codes(processes)
         statuses = [
             it["status"] for site in "01" for it in cluster.run_command("receipts", f"site-00{site}")["receipts"]
         ]
     print(summary := f"the sites that are killed after and during their passes have the statuses {statuses}")
-    exit_with_violations([summary] * (statuses != ["accepted"] * 2))
+    is_punctual = statuses == ["accepted"] * 2 or (statuses == ["deferred", "accepted"] and has_resumed.is_set())
+    exit_with_violations([summary] * (not is_punctual))
