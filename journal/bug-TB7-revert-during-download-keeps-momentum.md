@@ -11,3 +11,5 @@
 - **Fix:** `take_step` withholds the step, without a pass or a charge, if its base precedes the round's `republished_version`.
 - **Test:** Case TB7.
 - **Limit:** A revert after the round has begun still wastes that step, but its momentum has the earlier label and is discarded.
+- **Changed case:** The revert raced a throttled download, and ended only 0.6 s before it on a busy host. A later revert correctly
+  wastes the step (see the limit), which failed the case. A proxy now stalls the download until the revert has returned.

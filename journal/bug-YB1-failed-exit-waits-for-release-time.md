@@ -10,3 +10,5 @@
 - **Fix:** The `atexit` handler sends the metrics only if the main thread's outermost frame ended with a return instruction.
 - **Test:** Case YB1, and `unclosed-failure` and `unclosed-signal` in python/tests/test_exit_after_evaluation.py.
 - **Cost:** XD1b: `sys.exit(0)` with an open `Site` also leaves the metrics to the next `iterate_rounds`, with a warning.
+- **Changed case:** With nine cases on three busy cores, the interpreter's shutdown took over 15 s, although the site did not wait. The
+  timeout now excludes the process's run queue delay, which is about zero on an idle host.

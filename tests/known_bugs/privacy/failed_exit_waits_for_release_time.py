@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 
-from harness import ClinicModel, create_patients, exit_with_violations, parse_control_flag, start_cluster
+from harness import ClinicModel, create_patients, exit_with_violations, parse_control_flag, start_cluster, wait_for_exit
 
 import moefed.torch
 
@@ -40,8 +40,8 @@ with start_cluster(ClinicModel(), site_count=2, round_duration="15m") as cluster
     if any(process.stdout.readline() != "evaluated\n" for process in processes.values()):
         sys.exit(2)
     for exit_cause, process in processes.items():
-        try:
-            print(f"{exit_cause}: exit status {process.wait(EXIT_TIMEOUT_SECONDS)}")
-        except subprocess.TimeoutExpired:
+        if wait_for_exit(process.pid, EXIT_TIMEOUT_SECONDS):
+            print(f"{exit_cause}: exit status {process.wait()}")
+        else:
             violations.append(f"the process still runs {EXIT_TIMEOUT_SECONDS} s after its {exit_cause}")
 exit_with_violations(violations)

@@ -7,11 +7,10 @@ so that the script can restart. The control opens the `Site` in a `with` block.
 import multiprocessing
 import os
 import signal
-import time
 from contextlib import nullcontext, suppress
 
 import torch
-from harness import ClinicModel, create_patients, exit_with_violations, parse_control_flag, start_cluster
+from harness import ClinicModel, create_patients, exit_with_violations, parse_control_flag, start_cluster, wait_for_exit
 
 import moefed.torch
 
@@ -35,7 +34,7 @@ if __name__ == "__main__":
         (script := context.Process(target=torch.multiprocessing.spawn, args=(run_worker, arguments))).start()
         worker_id = process_ids.get(timeout=120)
         script.terminate()
-        time.sleep(10)
+        wait_for_exit(worker_id, 10)
         try:
             with moefed.torch.Site(cluster.get_site_config(0), ClinicModel()) as restarted_site:
                 restarted_site.load_latest()

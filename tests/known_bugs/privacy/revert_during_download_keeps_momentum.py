@@ -5,8 +5,8 @@ the revert before its passes, so it must take no step that is certain to be refu
 equal its first one. The control reverts before the download.
 """
 
-import threading
-import time
+import os
+from functools import partial
 
 import numpy as np
 import torch
@@ -19,6 +19,7 @@ from harness import (
     set_epsilon,
     start_cluster,
 )
+from stalling_proxy import StallingProxy
 
 import moefed.torch
 
@@ -34,14 +35,6 @@ def submit_harmful_deltas(config_path):
         assert site.submit(1, deltas, dict.fromkeys(range(4), 100)).is_acknowledged
 
 
-def revert_during_download(cluster, cache_directory):
-    """The first new file is the gate's, and the second an expert's."""
-    previous_paths = set(cache_directory.iterdir())
-    while len(set(cache_directory.iterdir()) - previous_paths) < 2:
-        time.sleep(0.01)
-    cluster.run_command("model", "revert", "--version", 0)
-
-
 def read_delta(cluster, version):
     before, after = (export_tensors(cluster, it) for it in (version - 1, version))
     return torch.cat([(after[name] - before[name]).flatten() for name in before])
@@ -51,8 +44,10 @@ is_control = parse_control_flag(__doc__)
 torch.manual_seed(0)
 model, patients, receipts, violations = ClinicModel(hidden_width=4096), create_patients(30), [], []
 with start_cluster(model, '--training-config={"max_rate": 0.001}', site_count=2, round_duration="10s") as cluster:
-    policy = moefed.torch.UploadPolicy(encoding="lossless")
+    policy, proxy = moefed.torch.UploadPolicy(encoding="lossless"), StallingProxy()
+    revert_model = partial(cluster.run_command, "model", "revert", "--version", 0)
     with moefed.torch.Site(set_epsilon(cluster, 1e8), model, policy, weights_format="f32", max_downlink_mbps=6) as site:
+        del os.environ["HTTPS_PROXY"]  # The operator's command must bypass the stalled proxy.
         for training_round in site.iterate_rounds():
             training_round.load_experts()
             training_round.train_patients(patients, model.compute_loss)
@@ -63,14 +58,14 @@ with start_cluster(model, '--training-config={"max_rate": 0.001}', site_count=2,
                 submit_harmful_deltas(cluster.get_site_config(1))
                 assert cluster.close_round() == 2
                 if is_control:
-                    cluster.run_command("model", "revert", "--version", 0)
+                    revert_model()
                 else:
-                    arguments = cluster, site.client.state_directory / "cache-1"
-                    threading.Thread(target=revert_during_download, args=arguments, daemon=True).start()
+                    proxy.stall_next_download(revert_model)
             elif receipt.base_version == 3:
                 break
         site.client.get_round(4)
     first, last = read_delta(cluster, 1), read_delta(cluster, 4)
+assert is_control or any(it.base_version == 2 for it in receipts), "the site did not load version 2"
 share = float(last @ first / (first @ first))
 print(summary := f"the step after the revert is {share:.2f} times the first step, expected 1")
 violations += [summary] if abs(share - 1) > 0.1 else []
