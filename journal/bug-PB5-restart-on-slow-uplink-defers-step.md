@@ -18,10 +18,11 @@
 - **Changed case:** It failed once on a busy host, for the site that was killed after its passes. A trace showed two errors of the case:
   - That site's charged upload of four experts takes 13.8 s, and the restart leaves 15 s. Opening the `Site` took 0.9 s on a busy host,
     and the upload started 0.03 s later. A slightly slower start is therefore deferred, correctly.
-  - The test of the uplink takes 5.3 s. If under 21.5 s of the round then remained, the sites planned one expert, and the case passed without its
-    trigger. With the fix removed, both sites can also wait for a second period of the empty round, which accepts them.
+  - The test of the uplink takes 5.3 s. If under 21.5 s of the round then remained, the sites planned one expert, and the
+    case passed without its trigger. Without a third site, two steps that wait for a second period of the empty round are accepted too.
 
   Restarting that site 3 s earlier was less strict, and raced the first process's exit. Both restart at half of the round again. The first
-  processes now run in a paused round, so they always plan four experts, and a third site closes the round. The charged step may be deferred
-  only if `iterate_rounds` sent it before any round. The new test has the same proportions on a simulated clock, and requires that both
-  uploads meet the deadline. It fails without the fix, with a sleep of 2.5% of the round before the charged upload, and with a plan for twice the window.
+  processes now run in a paused round, so they always plan four experts, and a third site closes the round. The case allows a deferral only
+  if `iterate_rounds` sent the charged step before any round, or if the repeated passes ended in the round's last quarter. Both occurred on
+  overloaded cores. The new test has the same proportions on a simulated clock, and allows no deferral. It fails without the fix, with a
+  sleep of 2.5% of the round before the charged upload, and with a plan for twice the window.

@@ -8,4 +8,6 @@
 - **Cause:** `ClusterSession._can_repeat_round` (python/moefed/torch/loop/session.py) reserves only the elapsed time for the repetition,
   and the held step is not sent before the script reaches `submit`.
 - **Script:** tests/known_bugs/privacy/early_restart_defers_step_before_other_work.py.
-- **Open:** No fix was tried, for lack of time. XB14's fix stays, because that bug was a leak and this step is merged one round later.
+- **Open:** XB14's fix stays, because that bug was a leak and this step is merged one round later. No fix was implemented. A site that was
+  killed during its passes also reaches `submit` too late, so sending only the held step earlier would reopen XB14. Both uploads would have
+  to start without `submit`: in another thread, or in `train_patients`, which would move the script's work into the next round.

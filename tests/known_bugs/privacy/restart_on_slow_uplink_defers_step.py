@@ -1,11 +1,13 @@
 """PB5: on a slow uplink, a restart during the passes defers the step, although half of the round is left.
 
 The upload takes about half of the round, so the release time is early. Two sites are killed before it and restart at
-the same time, one after its passes and one during them. The second must be accepted. The first one's charged upload
-takes 13.8 of the remaining 15 s, so it may be deferred, but only if `iterate_rounds` sent it before any round.
-`test_restart_on_slow_uplink_meets_the_deadline` checks that deadline on a simulated clock. The control has no restart.
+the same time, one after its passes and one during them. Both must be accepted, unless the host's speed explains a
+deferral: the first has sent its charged upload of 13.8 s before any round, or the second's passes have ended in the
+round's last quarter. `test_restart_on_slow_uplink_meets_the_deadline` allows neither, on a simulated clock.
+The control has no restart.
 """
 
+import itertools
 import multiprocessing
 import signal
 import time
@@ -18,7 +20,7 @@ import moefed.torch
 ROUND_SECONDS, HIDDEN_WIDTH = 30, 20000
 
 
-def train_site(config_path, may_start, kill_point, has_resumed):
+def train_site(config_path, may_start, kill_point, has_resumed, trained_at):
     model = ClinicModel(hidden_width=HIDDEN_WIDTH)
 
     def compute_loss(records):
@@ -34,6 +36,7 @@ def train_site(config_path, may_start, kill_point, has_resumed):
                 has_resumed.set()
                 break
             training_round.train_patients(create_patients(20), compute_loss)
+            trained_at.value = time.monotonic()
             print(
                 f"{site.client.name} plans an upload of {training_round.get_selection().link_seconds:.1f} s", flush=True
             )
@@ -43,7 +46,9 @@ def train_site(config_path, may_start, kill_point, has_resumed):
 
 
 def start_sites(config_paths, may_start, kill_points=(None, None)):
-    arguments = ((path, may_start, it, has_resumed) for path, it in zip(config_paths, kill_points, strict=True))
+    arguments = (
+        (path, may_start, it, has_resumed, trained_at) for path, it in zip(config_paths, kill_points, strict=True)
+    )
     processes = [context.Process(target=train_site, args=it, daemon=True) for it in arguments]
     for process in processes:
         process.start()
@@ -60,7 +65,7 @@ if __name__ == "__main__":
     is_control, context = parse_control_flag(__doc__), multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["moefed.torch", "torch._dynamo"])
     may_start, may_restart, has_resumed = (context.Event() for _ in range(3))
-    model = ClinicModel(hidden_width=HIDDEN_WIDTH)
+    model, trained_at = ClinicModel(hidden_width=HIDDEN_WIDTH), context.RawValue("d")
     with start_cluster(model, site_count=3, round_duration=f"{ROUND_SECONDS}s") as cluster:
         # In a paused round, a site plans for a whole period, however long its start and its test of the uplink take.
         cluster.run_command("round", "pause")
@@ -73,12 +78,14 @@ if __name__ == "__main__":
         cluster.run_command("round", "resume")
         # An empty round would not close, and would accept a step that has waited for another period.
         with run_punctual_site(cluster.get_site_config(2)) as client:
-            time.sleep(0 if is_control else max(0, client.get_round().remaining_seconds - 0.5 * ROUND_SECONDS))
+            due_at = time.monotonic() + client.get_round().remaining_seconds
+            time.sleep(0 if is_control else max(0, due_at - 0.5 * ROUND_SECONDS - time.monotonic()))
             may_restart.set()
             wait_for_exit_codes(processes)
         statuses = [
             it["status"] for site in "01" for it in cluster.run_command("receipts", f"site-00{site}")["receipts"]
         ]
     print(summary := f"the sites that are killed after and during their passes have the statuses {statuses}")
-    is_punctual = statuses == ["accepted"] * 2 or (statuses == ["deferred", "accepted"] and has_resumed.is_set())
-    exit_with_violations([summary] * (not is_punctual))
+    may_be_deferred = has_resumed.is_set(), trained_at.value > due_at - 0.25 * ROUND_SECONDS
+    allowed_statuses = itertools.product(*(("accepted", "deferred") if it else ("accepted",) for it in may_be_deferred))
+    exit_with_violations([summary] * (tuple(statuses) not in allowed_statuses))
