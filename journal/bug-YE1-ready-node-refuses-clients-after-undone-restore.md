@@ -7,6 +7,7 @@
 - **Cause:** `check_client_restore` in crates/server/src/fencing.rs applies `min-restored-version`. Readiness and the status ignore it.
 - **Script:** tests/known_bugs/operations/ready_node_refuses_clients_after_undone_restore.py.
 - **Fixed in part:** A node that refuses all clients is no longer ready, and the status gives its reason
-  (`member_that_refuses_clients_is_not_ready`). The script therefore goes on when its wait for readiness expires.
+  (`member_that_refuses_clients_is_not_ready`). The script reports the bug if its wait for readiness times out or if
+  the sync fails.
 - **Attempt:** The member followed the old cluster once most voters of the restore were in it. That list of voters becomes outdated, and
   the member then accepted a submission that was lost (PD4). It was undone, since this bug loses nothing.

@@ -8,7 +8,6 @@ Expected: n2 catches up and serves (CORE-12). With --control n2 never returns wi
 
 import re
 import shutil
-from contextlib import suppress
 
 from harness import IS_CONTROL, Cluster, report_result, wait_until, wait_until_ready
 
@@ -36,12 +35,20 @@ for name in ("n0", "n1"):
 for name in ("ledger", "store"):
     shutil.rmtree(data_directory / "n2" / name)
 cluster.start_nodes()
-with suppress(TimeoutError):  # A node that refuses all clients is not ready.
+timed_out = False
+try:
     wait_until_ready(cluster)
+except TimeoutError:
+    timed_out = True
 
 kit = cluster.get_kit(0)
 addresses = f'addresses = ["127.0.0.1:{cluster.ports["n2"][0]}"]'
 kit.write_text(re.sub(r"addresses = \[.*?\]", addresses, kit.read_text(), flags=re.DOTALL))
 result = cluster.print_command("site", "sync", "--output", "synced.safetensors", "--config", kit, "--timeout", "10s")
-problems = cluster.get_status()["problems"]
-report_result(result.returncode, f"n2 is ready, a sync through it exits with {result.returncode}; problems: {problems}")
+status = cluster.get_status()
+ready_names = [node["name"] for node in status["nodes"] if node["ready"]]
+report_result(
+    timed_out or result.returncode,
+    f"the wait for readiness {'timed out' if timed_out else 'succeeded'}, the ready nodes are {ready_names}, and a "
+    f"sync through n2 exits with {result.returncode}; problems: {status['problems']}",
+)
