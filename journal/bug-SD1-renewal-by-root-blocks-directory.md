@@ -8,4 +8,4 @@
   needs the copy, so it fails before it is sent, and names the path.
 - **Test:** `root_writes_privacy_copies_that_the_directorys_owner_can_read` and
   `unwritable_privacy_copy_blocks_only_the_changes_that_need_it` (crates/provision), and case SD1.
-- **Cost and limits:** The certificates and kits that root writes still belong to root.
+- **Remainder:** The certificates and kits that root writes are OE1.

@@ -20,7 +20,7 @@ use moefed_protocol::{ErrorCode, Hash};
 use crate::authority::Listener;
 use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
 use crate::description::{Description, TrustAnchor};
-use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
+use crate::files::{format_toml, read_input, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
 const AUDITOR_NAME: &str = "auditor";
@@ -116,7 +116,7 @@ impl LockedDeployment {
         let stored = if has_copy { load_config(&copy_path).ok() } else { Some(PrivacyConfig::default()) };
         if stored.as_ref() != Some(privacy) {
             let content = format_toml("The [privacy] section for a rotation after the kit is deleted.", privacy)?;
-            write_inherited_file(&copy_path, content)?;
+            write_private_file(&copy_path, content)?;
         }
         Ok(())
     }

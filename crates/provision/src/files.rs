@@ -11,6 +11,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use crate::InputError;
+use crate::deployment::get_authority_directory;
 
 pub fn create_private_directory(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| format!("cannot create {path:?}"))
@@ -20,14 +21,11 @@ pub fn read_input(path: &Path) -> Result<Vec<u8>> {
     Ok(fs::read(path).map_err(|error| InputError(format!("cannot read {path:?}: {error}")))?)
 }
 
-/// Leaves a file that already has `content` untouched.
-pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    write_file(path, content.as_ref(), None)
-}
-
 /// Returns the owner and the group that a new entry of `directory` must get: its own if this process is root.
+/// The owner of a deployment directory is that of its `authority`, so the secrets that root provisions stay root's.
 fn get_inherited_owner(directory: &Path) -> Result<Option<(u32, u32)>> {
-    let metadata = directory.metadata().with_context(|| format!("cannot read {directory:?}"))?;
+    let metadata = get_authority_directory(directory).metadata().or_else(|_| directory.metadata());
+    let metadata = metadata.with_context(|| format!("cannot read {directory:?}"))?;
     Ok(Some((metadata.uid(), metadata.gid()))
         .filter(|(user_id, _)| *user_id != 0 && rustix::process::geteuid().is_root()))
 }
@@ -44,22 +42,18 @@ pub fn create_inherited_directory(path: &Path) -> Result<()> {
     lchown(path, Some(user_id), Some(group_id)).with_context(|| format!("cannot change the owner of {path:?}"))
 }
 
-/// Like [`write_private_file`], but root gives the file to the owner of its directory, who could not read it otherwise.
-pub fn write_inherited_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    let directory = get_parent_directory(path);
-    create_inherited_directory(directory)?;
-    write_file(path, content.as_ref(), get_inherited_owner(directory)?)
-}
-
-fn write_file(path: &Path, content: &[u8], owner: Option<(u32, u32)>) -> Result<()> {
+/// Leaves a file that already has `content` untouched. Root gives the file to the owner of its directory, who could not
+/// read it otherwise.
+pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let content = content.as_ref();
     if fs::read(path).is_ok_and(|existing| existing == content) {
         return Ok(());
     }
     let directory = get_parent_directory(path);
-    create_private_directory(directory)?;
+    create_inherited_directory(directory)?;
     let write = || -> Result<()> {
         let mut file = NamedTempFile::new_in(directory)?;
-        if let Some((user_id, group_id)) = owner {
+        if let Some((user_id, group_id)) = get_inherited_owner(directory)? {
             fchown(file.as_file(), Some(user_id), Some(group_id))?;
         }
         file.write_all(content)?;

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Deployment;
 use crate::deployment::{find_deployment_directory, get_authority_directory};
-use crate::files::{create_inherited_directory, read_input, write_inherited_file};
+use crate::files::{create_inherited_directory, read_input, write_private_file};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,7 +78,7 @@ fn write_entry(path: &Path, entry: &Entry) -> Result<()> {
     // The file that makes the entry visible is written last.
     for level in iterate_levels(entry.action.get_required_level()) {
         let entry = Entry { action: entry.action.clone().and_then(|record| restrict_record(record, level)), ..*entry };
-        write_inherited_file(&get_level_path(path, level), serde_json::to_vec(&entry)?)?;
+        write_private_file(&get_level_path(path, level), serde_json::to_vec(&entry)?)?;
     }
     Ok(())
 }
@@ -171,7 +171,7 @@ impl HistoryStore for HistoryDirectory {
     fn write_action(&self, sent: &SentAction) -> moefed_client::Result<()> {
         self.access_files(|| {
             let (path, is_confirmed) = (self.find_entry_path(sent.record.request_id)?, sent.deadline_ms.is_none());
-            write_inherited_file(&get_sent_path(&path), serde_json::to_vec(sent)?)?;
+            write_private_file(&get_sent_path(&path), serde_json::to_vec(sent)?)?;
             write_entry(&path, &Entry { action: is_confirmed.then(|| sent.record.clone()), ..Entry::default() })?;
             if is_confirmed {
                 let _lock = self.lock_logs()?;
@@ -209,7 +209,7 @@ impl HistoryStore for HistoryDirectory {
                     Deployment::open(&self.deployment_directory)?.list_accounts()
                 };
                 let log = ActionLogCopy { provisioned_accounts, ..log.clone() };
-                write_inherited_file(&self.get_log_path(incarnation), serde_json::to_vec(&log)?)?;
+                write_private_file(&self.get_log_path(incarnation), serde_json::to_vec(&log)?)?;
             }
             if log.records != stored.records || log.accounts != stored.accounts {
                 Deployment::open(&self.deployment_directory)?.update_bootstrap_token()?;

@@ -13,7 +13,7 @@ use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE, Toke
 use crate::authority::Listener;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
 use crate::description::{Description, ExternalCertificate, NodeDescription};
-use crate::files::{format_toml, read_input, write_inherited_file, write_private_file, write_toml};
+use crate::files::{format_toml, read_input, write_private_file, write_toml};
 use crate::{Deployment, LockedDeployment, ensure_input};
 
 const PEER_CA_FILE: &str = "peer-ca.pem";
@@ -65,7 +65,7 @@ impl Deployment {
             if path.try_exists()? {
                 let mut config: toml::Table = load_config(&path)?;
                 if config.insert("bootstrap_token_hash".into(), token_hash.clone()).as_ref() != Some(&token_hash) {
-                    write_inherited_file(&path, format_toml(NODE_CONFIG_COMMENT, &config)?)?;
+                    write_private_file(&path, format_toml(NODE_CONFIG_COMMENT, &config)?)?;
                 }
             }
         }

@@ -332,6 +332,21 @@ fn root_writes_privacy_copies_that_the_directorys_owner_can_read() {
 }
 
 #[test]
+fn root_keeps_the_secrets_that_it_provisions_in_another_users_directory() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the test needs root");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("output");
+    fs::create_dir(&output).unwrap();
+    chown(&output, Some(65534), None).unwrap();
+    provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north"]).unwrap();
+    for path in ["admin.toml", "authority", "authority/inventory.toml", "nodes", "sites", "sites/north.toml"] {
+        assert_eq!(output.join(path).metadata().unwrap().uid(), 0, "{path}");
+    }
+}
+
+#[test]
 fn unwritable_privacy_copy_blocks_only_the_changes_that_need_it() {
     let directory = tempfile::tempdir().unwrap();
     let output = provision_without_privacy_copies(directory.path());
