@@ -139,6 +139,7 @@ async fn export_stripe(
     for (position, index) in reader.list_contributors(stripe).into_iter().enumerate() {
         write_row(2 + position, Arc::new(reader.download_deltas(index, stripe, &previous).await?)).await?;
     }
+    run_blocking(move || file.sync().map_err(ClientError::wrap_io(&path))).await?;
     if reader.layout.get_stripe(stripe).list_statistic_ranges().is_empty() {
         return Ok(());
     }
