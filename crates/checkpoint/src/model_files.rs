@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Component, Path};
 
-use moefed_protocol::Hash;
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::model_files::ModelFiles;
+use moefed_protocol::{Hash, Version};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -172,8 +172,8 @@ impl ExportedFiles {
 
     /// Fails if `directory` holds another model with files that this export would not replace, because transformers
     /// would load them with these weights. Files that were added to an export of the same model may stay, apart
-    /// from a peft adapter.
-    pub fn check_directory(&self, directory: &Path, cluster_id: &str) -> Result<()> {
+    /// from a peft adapter. `first_version` is that of the exported study.
+    pub fn check_directory(&self, directory: &Path, cluster_id: &str, first_version: Version) -> Result<()> {
         if directory.join("adapter_config.json").exists() {
             let message = "it holds adapter_config.json, so from_pretrained would add that adapter to the exported \
                 weights: move the adapter, or choose another output";
@@ -185,9 +185,11 @@ impl ExportedFiles {
         let is_same_model = if self.contents.is_empty() {
             // Without files to compare, only the weights show whose configuration it is.
             let weights_path = directory.join("model.safetensors");
-            let is_from_cluster =
-                |weights: Checkpoint| weights.metadata.get(CLUSTER_ID_KEY).is_some_and(|id| id == cluster_id);
-            !weights_path.exists() || Checkpoint::open(weights_path).is_ok_and(is_from_cluster)
+            let is_from_study = |weights: Checkpoint| {
+                let version = weights.metadata.get(VERSION_KEY).and_then(|text| text.parse().ok()).unwrap_or_default();
+                weights.metadata.get(CLUSTER_ID_KEY).is_some_and(|id| id == cluster_id) && first_version <= version
+            };
+            !weights_path.exists() || Checkpoint::open(weights_path).is_ok_and(is_from_study)
         } else {
             self.contents.iter().all(is_present)
         };

@@ -84,7 +84,8 @@ pub async fn export_version(admin: &Admin, version: Version, output: &Path, dtyp
     }
     check_export_path(output)?;
     // A version that is not retained must fail before the directory is created.
-    let (_, files) = tokio::try_join!(admin.get_stripe_hashes(version), admin.fetch_model_files())?;
+    let (_, files, round) =
+        tokio::try_join!(admin.get_stripe_hashes(version), admin.fetch_model_files(), admin.get_round())?;
     let mut spec = layout.get_spec().clone();
     spec.metadata.entry("format".into()).or_insert("pt".into());
     spec.metadata.insert(CLUSTER_ID_KEY.into(), admin.get_cluster_id().into());
@@ -93,7 +94,7 @@ pub async fn export_version(admin: &Admin, version: Version, output: &Path, dtyp
         tracing::warn!("the model was imported without a config.json, so only model.safetensors is written");
     }
     let files = ExportedFiles::from_stored_files(files)?;
-    files.check_directory(output, admin.get_cluster_id())?;
+    files.check_directory(output, admin.get_cluster_id(), round.first_version)?;
     std::fs::create_dir_all(output).with_context(|| format!("cannot create {}", output.display()))?;
     write_model(&output.join("model.safetensors"), &spec.try_into()?, options, export_weights).await?;
     files.write_files(output)?;

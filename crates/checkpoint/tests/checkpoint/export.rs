@@ -3,7 +3,7 @@
 use moefed_checkpoint::{
     Backbone, CLUSTER_ID_KEY, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions, Preset,
 };
-use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex};
+use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex, Version};
 use safetensors::tensor::TensorView;
 use safetensors::{Dtype, SafeTensors};
 
@@ -139,7 +139,7 @@ fn export_to_a_symbolic_link_replaces_its_target() {
 #[test]
 fn model_without_files_is_exported_beside_a_configuration_only_if_no_other_model_owns_it() {
     let (directory, files) = (TestDirectory::new(), ExportedFiles::from_stored_files(Default::default()).unwrap());
-    let check_directory = || files.check_directory(&directory.get_path(""), "study");
+    let check_directory = || files.check_directory(&directory.get_path(""), "study", Version(0));
     directory.write_file("config.json", "{}");
     check_directory().unwrap();
     for (cluster_id, is_accepted) in [(Some("study"), true), (Some("other"), false), (None, false)] {
@@ -156,7 +156,7 @@ fn is_directory_accepted(file_names: &[&str]) -> bool {
     for name in file_names {
         directory.write_file(name, "other");
     }
-    files.check_directory(&directory.get_path(""), "study").is_ok()
+    files.check_directory(&directory.get_path(""), "study", Version(0)).is_ok()
 }
 
 #[test]

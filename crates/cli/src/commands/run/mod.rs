@@ -90,8 +90,11 @@ impl RunCommand {
         );
         let admin = cluster.connect_admin()?;
         if let Some(output) = self.output.as_deref().filter(|output| output.is_dir()) {
-            ExportedFiles::from_stored_files(admin.fetch_model_files().await?)?
-                .check_directory(output, admin.get_cluster_id())?;
+            ExportedFiles::from_stored_files(admin.fetch_model_files().await?)?.check_directory(
+                output,
+                admin.get_cluster_id(),
+                admin.get_round().await?.first_version,
+            )?;
         }
         let version = tokio::select! {
             result = self.run_sites(&directory, &admin) => result,
