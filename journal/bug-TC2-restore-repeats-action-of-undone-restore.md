@@ -9,5 +9,4 @@
 - **Script:** tests/known_bugs/operations/restore_repeats_action_of_undone_restore.py.
 - **Fix:** That of YE4: the return of a known incarnation begins an epoch, so its later actions follow those of the undone restore.
 - **Test:** Case TC2, and the model test of YE4.
-- **Limit:** `study start` still refuses a backup of the old cluster, which lacks the undone restore's versions and charges. Its message
-  gives the remedy: restore that backup, finish the study and back it up again.
+- **Remainder:** The refusal by `study start` is TC2b.

@@ -7,6 +7,9 @@
 - **Cause:** `write_restores` in crates/client/src/site/restores.rs raises only the entry of the current study's `first_version`, and only
   if the site was in the incarnation directly before it.
 - **Script:** tests/known_bugs/operations/repeated_init_refuses_receipts_of_seen_rounds.py.
-- **Why it is open:** No fix was tried, and the site alone cannot have one. If the first of the two commands is a restore of a backup of
-  version 0 instead, the cluster reports the same `restores`, and the refusals are correct. A fix needs a new field in the ledger, the
-  backup and the API that tells earlier starts of studies from restores.
+- **Fix:** The site alone cannot tell an earlier study's start from a restore. The request that starts a study therefore lists those
+  starts in `earlier_first_versions`, from the history or the backup. The ledger, its backups and `/v1/round` keep the list, and the site
+  raises the entry that directly follows its own incarnation if that began a study.
+- **Test:** Cases YC1 and YC1b. The second adds a `study start`, a restore, and a discarded round that must stay refused.
+- **Cost:** One optional field in those four formats, from feature level 4 on.
+- **Limits:** A start that the directory has no log of, or that only a backup by 0.3.0 lists, still counts as a restore.

@@ -53,6 +53,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns whether the log has `record`. It is false below feature level 4.
+    pub(crate) fn has_action(&self, record: &ActionRecord) -> bool {
+        self.actions.results.contains_key(&hash_action(&record.operator, record.request_id, &record.action))
+    }
+
     /// Returns the `time_ms` and `version` of `request` if `operator` has executed it.
     pub fn find_action_result(&self, operator: &str, request: &ActionRequest) -> Option<(u64, Option<Version>)> {
         let request_hash = hash_request(operator, request);

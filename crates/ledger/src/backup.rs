@@ -63,6 +63,7 @@ impl Ledger {
             pinned_versions: self.pinned_versions.clone(),
             stripe_hashes: versions.map(|version| (version, self.versions[&version].to_vec())).collect(),
             restores: self.restores.clone(),
+            earlier_first_versions: self.earlier_first_versions.clone(),
             is_finished: self.get_final_version().is_some(),
             action_count: self.get_action_count(),
             archive_keys: self.iterate_archive_keys(self.latest_version).collect(),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_protocol::admin::{
-    AccountSpec, ActionRecord, AdminAction, Genesis, OPERATOR_NAME, Role, find_bootstrap_operator,
+    AccountSpec, AccountState, ActionRecord, AdminAction, Genesis, OPERATOR_NAME, Role, find_bootstrap_operator,
 };
 use moefed_protocol::backup::{Restore, format_version_key};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
@@ -108,6 +108,7 @@ impl Ledger {
         ledger.restores.insert(version, backup.version);
         ledger.skip_to_version(version);
         ledger.first_version = backup.first_version;
+        ledger.earlier_first_versions = backup.earlier_first_versions.clone();
         (ledger.is_finished, ledger.is_paused) = (backup.is_finished, backup.is_finished);
         ledger.actions.action_count = backup.action_count;
         ledger.evaluations.first_version = backup.archive_keys.iter().filter_map(|key| parse_evaluation_key(key)).min();
@@ -171,6 +172,30 @@ impl Ledger {
         }
     }
 
+    /// Repeats the actions that invalidate a token, and that a resumed `restore` has after those of its earlier requests.
+    fn repeat_new_invalidations(&mut self, restore: &Restore, archive: &mut ArchiveRecords) -> Result<(), ApiError> {
+        let first_index = restore.later_actions.iter().rposition(|it| self.has_action(it)).map_or(0, |index| index + 1);
+        let mut records = restore.later_actions[first_index..].to_vec();
+        records.retain(|record| match &record.action {
+            AdminAction::SetAccountState { state, .. } => *state != AccountState::Active,
+            // The revocation may be newer, and the rotation would end it.
+            AdminAction::RotateToken { name, .. } => {
+                self.get_account(name).is_ok_and(|account| account.state != AccountState::Revoked)
+            }
+            _ => false,
+        });
+        if records.is_empty() {
+            return Ok(());
+        }
+        // A request that would deactivate its own caller has no effect.
+        let (mut ledger, mut action_records) = (self.clone(), ArchiveRecords::new());
+        ledger.repeat_actions(&records, &mut action_records);
+        ledger.authorize_caller(restore.operator_token_hash)?;
+        *self = ledger;
+        archive.extend(action_records);
+        Ok(())
+    }
+
     /// The caller needs an operator's rights for the import.
     fn authorize_caller(&mut self, token_hash: Hash) -> Result<(), ApiError> {
         if let Some(account) = self.find_account_by_token(&token_hash) {
@@ -217,6 +242,8 @@ impl Ledger {
                 ..RoundRecord::default()
             };
             archive.push((format_round_key(restore.version), encode_value(&record)));
+        } else if self.feature_level >= FeatureLevel::V4 && !self.is_open() {
+            self.repeat_new_invalidations(restore, archive)?;
         }
         Ok(Outcome::Applied)
     }

@@ -86,6 +86,9 @@ pub struct Ledger {
     pub(crate) released_manifests: Vec<SubmissionId>,
     /// For each restore, the version that it published and the version of its backup.
     pub(crate) restores: BTreeMap<Version, Version>,
+    /// The keys of `restores` below `first_version` that are known to have begun a study.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) earlier_first_versions: BTreeSet<Version>,
     /// The records that the creation or a restore has yet to import.
     pub(crate) missing_archive_keys: BTreeSet<String>,
     /// The records that a restore imported as lost, each with its correct hash if the backup had that.

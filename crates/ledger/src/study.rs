@@ -4,6 +4,8 @@
 //! is therefore in the final version. Only a revert or a resume publishes another. Its backup is all that the next study
 //! gets, so from that backup on it is read-only for sites.
 
+use std::collections::BTreeSet;
+
 use moefed_protocol::admin::PreviousStudy;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, RefusalReason, Version};
 
@@ -15,6 +17,10 @@ impl Ledger {
     /// Returns the version of the imported model. Lower ones belong to earlier studies, of which the ledger has no record.
     pub fn get_first_version(&self) -> Version {
         self.first_version
+    }
+
+    pub fn get_earlier_first_versions(&self) -> &BTreeSet<Version> {
+        &self.earlier_first_versions
     }
 
     /// Moves a new ledger's model from version 0 to above the previous study's versions. The step counts as a restore
@@ -37,6 +43,7 @@ impl Ledger {
         self.restores.insert(version, final_version);
         self.versions = std::mem::take(&mut self.versions).into_values().map(|hashes| (version, hashes)).collect();
         self.first_version = version;
+        self.earlier_first_versions = previous.earlier_first_versions.clone();
         self.skip_to_version(version);
         Ok(())
     }

@@ -17,7 +17,7 @@
 //!
 //! Operators and auditors may also use the read endpoints of [`crate::api`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -130,6 +130,9 @@ pub struct PreviousStudy {
     /// feature level 4 on.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub next_first_version: Version,
+    /// The keys of `restores` that began a study, and so discarded no published round. From feature level 4 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub earlier_first_versions: BTreeSet<Version>,
 }
 
 impl PreviousStudy {

@@ -100,6 +100,9 @@ pub struct RoundInfo {
     /// For each restore, the version that it published and the version of its backup. It discarded the rounds between.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub restores: BTreeMap<Version, Version>,
+    /// The keys of `restores` below `first_version` that are known to have begun a study. From feature level 4 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub earlier_first_versions: BTreeSet<Version>,
     /// The latest version that a revert or a restore published, or 0. Training on any earlier version is stale.
     #[serde(default)]
     pub republished_version: Version,

@@ -58,6 +58,9 @@ pub struct Backup {
     pub stripe_hashes: BTreeMap<Version, Vec<Hash>>,
     /// For each earlier restore, the version that it published and the version of its backup. None lies between them.
     pub restores: BTreeMap<Version, Version>,
+    /// The keys of `restores` below `first_version` that are known to have begun a study. From feature level 4 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub earlier_first_versions: BTreeSet<Version>,
     pub action_count: u64,
     /// The restored study is finished too, until the operator resumes it.
     #[serde(default, skip_serializing_if = "crate::is_default")]

@@ -131,7 +131,7 @@ declare_field_levels!(Genesis {
 
 declare_field_levels!(PreviousStudy {
     V3: [final_version, restores, account_states, site_privacy],
-    V4: [former_nodes, next_first_version],
+    V4: [former_nodes, next_first_version, earlier_first_versions],
 });
 
 declare_field_levels!(LayoutSpec { V1: [format, expert_count, striping, tensors, metadata], V2: [statistics, files] });
@@ -199,7 +199,14 @@ declare_field_levels!(Backup {
     ],
     V2: [best_version],
     V3: [site_privacy, first_version, is_finished, site_sizes],
-    V4: [other_best_versions, search_first_versions, merged_outliers, known_nodes, open_metrics],
+    V4: [
+        other_best_versions,
+        search_first_versions,
+        merged_outliers,
+        known_nodes,
+        open_metrics,
+        earlier_first_versions
+    ],
 });
 
 declare_field_levels!(Restore {

@@ -247,6 +247,14 @@ impl OperatorHistory {
         Self { entries, logs: self.logs.clone(), nodes: Vec::new() }.get_known_version()
     }
 
+    /// Returns the incarnation that answered last, if a higher one preceded it. Its disks have then undone a restore.
+    pub(super) fn find_returned_incarnation(&self) -> Option<Version> {
+        let incarnation = self.find_latest_epoch().1;
+        let entry_count = self.logs.get(&incarnation)?.entry_count;
+        let follows_restores = self.iterate_restores().all(|(entry_index, _)| entry_index < entry_count);
+        (follows_restores && incarnation < self.get_restored_version()).then_some(incarnation)
+    }
+
     /// Returns the last time at which the history had every action of the cluster.
     pub fn get_completion_time_ms(&self) -> Option<u64> {
         self.logs.values().filter_map(|log| log.completed_at_ms).max()

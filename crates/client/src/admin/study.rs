@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::admin::{Account, AccountState, PreviousStudy, Role};
-use moefed_protocol::backup::choose_first_version;
+use moefed_protocol::backup::{Backup, choose_first_version};
 use moefed_protocol::{FeatureLevel, Version};
 
 use super::history::get_incarnation;
@@ -13,6 +13,32 @@ use crate::{ClientError, Result, StripeSource};
 
 /// A version that exceeds the known one by this much follows a restore or a study that the history lacks.
 const MAX_UNRECORDED_ROUND_COUNT: u64 = 1_000_000;
+
+/// Returns the history of `returned_incarnation`, without the restores that its return has undone.
+fn remove_undone_restores(history: &OperatorHistory, returned_incarnation: Option<Version>) -> OperatorHistory {
+    let mut history = history.clone();
+    if let Some(incarnation) = returned_incarnation {
+        history.truncate_at(incarnation.get_next());
+    }
+    history
+}
+
+/// Inserts a study without rounds above every version of `history`. Sites then discard the receipts of the undone
+/// restores, and no node takes the one in its `restored-version.json` for a restore that the caller has no record of.
+fn skip_undone_versions(previous: &mut PreviousStudy, history: &OperatorHistory) {
+    let version = history.get_known_version().max(previous.final_version).get_next();
+    previous.restores.insert(version, std::mem::replace(&mut previous.final_version, version));
+    previous.earlier_first_versions.insert(version);
+}
+
+/// Returns the incarnation of `backup` if it has undone restores of its own study, and `backup` is newer than those.
+fn find_returned_incarnation_of(backup: &Backup, history: &OperatorHistory) -> Option<Version> {
+    let incarnation = history.find_returned_incarnation().filter(|it| *it == get_incarnation(&backup.restores))?;
+    let mut undone_logs = history.logs.range(incarnation.get_next()..).map(|(_, log)| log);
+    undone_logs
+        .all(|log| log.first_version == backup.first_version && log.completed_at_ms < Some(backup.created_at_ms))
+        .then_some(incarnation)
+}
 
 impl Admin {
     /// Like [`Self::create_cluster`], with the accounts of `backup` in place of those of `spec`. Returns the version of
@@ -30,13 +56,18 @@ impl Admin {
             return Err(ClientError::InvalidInput(format!("cannot start a study from this backup: {cause}")));
         }
         let ledger = backup.get_ledger();
-        let previous_study = PreviousStudy {
+        let first_versions = ledger.earlier_first_versions.iter().copied().chain([ledger.first_version]);
+        let mut previous_study = PreviousStudy {
             final_version: ledger.version,
             restores: ledger.restores.clone(),
+            earlier_first_versions: first_versions.collect(),
             site_privacy: ledger.site_privacy.clone(),
             former_nodes: history.list_former_nodes(&spec.nodes, backup.list_nodes().await?),
             ..PreviousStudy::default()
         };
+        if find_returned_incarnation_of(ledger, &history).is_some() {
+            skip_undone_versions(&mut previous_study, &history);
+        }
         self.import_next_model(previous_study, &ledger.accounts, spec, model).await
     }
 
@@ -47,12 +78,24 @@ impl Admin {
         spec: ClusterSpec,
         model: Arc<dyn StripeSource>,
     ) -> Result<Version> {
-        let previous_study = PreviousStudy {
-            final_version: self.find_final_version(history, &*model),
-            restores: history.logs.values().next_back().map(|log| log.restores.clone()).unwrap_or_default(),
+        let exported_version = model.get_exported_version(self.get_cluster_id());
+        // A model that was exported from the restored cluster continues that one.
+        let returned_incarnation = history.find_returned_incarnation().filter(|incarnation| {
+            exported_version < Some(history.get_restored_version())
+                || exported_version <= Some(history.logs[incarnation].latest_version)
+        });
+        let continued_history = remove_undone_restores(history, returned_incarnation);
+        let logs = &continued_history.logs;
+        let mut previous_study = PreviousStudy {
+            final_version: self.find_final_version(&continued_history, &*model),
+            restores: logs.values().next_back().map(|log| log.restores.clone()).unwrap_or_default(),
+            earlier_first_versions: logs.values().map(|log| log.first_version).collect(),
             former_nodes: history.list_former_nodes(&spec.nodes, Vec::new()),
             ..PreviousStudy::default()
         };
+        if returned_incarnation.is_some() {
+            skip_undone_versions(&mut previous_study, history);
+        }
         self.check_former_nodes(&previous_study.former_nodes, &spec.nodes).await?;
         let (mut history, token_hash) = (history.clone(), self.get_operator()?.token_hash);
         let caller = spec.accounts.iter().find(|account| account.token_hash == token_hash);
@@ -86,6 +129,7 @@ impl Admin {
             .await?;
         spec.accounts = accounts.iter().map(|account| account.spec.clone()).collect();
         previous.account_states = accounts.iter().map(|account| (account.spec.name.clone(), account.state)).collect();
+        previous.earlier_first_versions.retain(|version| previous.restores.contains_key(version));
         previous.next_first_version = choose_first_version(previous.final_version, get_unix_millis());
         self.import_model(spec, Some(previous), model).await?;
         // After an interruption, the cluster keeps the version of the first call.
@@ -97,6 +141,7 @@ impl Admin {
         let (connection, ledger) = (self.get_operator()?, backup.get_ledger());
         let has_later_action = (backup.list_later_actions(history).await?.iter())
             .any(|later| later.known.is_confirmed || later.known.record.time_ms > ledger.created_at_ms);
+        let history = remove_undone_restores(history, find_returned_incarnation_of(ledger, history));
         Ok(Some(if ledger.cluster_id != connection.cluster_id {
             format!("it is of cluster {}, but the configuration is for {}", ledger.cluster_id, connection.cluster_id)
         } else if !ledger.is_finished {

@@ -3,7 +3,7 @@
 //! A restore discards the rounds after its backup. The cluster then answers `stale_base` for their submissions, and so
 //! does the site, whatever receipt it has stored. A later restore of a newer backup brings such rounds back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_platform::process::run_blocking;
 use moefed_protocol::api::{RoundInfo, SubmissionState};
@@ -32,11 +32,13 @@ impl StateDirectory {
     /// Stores `restores`, which the study that began with `first_version` reports.
     ///
     /// The start of a study discards no published round, but without a backup the cluster may not know the previous
-    /// study's last one. That entry is raised to `high_water_mark`, which this site has seen published.
+    /// study's last one. If a study has directly followed this site's incarnation, its entry is raised to
+    /// `high_water_mark`, which this site has seen published.
     pub(super) fn write_restores(
         &self,
         mut restores: Restores,
         first_version: Version,
+        earlier_first_versions: &BTreeSet<Version>,
         high_water_mark: Version,
     ) -> Result<()> {
         let stored = self.read_restores()?;
@@ -49,11 +51,14 @@ impl StateDirectory {
                 restores.entry(version).or_insert(backup_version);
             }
         }
-        let previous_incarnation = restores.range(..first_version).next_back().map(|(version, _)| version);
-        let was_in_previous_incarnation =
-            high_water_mark < first_version && stored.keys().next_back() == previous_incarnation;
+        let next_first_version = earlier_first_versions.iter().copied().chain([first_version]).find(|version| {
+            let previous_incarnation = restores.range(..version).next_back().map(|(version, _)| version);
+            high_water_mark < *version
+                && restores.contains_key(version)
+                && stored.keys().next_back() == previous_incarnation
+        });
         for (version, final_version) in restores.range_mut(..=first_version) {
-            let seen_version = (*version == first_version && was_in_previous_incarnation).then_some(high_water_mark);
+            let seen_version = (Some(*version) == next_first_version).then_some(high_water_mark);
             *final_version = seen_version.or(stored.get(version).copied()).unwrap_or_default().max(*final_version);
         }
         self.write_record(RESTORES_FILE, &restores, Durability::Durable)

@@ -212,10 +212,11 @@ impl RoundWatcher {
         }
         let (directory, lock, restores) =
             (self.directory.clone(), self.origin_file_lock.clone(), round.restores.clone());
-        let high_water_mark = self.get_high_water_mark();
+        let (earlier_first_versions, high_water_mark) =
+            (round.earlier_first_versions.clone(), self.get_high_water_mark());
         let write_files = move || {
             let _file_guard = lock.lock();
-            directory.write_restores(restores, reported.first_version, high_water_mark)?;
+            directory.write_restores(restores, reported.first_version, &earlier_first_versions, high_water_mark)?;
             if is_replaced {
                 directory.write_next_origin(&reported)?;
                 return Err(ClientError::StudyReplaced(reported.first_version));

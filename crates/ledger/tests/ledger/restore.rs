@@ -62,6 +62,42 @@ fn receipt_survives_a_restore_exactly_if_its_round_was_published() {
 }
 
 #[test]
+fn resumed_restore_repeats_each_new_invalidation_once_before_it_opens() {
+    let mut restore = create_restore(&Harness::new());
+    let mut harness = Harness::default();
+    let set_state = |name: &str, state| AdminAction::SetAccountState { name: name.into(), state };
+    let rotate_token =
+        |name: &str, token| AdminAction::RotateToken { name: name.into(), token_hash: Hash::compute(token) };
+    let first_actions = vec![set_state("site-0", AccountState::Suspended), set_state("site-0", AccountState::Active)];
+    let new_actions = vec![
+        set_state("site-1", AccountState::Revoked),
+        rotate_token("site-2", b"new"),
+        rotate_token("operator", b"unused"),
+    ];
+    for actions in [first_actions, new_actions, Vec::new()] {
+        for action in actions {
+            let request_id = restore.later_actions.len() as u64;
+            restore.later_actions.push(ActionRecord {
+                request_id,
+                operator: "operator".into(),
+                time_ms: 0,
+                action,
+                version: None,
+            });
+        }
+        harness
+            .apply(Operation::RestoreCluster(Arc::new(restore.clone())).wrap_first_entry(FeatureLevel::LATEST))
+            .unwrap();
+        assert_eq!(harness.ledger.get_action_count(), restore.backup.action_count + restore.later_actions.len() as u64);
+    }
+    let get_account = |name| harness.ledger.get_account(name).unwrap();
+    assert_eq!(get_account("site-0").state, AccountState::Active);
+    assert_eq!(get_account("site-1").state, AccountState::Revoked);
+    assert_eq!(get_account("site-2").spec.token_hash, Hash::compute(b"new"));
+    assert_eq!(get_account("operator").spec.token_hash, restore.operator_token_hash);
+}
+
+#[test]
 fn restore_repeats_the_suspension_and_the_revert_that_followed_the_backup() {
     let mut source = Harness::new();
     source.run_rounds(3);

@@ -136,6 +136,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         feature_level: Some(ledger.get_feature_level().into()),
         republished_version: ledger.get_republished_version(),
         restores: ledger.get_restores().clone(),
+        earlier_first_versions: ledger.get_earlier_first_versions().clone(),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: view.down_nodes.clone(),
         incarnation_id: context.peer_filter.get_incarnation().filter(|id| *id != 0),
