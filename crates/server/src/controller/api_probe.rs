@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Controller;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval while no address has answered recently.
+/// The interval of a follower, and of a leader that no address has answered recently. It is shorter after a start.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the probes of a large cluster to 20 a second, because each may need a TLS handshake.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
@@ -33,20 +33,33 @@ impl Controller {
     }
 
     /// Sets `has_route` while some address has answered recently.
+    ///
+    /// Every voter probes, because one that is elected during an outage needs an earlier answer to recognize it.
     async fn detect_api_outages(&self, has_route: &AtomicBool) {
-        let mut answered_at = None;
+        let (started_at, mut answered_at) = (Instant::now(), None);
         loop {
             let read_stored_bytes = || self.map_reports(|report| report.load.stored_bytes);
             let (is_leader, stored_bytes) = (self.is_leader(), read_stored_bytes());
-            let has_answer = is_leader && self.probe_api_addresses().await;
+            let has_answer = (is_leader || self.may_become_leader()) && self.probe_api_addresses().await;
             let max_outage = self.get_max_api_outage();
             answered_at = has_answer.then(Instant::now).or(answered_at).filter(|time| time.elapsed() < max_outage);
             has_route.store(answered_at.is_some(), Ordering::Relaxed);
             // A stored chunk shows that sites reach the API, even if an overload has delayed the probe.
             let is_outage = is_leader && !has_answer && answered_at.is_some() && stored_bytes == read_stored_bytes();
             self.is_api_unreachable.store(is_outage, Ordering::Relaxed);
-            sleep(if answered_at.is_some() || !is_leader { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
+            let retry_interval = started_at.elapsed().clamp(PROBE_INTERVAL, RETRY_INTERVAL);
+            if is_leader {
+                sleep(if answered_at.is_some() { PROBE_INTERVAL } else { retry_interval }).await;
+            } else {
+                let _ = timeout(retry_interval, self.wait_until_leader()).await;
+            }
         }
+    }
+
+    /// Returns whether this node votes, or knows no membership yet.
+    fn may_become_leader(&self) -> bool {
+        let members = self.context.ledger.consensus.list_committed_members();
+        members.is_empty() || members.iter().any(|it| it.is_voter && it.node_id == self.context.config.node_id.0)
     }
 
     /// Returns whether any address answers. A request to this node's own passes no network, so only a sole node sends it.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::api::RoundInfo;
 use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
 use moefed_test_cluster::{ClusterOptions, TestCluster, create_input, format_host, run_with_cluster};
 use tokio::time::{sleep, timeout};
@@ -200,6 +201,43 @@ fn block_api_address(cluster: &TestCluster, node: u32) {
 #[test]
 fn close_waits_for_the_failover_from_an_unreachable_api_address() {
     check_failover_before_deadline(block_api_address);
+}
+
+/// Submits once in time, and once 15 s after the deadline. Neither submission passes an API address.
+async fn check_wait_for_api_outage(cluster: &TestCluster, node_index: u32) {
+    let node = cluster.get_node(node_index);
+    let receipt = RawSubmission::new(cluster, 0, 0, &[1]).submit(&node).await.unwrap();
+    assert_eq!(receipt.status, Verdict::Accepted);
+    let round = node.call_json::<RoundInfo>("site-1", "GET /v1/round", ()).await.unwrap();
+    sleep(Duration::from_millis(round.remaining_ms.unwrap() + 15_000)).await;
+    let receipt = RawSubmission::new(cluster, 1, 0, &[1]).submit(&node).await.unwrap();
+    assert_eq!(receipt.status, Verdict::Accepted);
+}
+
+#[test]
+fn close_waits_for_an_api_outage_that_begins_right_after_the_nodes_start() {
+    for delay_ms in (200..=800).step_by(200) {
+        run_with_cluster(create_options(3), async |cluster| {
+            (0..3).for_each(|index| cluster.get_node(index).process.crash());
+            join_all((0..3).map(|index| cluster.start_node(index))).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            (0..3).for_each(|index| block_api_address(&cluster, index));
+            sleep(Duration::from_secs(10)).await;
+            check_wait_for_api_outage(&cluster, 0).await;
+        });
+    }
+}
+
+#[test]
+fn close_waits_for_an_api_outage_that_began_before_the_election_of_the_leader() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let leader_index = cluster.find_leader().await;
+        sleep_until_before_deadline(&cluster, 30_000).await;
+        (0..3).for_each(|index| block_api_address(&cluster, index));
+        cluster.get_node(leader_index).process.crash();
+        sleep(Duration::from_secs(10)).await;
+        check_wait_for_api_outage(&cluster, (leader_index + 1) % 3).await;
+    });
 }
 
 /// Known issue UA10b. The leader cannot distinguish this address from one that only the nodes have no route to.

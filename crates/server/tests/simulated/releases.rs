@@ -62,13 +62,18 @@ fn diverged_node_does_not_answer_before_the_next_digest() {
     options.tuning.consensus.snapshot_entry_count = 4;
     run_with_cluster(options, async |cluster| {
         cluster.run_round().await;
-        // After these entries, the log that follows the snapshot has no entry with a digest.
-        for site_index in 0..4 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        // The log that follows a later snapshot has no entry with a digest.
+        let snapshot_path = Path::new("/data/ledger/raft-0/snapshot");
+        let read_snapshot = || cluster.disks[1].read_file(snapshot_path).ok();
+        let (previous_snapshot, mut site_indexes) = (read_snapshot(), 0..cluster.options.sites.len());
+        while read_snapshot() == previous_snapshot {
+            let site_index = site_indexes.next().expect("node-1 has written no further snapshot");
             RawSubmission::new(&cluster, site_index, 1, &[0]).submit(&cluster.get_node(0)).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        tokio::time::sleep(Duration::from_secs(3)).await;
         cluster.crash_node(1);
-        alter_snapshot(&*cluster.disks[1], Path::new("/data/ledger/raft-0/snapshot"));
+        alter_snapshot(&*cluster.disks[1], snapshot_path);
         cluster.start_node(1).await;
         tokio::time::sleep(Duration::from_secs(5)).await;
         let node = cluster.get_node(1);
