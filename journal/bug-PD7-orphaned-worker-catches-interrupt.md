@@ -10,6 +10,6 @@
   sent it SIGINT. The first fix asked `parent_process().is_alive()` in every worker. That stayed true while a forked sibling held the
   parent's pipe, and it left the metrics of a plain `multiprocessing` orphan unsent, although that gets no signal.
 - **Test:** Case PD7, and `orphan` and `orphan-signal` in python/tests/test_exit_after_evaluation.py.
-- **Cost:** A torch worker that continues after that interrupt, and leaves its `Site` open, leaves its last metrics to the next
+- **Cost:** A torch worker that continues after that interrupt leaves its last metrics to the next
   `iterate_rounds`, with a warning.
 - **Changed case:** As in YB1, the 10 s of cases PB4 and PD7 exclude the worker's run queue delay.

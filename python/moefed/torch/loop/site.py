@@ -21,7 +21,7 @@ from moefed.layout import Layout
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
-from moefed.torch.loop.private.exits import call_at_exit, is_normal_exit
+from moefed.torch.loop.private.exits import call_at_exit, find_torch_parent_id, is_normal_exit
 from moefed.torch.loop.private.outside_passes import OutsidePasses
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.release_plan import read_release_plan
@@ -119,6 +119,7 @@ class Site:
 
         self._last_private_round: PrivateRound | None = None
         self._process_id, self._outer_exception = os.getpid(), sys.exception()
+        self._torch_parent_id = find_torch_parent_id()
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)
             check_same_kit(ranks, config_path)
@@ -157,6 +158,8 @@ class Site:
         private_round, self._last_private_round = self._last_private_round, None
         if private_round is None or not private_round.has_unsent_result() or os.getpid() != self._process_id:
             return
+        if self._torch_parent_id not in (None, os.getppid()):
+            exception = KeyboardInterrupt()  # The script may have caught the SIGINT of its parent's end.
         if is_normal_exit(exception):
             private_round.send_last_reports()
         elif private_round.has_report:

@@ -38,13 +38,18 @@ def _is_torch_worker(frame: FrameType | None) -> bool:
     return (caller.f_globals.get("__name__"), caller.f_code.co_qualname) == ("torch.multiprocessing.spawn", "_wrap")
 
 
+def find_torch_parent_id() -> int | None:
+    """In a worker of `torch.multiprocessing`, return the id of the process whose end sends it SIGINT.
+
+    `parent_process().is_alive()` would miss that end while a forked sibling holds the parent's pipe.
+    """
+    return os.getppid() if _is_torch_worker(find_main_frame()) else None
+
+
 @contextmanager
 def call_at_exit(handler: Callable[[BaseException | None], None], *, wraps_exit: bool) -> Iterator[None]:
     """If the process ends within the block, call `handler` once or twice with the exception that has ended it."""
     main_frame, original_exit, exit_exceptions = find_main_frame(), sys.exit, deque[SystemExit](maxlen=1)
-    # Only torch's workers receive SIGINT when their parent ends. `parent_process().is_alive()` would miss that end
-    # while a forked sibling holds the parent's pipe.
-    torch_parent_id = os.getppid() if _is_torch_worker(main_frame) else None
 
     @functools.wraps(original_exit)
     def record_exit(*arguments: Any) -> NoReturn:
@@ -61,10 +66,7 @@ def call_at_exit(handler: Callable[[BaseException | None], None], *, wraps_exit:
             sys.exit = original_exit
 
     def call_handler() -> None:
-        if torch_parent_id not in (None, os.getppid()):
-            handler(KeyboardInterrupt())
-        else:
-            handler(find_exit_exception(main_frame, exit_exceptions.pop() if exit_exceptions else None))
+        handler(find_exit_exception(main_frame, exit_exceptions.pop() if exit_exceptions else None))
 
     def finalize_worker() -> None:
         """A forked worker runs no `atexit` handlers. It runs its finalizers before it joins its other threads."""
