@@ -346,6 +346,8 @@ impl OperatorHistory {
         let (mut first_version, mut latest_version) =
             backup.map(|it| (it.first_version, it.version)).unwrap_or_default();
         let restores = Vec::from_iter(self.iterate_restores());
+        // The log of the entry's incarnation, if that follows `backup`.
+        let mut later_log: Option<&ActionLogCopy> = None;
         for (entry_index, entry) in self.entries.iter().enumerate() {
             let action = match entry {
                 HistoryEntry::Sent(sent) if !self.is_resolved_by_copy(sent) => KnownAction {
@@ -367,7 +369,7 @@ impl OperatorHistory {
                     KnownAction {
                         record,
                         is_confirmed: true,
-                        first_version,
+                        first_version: later_log.map_or(first_version, |log| log.first_version),
                         epoch: self.find_first_epoch(incarnation),
                         incarnation,
                         position,
@@ -377,10 +379,11 @@ impl OperatorHistory {
                     }
                 }
                 HistoryEntry::Restore(version) => {
-                    // The releases that wrote unpositioned actions began every study at this version.
+                    // The releases before 0.3.1 began every study at this version.
                     if *version == round_up_study_version(latest_version) {
                         first_version = *version;
                     }
+                    later_log = self.logs.get(version).filter(|_| backup.is_some_and(|it| it.version < *version));
                     latest_version = latest_version.max(*version);
                     continue;
                 }
