@@ -28,12 +28,22 @@ def submit_before_deadline(index):
     )
 
 
+def prepare_round():
+    """Returns the base version and the deadline of a round whose set-up has ended `LEAD_SECONDS` before that."""
+    while True:
+        version = cluster.get_version()
+        assert cluster.submit_deltas("s0", [0, 1])["status"] == "accepted"
+        assert all(status == 0 for status, *_ in ThreadPoolExecutor(8).map(cluster.sync_site, cluster.sites[1:]))
+        state = cluster.request_with_retry("GET", "/v1/round")[1]
+        if state["open_round"] == version + 1 and state["remaining_ms"] / 1000 > LEAD_SECONDS:
+            return version, state["remaining_ms"] / 1000 + time.monotonic()
+        print(f"the set-up of round {version + 1} ended too late for a trial")
+        assert wait_until(lambda: cluster.get_version() > version, 70, 0.05)  # noqa: B023
+
+
 for _ in range(3 if IS_CONTROL else 10):
-    version = cluster.get_version()
-    assert cluster.submit_deltas("s0", [0, 1])["status"] == "accepted"
-    assert all(cluster.sync_site(site)[0] == 0 for site in cluster.sites[1:])
-    deadline = cluster.request_with_retry("GET", "/v1/round")[1]["remaining_ms"] / 1000 + time.monotonic()
-    time.sleep(deadline - LEAD_SECONDS - time.monotonic())
+    version, deadline = prepare_round()
+    time.sleep(max(0, deadline - LEAD_SECONDS - time.monotonic()))
     if not IS_CONTROL:
         block_ports(ports)
     results = ThreadPoolExecutor(8).map(submit_before_deadline, range(1, 9))
