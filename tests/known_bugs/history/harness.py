@@ -4,6 +4,7 @@ MOEFED_BINARY names the binary. MOEFED_PORT_RANGE (default 21000-21999) limits t
 The scripts need numpy, safetensors and blake3. Exit statuses: 0 no violation, 1 violation, 2 harness error.
 """
 
+import contextlib
 import http.client
 import json
 import os
@@ -45,6 +46,12 @@ def enter_mount_namespace():
         os.execvpe(
             "unshare", ["unshare", *options, sys.executable, *sys.argv], os.environ | {"MOEFED_PRIVATE_MOUNTS": "1"}
         )
+
+
+def raise_priority():
+    """Schedules this thread and its later children before the concurrent cases. It has no effect without root."""
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -15)
 
 
 def sleep_until(monotonic_time):
@@ -96,12 +103,14 @@ class Cluster:
         row_count=WIDTH,
         disk_megabytes=None,
         init_options=(),
+        is_on_tmpfs=False,
         **settings,
     ):
         self.binary = str(Path(os.environ["MOEFED_BINARY"]).absolute())
         self.node_names, self.sites = [f"node-{index}" for index in range(node_count)], sites
         self.resources, self.settings, self.init_options = resources or {}, settings, init_options
         self.row_count, self.disk_megabytes, self.mount_points = row_count, disk_megabytes, []
+        self.is_on_tmpfs = is_on_tmpfs
         self.environment = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
         self.processes, self.ports, self.free_ports, self.thread_state = {}, {}, allocate_ports(24), threading.local()
 
@@ -109,6 +118,8 @@ class Cluster:
         self.temporary_directory = tempfile.TemporaryDirectory(prefix="moefed-")
         self.directory = Path(self.temporary_directory.name)
         try:
+            if self.is_on_tmpfs:
+                self.mount_tmpfs(self.directory, "50%")
             (self.directory / "sites.csv").write_text("\n".join(["site", *self.sites, ""]))
             self.provision_nodes()
             admin = tomllib.loads((self.directory / "admin.toml").read_text())
@@ -132,7 +143,7 @@ class Cluster:
     def __exit__(self, *_):
         for name in list(self.processes):
             self.kill_node(name)
-        for mount_point in self.mount_points:
+        for mount_point in reversed(self.mount_points):
             subprocess.run(["umount", mount_point], check=True)
         self.temporary_directory.cleanup()
 
@@ -154,15 +165,16 @@ class Cluster:
     def get_data_directory(self, name):
         return self.directory / "nodes" / name / "data"
 
+    def mount_tmpfs(self, mount_point, size):
+        assert "MOEFED_PRIVATE_MOUNTS" in os.environ, f"the tmpfs at {mount_point} requires enter_mount_namespace"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", mount_point], check=True)
+        self.mount_points.append(mount_point)
+
     def start_node(self, name):
         data_directory = self.get_data_directory(name)
         if self.disk_megabytes and data_directory not in self.mount_points:
-            assert "MOEFED_PRIVATE_MOUNTS" in os.environ, "disk_megabytes requires enter_mount_namespace"
             data_directory.mkdir()
-            subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", f"size={self.disk_megabytes}m", "tmpfs", data_directory], check=True
-            )
-            self.mount_points.append(data_directory)
+            self.mount_tmpfs(data_directory, f"{self.disk_megabytes}m")
         with (self.directory / f"{name}.log").open("a") as log:
             command = [self.binary, "node", "--config", self.directory / "nodes" / name / "node.toml"]
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)

@@ -2,13 +2,14 @@
 
 The operator removes one of four nodes shortly before a deadline. Sites begin their submissions from 1.5 to 0.5 s before
 that deadline, and need a few tens of milliseconds. Expected: all are accepted. `--control` drains the node instead.
+The close does not wait for a site's own processor or disk, so the case runs at a high priority and on tmpfs.
 """
 
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, run_case, sleep_until
+from harness import Cluster, enter_mount_namespace, raise_priority, run_case, sleep_until
 
 SITES, TRIAL_COUNT = [f"site-{index}" for index in range(21)], 4
 
@@ -27,7 +28,7 @@ def submit_before_deadline(cluster, site, deadline, lead_seconds):
 
 def count_deferred_sites(is_control, removal_lead_seconds):
     with (
-        Cluster(node_count=4, sites=["north", *SITES], round_duration="10s") as cluster,
+        Cluster(node_count=4, sites=["north", *SITES], is_on_tmpfs=True, round_duration="10s") as cluster,
         ThreadPoolExecutor(len(SITES)) as executor,
     ):
         list(executor.map(cluster.sync_site, SITES))
@@ -55,4 +56,6 @@ def find_violation(is_control):
         return f"punctual sites were deferred: {deferred_counts} in the {TRIAL_COUNT} trials"
 
 
+enter_mount_namespace()
+raise_priority()
 run_case(find_violation)
