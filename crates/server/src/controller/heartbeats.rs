@@ -49,7 +49,11 @@ impl Controller {
         };
         let mut recipients = Vec::new();
         let mut health_by_node = self.health.lock();
-        health_by_node.retain(|id, _| nodes.iter().any(|node| node.id == *id));
+        for (_, health) in health_by_node.extract_if(.., |id, _| nodes.iter().all(|node| node.id != *id)) {
+            if health.get_current_report().is_some() {
+                *self.node_removed_at.lock() = Some(Instant::now());
+            }
+        }
         for node in nodes {
             let was_down = previous_view.down_nodes.contains(&node.id);
             let detector = FailureDetector::new(was_down);

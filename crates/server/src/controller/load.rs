@@ -10,6 +10,9 @@ use super::Controller;
 use crate::cluster_view::ClusterView;
 use crate::load::{Condition, LoadSample, LoadState, should_delay_close};
 
+/// A removed node can hold a site's request until its read barrier times out, and no heartbeat collects that delay.
+const REMOVAL_FAILOVER_DURATION: Duration = Duration::from_secs(5);
+
 impl Controller {
     /// Advances the load's state by the tick that produced `view`.
     pub(super) fn sample_load(&self, view: &ClusterView) -> LoadState {
@@ -32,13 +35,14 @@ impl Controller {
             .iter()
             .filter_map(|(node, health)| health.requires_failover().then_some(*node))
             .collect();
+        let is_removal_recent = self.node_removed_at.lock().is_some_and(|it| it.elapsed() < REMOVAL_FAILOVER_DURATION);
         let sample = LoadSample {
             term: view.term,
             period_key,
             period: Duration::from_millis(duration_ms),
             period_age: Duration::from_millis(get_unix_millis().saturating_sub(start_ms).min(2 * duration_ms)),
             condition: if is_available { self.find_worst_condition() } else { Condition::Outage },
-            has_down_node: failover_nodes.iter().any(|node| self.may_receive_requests(*node)),
+            has_down_node: is_removal_recent || failover_nodes.iter().any(|node| self.may_receive_requests(*node)),
             is_overloaded: 2 * delays.values().filter(|has_delayed| **has_delayed).count() > delays.len(),
             stored_bytes: self.map_reports(|report| report.load.stored_bytes),
             delayed_bytes: self.map_reports(|report| report.load.delayed_bytes.unwrap_or(report.load.stored_bytes)),

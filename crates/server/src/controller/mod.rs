@@ -39,6 +39,8 @@ struct Controller {
     /// Empty while this node does not lead.
     health: Mutex<BTreeMap<NodeId, NodeHealth>>,
     publication_delay: Mutex<Option<String>>,
+    /// When a node that answered this leader last left the membership.
+    node_removed_at: Mutex<Option<Instant>>,
     /// Sites are refused for a lack of disk space that a release or an eviction is about to end.
     is_freeing_space: AtomicBool,
     /// A replacement needs the disk space that the chunks of pending submissions take.
@@ -55,6 +57,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         context: context.clone(),
         health: Mutex::default(),
         publication_delay: Mutex::default(),
+        node_removed_at: Mutex::default(),
         is_freeing_space: AtomicBool::default(),
         is_eviction_requested: AtomicBool::default(),
         space_freed_at: Mutex::default(),

@@ -143,6 +143,46 @@ fn drained_node_that_is_down_delays_no_close() {
     });
 }
 
+/// Round 1 has one submission, and a running follower is removed `lead_ms` before its deadline.
+async fn remove_follower_before_deadline(cluster: &TestCluster, lead_ms: u64) {
+    cluster.submit_accepted(0).await;
+    let name = format!("node-{}", (cluster.find_leader().await + 1) % 4);
+    sleep_until_before_deadline(cluster, lead_ms).await;
+    cluster.execute_action(AdminAction::RemoveNode { name }).await;
+}
+
+#[test]
+fn close_waits_for_the_failover_from_a_node_that_has_just_been_removed() {
+    for (removal_lead_ms, has_begun) in [(1500, true), (1500, false), (4000, true), (4000, false)] {
+        run_with_cluster(create_options(4), async |cluster| {
+            let leader = cluster.get_node(cluster.find_leader().await);
+            remove_follower_before_deadline(&cluster, removal_lead_ms).await;
+            sleep_until_before_deadline(&cluster, 300).await;
+            let submission = RawSubmission::new(&cluster, 1, 0, &[1]);
+            if has_begun {
+                submission.begin(&leader).await.unwrap();
+            }
+            // The client repeats a request on another node after 1 s without a response.
+            sleep(Duration::from_millis(1100)).await;
+            let status = submission.submit(&leader).await.unwrap().status;
+            assert_eq!(status, Verdict::Accepted, "removal_lead_ms = {removal_lead_ms}, has_begun = {has_begun}");
+        });
+    }
+}
+
+#[test]
+fn node_that_was_removed_earlier_in_the_round_delays_no_close() {
+    run_with_cluster(create_options(4), async |cluster| {
+        let leader = cluster.get_node(cluster.find_leader().await);
+        remove_follower_before_deadline(&cluster, 10_000).await;
+        sleep_until_before_deadline(&cluster, 1000).await;
+        RawSubmission::new(&cluster, 1, 0, &[1]).begin(&leader).await.unwrap();
+        cluster.admin.wait_for_version(Version(1)).await.unwrap();
+        let record = cluster.admin.get_round_record(Version(1)).await.unwrap();
+        assert_eq!(record.closed_at_ms, record.due_at_ms);
+    });
+}
+
 #[test]
 fn api_addresses_that_only_the_nodes_have_lost_stop_delaying_the_close() {
     run_with_cluster(create_options(3), async |cluster| {
