@@ -8,5 +8,11 @@
   product is.
 - **Script:** tests/known_bugs/training/trained_orthogonal_adapter_reports_metrics.py.
 
-**Open.** No fix was tried, for lack of time. The initial product is zero only up to rounding, so a fix needs a tolerance for each dtype,
-and a collective operation for sharded factors. By the code, PiSSA, OLoRA and CorDA have the same exemption.
+**Fix.** An adapter with a non-zero B is exempt only if it is orthogonal and its product is within the factors' rounding error of zero.
+Every rank takes part, because the factors may be sharded. PiSSA, OLoRA and CorDA are no longer exempt: their initialization changes the
+weights, which was refused already, so the exemption served only restored factors.
+
+**Cost.** A report gathers each applied B matrix. If the factors are in bfloat16, a product below 1.6% of that of unrelated factors passes.
+
+**Test.** The script, `test_orthogonal_adapter_reports_metrics_only_while_its_product_is_zero` and
+`test_restored_pissa_adapter_reports_no_metrics` in python/tests/test_adapters.py.

@@ -247,3 +247,50 @@ def test_load_experts_overwrites_no_residual_weight(cluster, model, initializati
         add_adapters(model, {"target_modules": rf"experts\.{experts}\.0", "init_lora_weights": initialization})
         with pytest.raises(moefed.InvalidInputError, match="before you add") if is_refused else nullcontext():
             training_round.load_experts()
+
+
+def perturb_adapters(model, scale):
+    for name, parameter in model.named_parameters():
+        if "lora_B" in name:
+            parameter.data.add_(scale * torch.randn_like(parameter))
+
+
+@pytest.mark.parametrize(("dtype", "scale"), [(torch.float32, 1e-4), (torch.float16, 1e-3), (torch.bfloat16, 1e-2)])
+@pytest.mark.parametrize("rank", [2, 64])
+def test_orthogonal_adapter_reports_metrics_only_while_its_product_is_zero(cluster, model, dtype, scale, rank):
+    with moefed.torch.Site(cluster.get_site_config(0), model.to(dtype)) as site:
+        version = site.load_latest()
+        peft.get_peft_model(model, peft.LoraConfig(r=rank, init_lora_weights="orthogonal", **CASES["modules"][2]))
+        assert site.report_metrics({"loss": 1}, version=version, record_count=99) == "accepted"
+        perturb_adapters(model, scale)
+        with pytest.raises(moefed.InvalidInputError, match="has been trained"):
+            site.report_metrics({"loss": 1}, version=version, record_count=99)
+
+
+def test_restored_pissa_adapter_reports_no_metrics(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        training_round = next(site.iterate_rounds())
+        run_training_step(add_adapters(model, CASES["modules"][2] | {"init_lora_weights": "pissa"}), range(6))
+        training_round.submit()
+        version = site.load_latest(cluster.close_round())
+        assert site.report_metrics({"loss": 1}, version=version, record_count=99) == "accepted"
+        perturb_adapters(model, 0.1)
+        with pytest.raises(moefed.InvalidInputError, match="has been trained"):
+            site.report_metrics({"loss": 1}, version=version, record_count=99)
+
+
+@pytest.mark.parametrize("is_added_again", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_restored_orthogonal_adapter_is_not_merged_again(cluster, model, is_added_again, is_restored):
+    targets, adapted, checkpoint = CASES["modules"][2] | {"init_lora_weights": "orthogonal"}, None, {}
+    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        for training_round in site.iterate_rounds(2):
+            if adapted is None or is_added_again:
+                adapted = add_adapters(model if adapted is None else adapted.unload(), targets)
+            if is_refused := is_restored and bool(checkpoint):
+                peft.set_peft_model_state_dict(adapted, checkpoint)
+            run_training_step(adapted, range(6))
+            checkpoint = copy.deepcopy(peft.get_peft_model_state_dict(adapted))
+            with pytest.raises(moefed.ModelMismatchError, match="not start at zero") if is_refused else nullcontext():
+                assert training_round.submit().is_acknowledged
+                cluster.close_round()

@@ -322,7 +322,7 @@ class ClusterSession:
         if self.snapshot is None or self.snapshot.version != version:
             return
         is_trained = self.working_copy.local_state.has_stepped or self.detector.find_changed_parameter()
-        if is_trained or self.working_copy.binding.tensors.adapter_set.has_nonzero_product():
+        if is_trained or any(self.working_copy.binding.tensors.check_adapter_products()):
             raise InvalidInputError(
                 f"the model has been trained since version {version} was loaded, so its scores are not that version's; "
                 "evaluate and call report_metrics before the round's first step"

@@ -7,7 +7,9 @@ Invariants:
 - An adapter that a round has trained is active or merged at its submission, because its tokens count.
 """
 
+import math
 import sys
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,8 +24,10 @@ PLAIN_LAYER_NAMES = ("Linear", "ParamWrapper", "_ConvNd")
 """The classes of `peft.tuners.lora.layer` that add B @ A to one weight. `ParamWrapper` exists since peft 0.17."""
 RESIDUAL_INITIALIZATIONS = ("pissa", "olora", "corda")
 """The values of `init_lora_weights` that subtract the initial product from the weight."""
-NEUTRAL_INITIALIZATIONS = (*RESIDUAL_INITIALIZATIONS, "orthogonal")
-"""The values of `init_lora_weights` that leave the sum of the weight and the product unchanged, with a non-zero B."""
+ORTHOGONAL_INITIALIZATIONS = ("orthogonal",)
+"""The values of `init_lora_weights` whose non-zero factors have a product of zero, up to rounding."""
+FLOAT32_PRODUCT_TOLERANCE = 2e-5
+"""Relative to the product of unrelated factors with the same norms. It covers the error of a QR decomposition."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +71,7 @@ class Adapter:
 
 
 class AdapterSet:
-    """One rank's adapters. With sharded tensors, `reset_adapters` is a collective operation."""
+    """One rank's adapters. With sharded tensors, the methods that gather them are collective operations."""
 
     def __init__(self, model: Module) -> None:
         self._model = model
@@ -79,7 +83,7 @@ class AdapterSet:
         self._used_adapters: set[Adapter] = set()
         """Those that were applied at an optimizer's first step of this round, or at its submission."""
         self._initial_factors: dict[Adapter, list[Tensor]] = {}
-        """Of the adapters that were added in this round."""
+        """Before the round's first step, of the adapters that were added in this round or are orthogonal."""
 
     def find_adapters(self, bound_ids: set[int]) -> None:
         """An adapter whose factors are in `bound_ids` is part of the cluster's model, and is left out."""
@@ -116,16 +120,15 @@ class AdapterSet:
             self._used_adapters.update([adapter] if adapter.is_applied else [])
             if adapter not in self._start_flags:
                 self._start_flags[adapter] = get_local_shard(adapter.get_b_matrix()).any()
-                if adapter not in self._known_adapters:
-                    factors = adapter.list_factors()
-                    self._initial_factors[adapter] = [get_local_shard(it.weight).clone() for it in factors]
+                if adapter not in self._known_adapters or self._has_initialization(adapter, ORTHOGONAL_INITIALIZATIONS):
+                    self._initial_factors[adapter] = [it.weight.data.clone() for it in adapter.list_factors()]
 
     def restore_new_adapters(self) -> None:
         """Undo the training of the adapters that did not exist at the last load."""
         for adapter, initial_factors in self._initial_factors.items():
             if adapter in self.adapters:
                 for factor, values in zip(adapter.list_factors(), initial_factors, strict=True):
-                    get_local_shard(factor.weight).copy_(values)
+                    get_local_shard(factor.weight).copy_(get_local_shard(values))
 
     def check_start(self) -> bool:
         """Check the last two invariants. Return whether an adapter's initialization has changed its weight."""
@@ -140,9 +143,16 @@ class AdapterSet:
                     "tokens would count without its delta; nothing was sent. Activate every trained adapter, as with "
                     "model.base_model.set_adapter([...]), or merge it, and submit again"
                 )
-        nonzero_adapters = [it for it in self.adapters if it in self._used_adapters and self._start_flags.get(it)]
+        started_adapters = [it for it in self.adapters if it in self._used_adapters and it in self._start_flags]
+        # Every rank gathers the same factors, whatever its own flags are.
+        has_zero_start = {
+            it: _has_zero_product(self._initial_factors[it])
+            for it in started_adapters
+            if it in self._initial_factors and self._has_initialization(it, ORTHOGONAL_INITIALIZATIONS)
+        }
+        nonzero_adapters = [it for it in started_adapters if self._start_flags[it]]
         for adapter in nonzero_adapters:
-            if not self._has_initialization(adapter, NEUTRAL_INITIALIZATIONS):
+            if not (has_zero_start.get(adapter) or self._has_initialization(adapter, RESIDUAL_INITIALIZATIONS)):
                 raise ModelMismatchError(_describe_nonzero_start(adapter))
         return bool(nonzero_adapters)
 
@@ -155,9 +165,13 @@ class AdapterSet:
         return None
 
     def has_nonzero_product(self) -> bool:
-        """Return whether an adapter changes the model's function, apart from those with a neutral initialization."""
-        adapters = (it for it in self.adapters if it.is_applied and get_local_shard(it.get_b_matrix()).any())
-        return any(not self._has_initialization(it, NEUTRAL_INITIALIZATIONS) for it in adapters)
+        """Return whether an adapter changes the function that the model's weights compute."""
+        adapters = [it for it in self.adapters if it.is_applied and gather_tensor(it.get_b_matrix()).any()]
+        return not all(
+            self._has_initialization(it, ORTHOGONAL_INITIALIZATIONS)
+            and _has_zero_product(factor.weight for factor in it.list_factors())
+            for it in adapters
+        )
 
     def _has_initialization(self, adapter: Adapter, prefixes: tuple[str, ...]) -> bool:
         configs = (getattr(module, "peft_config", {}).get(adapter.name) for module in self._model.modules())
@@ -195,6 +209,19 @@ def _list_plain_adapters(path: str, layer: Any) -> list[Adapter]:
     return [
         Adapter(path, lora, name) for name in lora.lora_A if not (name in lora.lora_variant or lora.lora_bias[name])
     ]
+
+
+def _has_zero_product(factors: Iterable[Tensor]) -> bool:
+    """Return whether the product of `factors`, which are A and B, is within their rounding error of zero."""
+    a_matrix, b_matrix = matrices = [gather_tensor(it).cpu().double().flatten(1) for it in factors]
+    if len(a_matrix) != b_matrix.shape[1]:
+        return not b_matrix.any()
+    # peft rounds the initial factors to the weight's dtype, and may then widen them.
+    dtypes = (dtype for dtype in (torch.bfloat16, torch.float16) if all(it.to(dtype).eq(it).all() for it in matrices))
+    tolerance = next((2 * torch.finfo(dtype).eps for dtype in dtypes), FLOAT32_PRODUCT_TOLERANCE)
+    a_gram, b_gram = a_matrix @ a_matrix.T, b_matrix.T @ b_matrix
+    squared_norm, unrelated_squared_norm = (a_gram * b_gram).sum(), a_gram.trace() * b_gram.trace() / len(a_gram)
+    return bool(squared_norm <= tolerance**2 * unrelated_squared_norm < math.inf)
 
 
 def _describe_nonzero_start(adapter: Adapter) -> str:

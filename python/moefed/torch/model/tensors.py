@@ -46,6 +46,7 @@ class ModelTensors:
         self._refresh_on_every_rank = ranks.register_operation(self._refresh_own_tensors)
         self.reset_adapters = ranks.register_operation(self.adapter_set.reset_adapters)
         self.check_adapters = ranks.register_operation(self.adapter_set.check_start)
+        self.check_adapter_products = ranks.register_operation(self.adapter_set.has_nonzero_product)
         self._gather_on_every_rank = ranks.register_operation(self._gather_tensor)
         self._assign_on_every_rank = ranks.register_operation(self._assign_tensor)
         self._sample_on_every_rank = ranks.register_operation(self._sample_parameters)
