@@ -7,4 +7,10 @@
 - **Cause:** `PlaceholderFilter._observe_earlier_values` (python/moefed/torch/observe/row_contents.py) assumes that the image layer is its
   source.
 - **Script:** tests/known_bugs/training/compiled_root_withholds_constant_branch.py.
-- **Open:** No fix was tried, for lack of time.
+
+**Fix.** Rows that equal a parameter take no value from earlier branches. Each call is compared, because a blank image gives the bias of its
+layer, and another image does not.
+
+**Remaining.** A function of a parameter, such as its `tanh`, is still withheld as W9e describes.
+
+**Test.** The script, and `test_parameter_of_a_compiled_root_takes_no_value_from_an_earlier_branch` in python/tests/test_replays.py.

@@ -435,6 +435,21 @@ def test_image_that_fills_one_patients_batch_counts_once_in_compiled_layers_of_t
     assert read_record_counts(counter)["second"] == 1
 
 
+def test_parameter_of_a_compiled_root_takes_no_value_from_an_earlier_branch(observe_model):
+    def route_tokens(model, features, images):
+        hidden = model.first(images)
+        return model.route(features + model.second(hidden) + model.third(model.first.bias.expand_as(hidden)))
+
+    torch.compiler.reset()
+    model = Network(route_tokens, **{name: torch.nn.Linear(WIDTH, WIDTH) for name in ("first", "second", "third")})
+    counter, compiled_model = observe_model(model, 99), torch.compile(model, fullgraph=True, backend="eager")
+    for ids, image in ((ROWS, torch.zeros(WIDTH)), ([77] * ROW_COUNT, torch.randn(WIDTH)), (ROWS, torch.zeros(WIDTH))):
+        counter.add_records(ids)
+        compiled_model(*create_rows(), image.repeat(ROW_COUNT, 1)).sum().backward()
+        take_step(model)
+    assert read_record_counts(counter).items() >= {"first": 1, "second": 1, "third": ROW_COUNT + 1}.items()
+
+
 def test_constant_of_a_compiled_root_counts_once_the_earlier_branch_has_distinct_rows(observe_model):
     def route_tokens(model, features, images):
         hidden = model.first(images)

@@ -201,7 +201,10 @@ class PlaceholderFilter:
             self._updates.queue.add_task(observe_value, inputs.device)
         elif not self._has_data and inputs.is_leaf and len(rows) > 1 and not is_repeated_parameter(inputs):
             values, uniform_flag = list(batch.branch_values), copy_to_host(is_uniform)
-            observe_value = partial(self._observe_earlier_values, batch, uniform_flag, values, is_new_value)
+            is_parameter = copy_to_host(torch.as_tensor(bool(values) and self._equals_parameter(rows)))
+            observe_value = partial(
+                self._observe_earlier_values, batch, uniform_flag, is_parameter, values, is_new_value
+            )
             self._updates.queue.add_task(observe_value, inputs.device)
         if len(rows) == len(batch.record_keys) == 1 and not (self._has_several_rows or is_short):
             enclosing_row = next((it.first_row for it in inherited[-1:] + sources if it.first_row is not None), None)
@@ -232,7 +235,12 @@ class PlaceholderFilter:
         """A compiled pass hides the graph of `inputs`, so a single row is compared with the parameters' values."""
         if len(rows) > 1 or self._has_data or not (inputs.requires_grad and inputs.is_leaf):
             return is_repeated_parameter(inputs)
-        parameters = (it for it in self._updates.list_parameters() if it.numel() == rows.numel() and not is_sharded(it))
+        return self._equals_parameter(rows)
+
+    def _equals_parameter(self, rows: Tensor) -> Tensor | bool:
+        """Return whether all of `rows` have the values of one parameter."""
+        length = rows.shape[1]
+        parameters = (it for it in self._updates.list_parameters() if it.numel() == length and not is_sharded(it))
         matches = [(parameter.detach().flatten().to(rows) == rows).all() for parameter in parameters]
         return torch.stack(matches).any() if matches else False
 
@@ -261,13 +269,16 @@ class PlaceholderFilter:
             self._observe_value(batch, is_enclosing_uniform, [first_row], is_new_value)
 
     def _observe_earlier_values(
-        self, batch: Batch, is_uniform: Tensor, values: list[_BranchValue], is_new_value: Tensor
+        self, batch: Batch, is_uniform: Tensor, is_parameter: Tensor, values: list[_BranchValue], is_new_value: Tensor
     ) -> None:
-        """Without a graph or an encoder, any earlier branch may be the source, until it alone has distinct rows."""
+        """Without a graph or an encoder, any earlier branch may be the source, until it alone has distinct rows.
+
+        None is the source of rows that equal a parameter.
+        """
         if is_uniform and self._assumed_sources and all(it._has_data for it in self._assumed_sources):
             self._assumed_sources.clear()
             self._sole_owners.clear()
-        for value in (it for it in values if it.is_new_value):
+        for value in (it for it in values if it.is_new_value and not is_parameter):
             self._observe_value(batch, is_uniform, value.source_rows, is_new_value)
             if value.source._sole_owners:
                 self._assumed_sources.add(value.source)
