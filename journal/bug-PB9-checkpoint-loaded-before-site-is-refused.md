@@ -8,4 +8,11 @@
   outdated, even if the step log has them as a step on the same version.
 - **Script:** tests/known_bugs/training/checkpoint_loaded_before_site_is_refused.py.
 
-**Open.** No fix was tried, for lack of time. A candidate exempts the replaced weights if the step log has them for the loaded version.
+**Fix.** If the step log has the replaced weights for the loaded version, the detector compares writes with the initial weights of the run
+that trained them, until the next version. Exempting them without that replacement would accept a retry of a run whose optimizer had
+written its outdated initial weights.
+
+**Cost.** weight-samples-1.npz has one more sample, which earlier releases ignore. The step log is found only if the run's first optimizer had
+all trainable parameters; otherwise the refusal stays.
+
+**Test.** The script, and `test_retry_with_the_same_model_is_refused_only_for_an_outdated_copy` in python/tests/test_resumed_rounds.py.

@@ -43,6 +43,7 @@ class DistributedCounter:
 
     def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
         self.add_records, self.hold_records = counter.add_records, counter.hold_records
+        self.holds_logged_step = counter.holds_logged_step
         self.select_step_log = ranks.register_operation(partial(counter.select_step_log, rank_index=ranks.index))
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)

@@ -293,12 +293,20 @@ class ClusterSession:
 
         self.snapshot = None
         snapshot.fetch_experts(working_set)
+        replaces_checkpoint = self.detector.is_before_first_load and self._holds_logged_step(snapshot.version)
         self.working_copy.reset_model(snapshot.read_frozen)
-        with self.detector.record_load(snapshot.version, trained_model):
+        with self.detector.record_load(snapshot.version, trained_model, replaces_checkpoint):
             self.working_copy.load_groups(read_groups())
         base_version = None if trained_model is None else snapshot.version
         self.working_copy.counter.select_step_log(self.client.state_directory, base_version)
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
+
+    def _holds_logged_step(self, version: int) -> bool:
+        """Return whether the model holds a checkpoint that the site's own loop has trained on `version`."""
+        if self._get_trained_model() is None:
+            return False
+        with self.working_copy.binding.cache_reads():
+            return self.working_copy.counter.holds_logged_step(self.client.state_directory, version)
 
     def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:
         requested_experts = map(self.client.layout.check_expert, self._all_experts if experts is None else experts)

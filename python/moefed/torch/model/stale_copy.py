@@ -64,6 +64,10 @@ class StaleCopyDetector:
         self._path = state_directory / HISTORY_FILE_NAME
         self._initial = self._own_change = torch.zeros(0)
         """The sample from before the first load, and what the site's last training changed: no reversal if repeated."""
+        self._stored_initial = torch.zeros(0)
+        """The `_initial` of the process that loaded `_last_version`."""
+        self._replaced_checkpoint: Tensor | None = None
+        """The sample from before the first load, while it is a checkpoint of the loaded version."""
         self._history: list[Tensor] = []
         """The samples that loads wrote, oldest first."""
         self._has_first_version = False
@@ -83,6 +87,11 @@ class StaleCopyDetector:
             if max(self._last_version, 0) >= first_version:
                 self._own_change, *self._history = torch.from_numpy(archive["samples"])
                 self._has_first_version, self._has_passed = bool(has_first_version), bool(has_passed)
+                self._stored_initial = torch.from_numpy(archive.get("initial", np.zeros(0)))
+
+    @property
+    def is_before_first_load(self) -> bool:
+        return len(self._initial) == 0
 
     def stop_observing(self) -> None:
         self._is_observing = False
@@ -97,15 +106,25 @@ class StaleCopyDetector:
             self._gradient_handles.pop().remove()
 
     @contextmanager
-    def record_load(self, version: int, model: torch.nn.Module | None = None) -> Iterator[None]:
-        """Pass `model` if the site's own loop will train it, which may then use an anchor."""
+    def record_load(
+        self, version: int, model: torch.nn.Module | None = None, replaces_checkpoint: bool = False
+    ) -> Iterator[None]:
+        """Pass `model` if the site's own loop will train it, which may then use an anchor.
+
+        `replaces_checkpoint` is true if the first load replaces an earlier run's training on `version`.
+        """
         self.stop_observing()
         self._sampler = WeightSampler(self._get_parameters())
         replaced = self._sampler.read_sample().cpu()
         if len(self._own_change) != len(replaced):
             self._own_change, self._history = torch.zeros_like(replaced), []
             self._has_first_version = self._has_first_version or version == self._first_version
+        if self._replaced_checkpoint is not None and version != self._last_version:
+            self._initial, self._replaced_checkpoint = self._replaced_checkpoint, None
         if len(self._initial) != len(replaced):
+            self._replaced_checkpoint = None
+            if replaces_checkpoint and version == self._last_version and len(self._stored_initial) == len(replaced):
+                self._replaced_checkpoint, replaced = replaced, self._inherit_initial_sample(replaced)
             self._initial = replaced
             self._is_resumed = self._has_passed
         elif self._history and not torch.equal(replaced, self._history[-1]):
@@ -148,6 +167,11 @@ class StaleCopyDetector:
         self._is_observing = True
         add_step_observer(self)
 
+    def _inherit_initial_sample(self, checkpoint: Tensor) -> Tensor:
+        """The checkpoint is not outdated, but the run that trained it may have used a copy of its initial weights."""
+        trainable_rows = ((name, None) for name, it in self._sampler.parameters.items() if it.requires_grad)
+        return torch.where(self._sampler.select_rows(trainable_rows), self._stored_initial, checkpoint)
+
     def _observe_gradient(self, name: str, parameter: Tensor) -> None:
         assert self._sources is not None
         self._observe_start()
@@ -162,7 +186,8 @@ class StaleCopyDetector:
         """A restarted process may restore a checkpoint of this one."""
         with replace_file(self._path) as file:
             coverage = np.array([self._has_first_version, self._last_version, self._has_passed])
-            np.savez(file, samples=torch.stack([own_change, *self._history]).numpy(), coverage=coverage)
+            samples = torch.stack([own_change, *self._history]).numpy()
+            np.savez(file, samples=samples, coverage=coverage, initial=self._initial.numpy())
 
     def observe_manual_step(self) -> None:
         """End an interval, unless optimizer steps do that."""

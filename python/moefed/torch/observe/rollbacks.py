@@ -109,8 +109,8 @@ class RollbackDetector:
             self._examined_optimizers.add(optimizer)
             ids = {id(it) for group in optimizer.param_groups for it in group["params"] if it.requires_grad}
             self._sampler = self._create_sampler(ids)
-        elif not had_sampler and optimizer is None:
-            self._sampler = self._find_checkpoint_sampler()
+        elif not had_sampler and optimizer is None and not self._updates.has_pass_run:
+            self._sampler = self.find_checkpoint_sampler(self.step_log)
         if self._sampler is not None and not had_sampler:
             self._tables = dict(self._create_table_histories())
         if self._sampler is not None:
@@ -127,12 +127,12 @@ class RollbackDetector:
         groups = (group[:: len(group) // MAX_SAMPLED_PARAMETER_COUNT + 1] for group in (items, others))
         return WeightSampler({name: it for group in groups for name, it in group})
 
-    def _find_checkpoint_sampler(self) -> WeightSampler | None:
+    def find_checkpoint_sampler(self, step_log: StepLog | None) -> WeightSampler | None:
         """Return a sampler if the weights are those of a logged step. No step follows a run's last checkpoint."""
-        if self.step_log is None or self._updates.has_pass_run:
+        if step_log is None:
             return None
         sampler = self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
-        counts = None if sampler is None else self.step_log.find_counts(_hash_sample(sampler.read_sample().cpu()))
+        counts = None if sampler is None else step_log.find_counts(_hash_sample(sampler.read_sample().cpu()))
         return sampler if counts is not None and counts.any() else None
 
     def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:

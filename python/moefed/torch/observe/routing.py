@@ -148,10 +148,18 @@ class TokenCounter:
 
     def select_step_log(self, state_directory: Path, base_version: int | None, rank_index: int = 0) -> None:
         """`base_version` is None outside a round of the site's own loop, where no step is stored."""
-        length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))
         self._rollbacks.step_log = (
-            None if base_version is None else StepLog(state_directory, base_version, length, rank_index)
+            None if base_version is None else self._open_step_log(state_directory, base_version, rank_index)
         )
+
+    def holds_logged_step(self, state_directory: Path, base_version: int) -> bool:
+        """Return whether the first rank's trainable parameters are those of an earlier run's step on `base_version`."""
+        step_log = self._open_step_log(state_directory, base_version, 0)
+        return self._rollbacks.find_checkpoint_sampler(step_log) is not None
+
+    def _open_step_log(self, state_directory: Path, base_version: int, rank_index: int) -> StepLog:
+        length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))
+        return StepLog(state_directory, base_version, length, rank_index)
 
     def get_description(self) -> ModelDescription:
         """Return the description, with what the passes so far have shown."""
