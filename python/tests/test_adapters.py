@@ -294,3 +294,41 @@ def test_restored_orthogonal_adapter_is_not_merged_again(cluster, model, is_adde
             with pytest.raises(moefed.ModelMismatchError, match="not start at zero") if is_refused else nullcontext():
                 assert training_round.submit().is_acknowledged
                 cluster.close_round()
+
+
+@pytest.mark.parametrize(
+    "other_pass", [None, "before", "after", "with_gradients", "compiled", "expert_only", "previous_load"]
+)
+def test_scores_count_as_the_versions_only_if_every_pass_disabled_the_adapters(cluster, model, other_pass):
+    adapted, batch = add_adapters(model, CASES["modules"][2]), create_batch(range(6))
+    with moefed.torch.Site(cluster.get_site_config(0), adapted) as site, torch.no_grad():
+        version = site.load_latest()
+        perturb_adapters(model, 0.1)
+        if other_pass == "before":
+            adapted(*batch)
+        for _ in range(2):
+            with adapted.disable_adapter():
+                adapted(*batch)
+        if other_pass in ("after", "with_gradients"):
+            with torch.set_grad_enabled(other_pass == "with_gradients"):
+                adapted.requires_grad_(False)(*batch)
+        elif other_pass == "compiled":
+            torch.compiler.reset()
+            torch.compile(adapted, backend="eager")(*batch)
+        elif other_pass == "expert_only":
+            model.experts[0](batch[0])
+        elif other_pass == "previous_load":
+            site.load_latest()
+            perturb_adapters(model, 0.1)
+        with pytest.raises(moefed.InvalidInputError, match="has been trained") if other_pass else nullcontext():
+            assert site.report_metrics({"loss": 1}, version=version, record_count=99) == "accepted"
+
+
+def test_pass_with_disabled_adapters_precedes_no_load_of_experts(cluster, model):
+    adapted = add_adapters(model, CASES["modules"][2])
+    with moefed.torch.Site(cluster.get_site_config(0), adapted, working_set=[0]) as site:
+        training_round = next(site.iterate_rounds())
+        with adapted.disable_adapter(), torch.no_grad():
+            adapted(*create_batch(range(6)))
+        with pytest.raises(moefed.InvalidInputError, match="before the round's first forward pass"):
+            training_round.load_experts()

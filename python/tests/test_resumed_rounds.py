@@ -55,3 +55,47 @@ def test_checkpoint_that_the_model_held_is_outdated_in_the_next_round(cluster, m
             with expect_outdated_copy() if training_round.base_version else nullcontext():
                 training_round.submit()
                 publish_version(cluster)
+
+
+def test_load_experts_keeps_a_resumed_checkpoint(cluster):
+    checkpoint, reference = None, create_plain_model(seed=0)
+    for seed in (1, 3):
+        with moefed.torch.Site(cluster.get_site_config(0), model := create_plain_model(seed), working_set=[0]) as site:
+            training_round = next(site.iterate_rounds())
+            if is_resumed := checkpoint is not None:
+                model.load_state_dict(checkpoint)
+            training_round.load_experts()
+            for trained in (model, reference):
+                run_training_step(trained, ALL_EXPERTS)
+            checkpoint = copy.deepcopy(model.state_dict())
+            receipt = training_round.submit() if is_resumed else None
+    assert receipt.selection.tokens == dict.fromkeys(ALL_EXPERTS, 2)
+    published = export_tensors(cluster, cluster.close_round())
+    torch.testing.assert_close(published, reference.state_dict(), rtol=0, atol=1e-6)
+
+
+def test_load_experts_replaces_the_outdated_experts_of_a_resumed_checkpoint(cluster, model):
+    with moefed.torch.Site(cluster.get_site_config(0), create_plain_model(seed=3)) as site:
+        site.load_latest()
+    expected = export_tensors(cluster, publish_version(cluster))
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[0]) as site:
+        next(site.iterate_rounds()).load_experts([1])
+        run_training_step(model, ALL_EXPERTS)
+    checkpoint, model = model.state_dict(), create_plain_model(seed=4)
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[0]) as site:
+        training_round = next(site.iterate_rounds())
+        model.load_state_dict(checkpoint)
+        training_round.load_experts([1, 2])
+    assert torch.equal(model.experts[1][0].weight, checkpoint["experts.1.0.weight"])
+    assert torch.equal(model.experts[2][0].weight, expected["experts.2.0.weight"])
+
+
+@pytest.mark.parametrize(("changed_expert", "is_refused"), [(0, True), (1, False)])
+def test_load_experts_hides_no_change_from_report_metrics(cluster, model, changed_expert, is_refused):
+    with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[0]) as site:
+        training_round = next(site.iterate_rounds())
+        model.experts[changed_expert][0].weight.data.mul_(2)
+        training_round.load_experts()
+        with pytest.raises(moefed.InvalidInputError, match="has been trained") if is_refused else nullcontext():
+            training_round.report_metrics({"loss": 1}, record_count=99)
+        assert site.report_metrics({"loss": 1}, version=site.load_latest(), record_count=99) == "accepted"

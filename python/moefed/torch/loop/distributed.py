@@ -47,6 +47,7 @@ class DistributedCounter:
         self.select_step_log = ranks.register_operation(partial(counter.select_step_log, rank_index=ranks.index))
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)
+        self._has_only_base_passes = ranks.register_operation(counter.has_only_base_passes)
         self._read_usages = self._register_reader(ranks, counter, counter.read_usage)
         self._read_counts = self._register_reader(ranks, counter, counter.read_counts)
         self._peek_counts = self._register_reader(ranks, counter, counter.peek_counts)
@@ -75,6 +76,9 @@ class DistributedCounter:
 
     def has_forward_run(self) -> bool:
         return any(self._has_forward_run())
+
+    def has_only_base_passes(self) -> bool:
+        return all(self._has_only_base_passes())
 
     def read_usage(self) -> RoundUsage:
         self._check_replicas()

@@ -80,6 +80,10 @@ class ClusterSession:
         if working_set is not None and client.privacy_mode == "differential":
             LOGGER.warning("working_set is ignored in differential mode, in which noisy counts choose the downloads")
             self._fixed_working_set = None
+        self._outdated_experts: set[int] = set()
+        """The experts of which the last load may have written an earlier version."""
+        self._has_earlier_change = False
+        """Whether a parameter that `extend_working_set` did not overwrite had changed before that call."""
         self._loaded_version = 0
         self._min_version = 0
         self._withheld_version: int | None = None
@@ -293,6 +297,8 @@ class ClusterSession:
 
         self.snapshot = None
         snapshot.fetch_experts(working_set)
+        is_complete, self._has_earlier_change = len(working_set) == len(self._all_experts), False
+        self._outdated_experts = set() if is_complete else set(snapshot.list_outdated_experts())
         replaces_checkpoint = self.detector.is_before_first_load and self._holds_logged_step(snapshot.version)
         self.working_copy.reset_model(snapshot.read_frozen)
         with self.detector.record_load(snapshot.version, trained_model, replaces_checkpoint):
@@ -321,16 +327,25 @@ class ClusterSession:
         self.working_copy.check_residual_weights(new_experts)
         self.detector.check_weights()
         snapshot.fetch_experts(new_experts)
-        with self.detector.record_load(snapshot.version, self._get_trained_model()):
-            self.working_copy.load_groups(map(snapshot.read_expert, new_experts))
+        changed_paths, written_experts = set(self.detector.list_changed_parameters()), new_experts
+        if changed_paths and self._holds_logged_step(snapshot.version):
+            # The checkpoint has trained the other experts from this version.
+            written_experts = sorted(self._outdated_experts.intersection(new_experts))
+        if written_experts:
+            binding = self.working_copy.binding
+            locations = (it for expert in written_experts for it in binding.list_expert_locations(expert))
+            self._has_earlier_change |= bool(changed_paths - {it.path for it in locations if it.row is None})
+            with self.detector.record_load(snapshot.version, self._get_trained_model()):
+                self.working_copy.load_groups(map(snapshot.read_expert, written_experts))
         self.working_set = self.working_set.union(new_experts)
 
     def check_is_untrained(self, version: int) -> None:
         """Require that the model, if it was loaded with `version`, has not changed since."""
         if self.snapshot is None or self.snapshot.version != version:
             return
-        is_trained = self.working_copy.local_state.has_stepped or self.detector.find_changed_parameter()
-        if is_trained or any(self.working_copy.binding.tensors.check_adapter_products()):
+        working_copy = self.working_copy
+        is_trained = working_copy.local_state.has_stepped or self._has_earlier_change
+        if is_trained or self.detector.find_changed_parameter() or working_copy.may_have_scored_adapter():
             raise InvalidInputError(
                 f"the model has been trained since version {version} was loaded, so its scores are not that version's; "
                 "evaluate and call report_metrics before the round's first step"

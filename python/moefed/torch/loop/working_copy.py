@@ -55,6 +55,10 @@ class WorkingCopy:
                 "or CorDA adapter"
             )
 
+    def may_have_scored_adapter(self) -> bool:
+        """Return whether an adapter has a non-zero product, unless every pass since the load has disabled it."""
+        return not self.counter.has_only_base_passes() and any(self.binding.tensors.check_adapter_products())
+
     def reset_model(self, read_frozen: Callable[[], Arrays]) -> None:
         """Prepare everything but the gate and the experts for a version. Local tensors are loaded only once."""
         with self.binding.cache_reads():

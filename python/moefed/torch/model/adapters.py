@@ -184,6 +184,12 @@ def list_adapters(model: Module) -> list[Adapter]:
     return [adapter for path, layer in layers for adapter in _list_plain_adapters(path, layer)]
 
 
+def has_disabled_adapters(model: Module) -> bool:
+    """Return whether `model` has adapters, and runs without all of them, as within peft's `disable_adapter`."""
+    layers = _list_peft_modules(model, "peft.tuners.tuners_utils", "BaseTunerLayer")
+    return bool(layers) and all(layer.disable_adapters for _, layer in layers)
+
+
 def list_saved_modules(model: Module) -> list[tuple[str, Any]]:
     """Return the wrappers of `modules_to_save`, each of which trains a copy of its `original_module`."""
     return _list_peft_modules(model, "peft.utils.other", "ModulesToSaveWrapper")

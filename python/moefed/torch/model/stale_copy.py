@@ -227,12 +227,15 @@ class StaleCopyDetector:
 
     def find_changed_parameter(self) -> str | None:
         """Return a parameter that no longer has the values of the last load."""
-        sample = WeightSampler(self._get_parameters()).read_sample()
-        return self._find_changed_parameter(sample.cpu())
+        return next(iter(self.list_changed_parameters()), None)
 
-    def _find_changed_parameter(self, sample: Tensor) -> str | None:
+    def list_changed_parameters(self) -> list[str]:
+        sample = WeightSampler(self._get_parameters()).read_sample()
+        return self._list_changed_parameters(sample.cpu())
+
+    def _list_changed_parameters(self, sample: Tensor) -> list[str]:
         is_comparable = len(sample) == len(self._history[-1])
-        return next(iter(self._select_written_slices(self._history[-1], sample)), None) if is_comparable else None
+        return list(self._select_written_slices(self._history[-1], sample)) if is_comparable else []
 
     def check_weights(self, idle_rows: Iterable[tuple[str, int | None]] = (), checks_start: bool = True) -> None:
         """`idle_rows` are those of the experts that the site has never trained, as for `select_rows`.
@@ -270,7 +273,7 @@ class StaleCopyDetector:
             self._save_history((trained - self._history[-1]).nan_to_num(0, 0, 0))
 
     def _check_start(self, start_sample: Tensor) -> None:
-        if name := self._find_changed_parameter(start_sample):
+        if name := next(iter(self._list_changed_parameters(start_sample)), None):
             raise InvalidInputError(
                 f"parameter {name} was overwritten before the round's first backward pass, and the state directory is "
                 f"too recent to tell whether with an earlier version; nothing was sent. {REMEDY}. Make any other "

@@ -20,6 +20,7 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed.errors import ModelMismatchError
 from moefed.torch import _compat
+from moefed.torch.model.adapters import has_disabled_adapters
 from moefed.torch.observe.calls import (
     Arguments,
     Keywords,
@@ -150,7 +151,28 @@ class HookSet:
         """Their hooks do not move to an adapter's wrapper, because peft adapts their parameters during their calls."""
         self._restorers = [add_wrapper_listener(self._move_output_hooks)]
         self.has_evaluation_run = torch.zeros(1, dtype=torch.bool, device="cpu")
-        """Set by a call without gradients, which reaches no observer."""
+        """Set by a call without gradients, which reaches no observer. A base pass does not leave it set."""
+        self.has_base_pass = False
+        """Whether the root has had an uncompiled call without gradients and with its adapters disabled."""
+        self._has_other_pass = False
+
+    def reset_passes(self) -> None:
+        self.has_evaluation_run.zero_()
+        self.has_base_pass = self._has_other_pass = False
+
+    def has_only_base_passes(self) -> bool:
+        """It does not know of compiled calls with gradients."""
+        return self.has_base_pass and not (self._has_other_pass or self.has_evaluation_run)
+
+    def _classify_pass(self, root: Module) -> bool:
+        """Return whether this call and all earlier ones are base passes. It examines no module after another pass."""
+        self._has_other_pass = (
+            self._has_other_pass
+            or torch.is_grad_enabled()
+            or not has_disabled_adapters(root)
+            or bool(self.has_evaluation_run)
+        )
+        return not self._has_other_pass
 
     def observe_inputs(self, module: Module, select: Selector, observe: Observer) -> None:
         hook = ObserverHook(module, select, create_handle(observe), None, self.has_evaluation_run)
@@ -210,6 +232,7 @@ class HookSet:
             return own_forward(*arguments, **keywords)
 
         def observed_forward(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
+            is_base_pass = not torch.compiler.is_compiling() and instance is module and self._classify_pass(module)
             if hooks:
                 hooks[0](instance, arguments, keywords)
             if torch.compiler.is_compiling():
@@ -221,6 +244,9 @@ class HookSet:
                 finally:
                     end_call(instance)
             replacement = hooks[1](instance, arguments, keywords, output) if hooks else None
+            if is_base_pass:
+                self.has_evaluation_run.zero_()
+                self.has_base_pass = True
             return output if replacement is None else replacement
 
         def restore_forward(state: dict[str, Any]) -> None:

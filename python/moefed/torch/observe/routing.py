@@ -132,7 +132,7 @@ class TokenCounter:
         """A load keeps `.grad`, so the tokens that are accumulated in it count in the round that applies them."""
         meters = (meter for subject, meter in self._meters if isinstance(subject, ExpertGroup))
         accumulating_meters = {meter for meter in meters if meter.awaits_step()}
-        self.hooks.has_evaluation_run.zero_()
+        self.hooks.reset_passes()
         self._batches.reset_round()
         self._verifier.reset_round()
         self._updates.reset_state()
@@ -188,7 +188,11 @@ class TokenCounter:
         return None if input_sum is None else input_sum.item(), self.read_counts()
 
     def has_forward_run(self) -> bool:
-        return self._updates.has_pass_run or bool(self.hooks.has_evaluation_run)
+        return self._updates.has_pass_run or self.hooks.has_base_pass or bool(self.hooks.has_evaluation_run)
+
+    def has_only_base_passes(self) -> bool:
+        """Return whether the model has run since the last load, and always with its adapters disabled."""
+        return self.hooks.has_only_base_passes() and not self._updates.has_pass_run
 
     def add_records(self, ids: Any, *mixed_ids: Any) -> None:
         keys = hash_rows(ids, *mixed_ids)
