@@ -7,7 +7,7 @@ import pytest
 import torch
 
 import moefed.torch
-from plain_model import EXPERT_COUNT, create_plain_model, export_tensors, run_training_step
+from plain_model import EXPERT_COUNT, WIDTH, create_batch, create_plain_model, export_tensors, run_training_step
 
 ALL_EXPERTS = list(range(EXPERT_COUNT))
 
@@ -99,3 +99,98 @@ def test_load_experts_hides_no_change_from_report_metrics(cluster, model, change
         with pytest.raises(moefed.InvalidInputError, match="has been trained") if is_refused else nullcontext():
             training_round.report_metrics({"loss": 1}, record_count=99)
         assert site.report_metrics({"loss": 1}, version=site.load_latest(), record_count=99) == "accepted"
+
+
+def resume_round(cluster, checkpoint=None, **options):
+    """Return an open site, its round and its model, which holds the tensors of `checkpoint`."""
+    site = moefed.torch.Site(cluster.get_site_config(0), model := create_plain_model(seed=3), **options)
+    training_round = next(site.iterate_rounds())
+    model.load_state_dict(checkpoint or {}, strict=False)
+    return site, training_round, model
+
+
+def train_checkpoint(cluster, checkpoint=None, **options):
+    site, _, model = resume_round(cluster, checkpoint, **options)
+    with site:
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for _ in range(8):
+            optimizer.zero_grad()
+            model(*create_batch(ALL_EXPERTS)).sin().sum().backward()
+            optimizer.step()
+    return model.state_dict()
+
+
+@pytest.mark.parametrize("restored_prefix", ["", "gate."])
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_checkpoint_of_an_unsubmitted_round_is_refused_in_the_next(cluster, restored_prefix, restart_count):
+    checkpoint = {name: it for name, it in train_checkpoint(cluster).items() if name.startswith(restored_prefix)}
+    publish_version(cluster)
+    for _ in range(restart_count - 1):
+        checkpoint = train_checkpoint(cluster, checkpoint)
+    site, training_round, model = resume_round(cluster, checkpoint)
+    with site:
+        run_training_step(model, ALL_EXPERTS)
+        with pytest.raises(moefed.InvalidInputError, match="restore no checkpoint from an earlier round"):
+            training_round.submit()
+        training_round = next(site.iterate_rounds())
+        run_training_step(model, ALL_EXPERTS)
+        assert training_round.submit().is_acknowledged
+
+
+def test_load_experts_hides_no_checkpoint_of_an_earlier_round(cluster):
+    checkpoint = train_checkpoint(cluster)
+    publish_version(cluster)
+    site, training_round, _ = resume_round(cluster, checkpoint, working_set=[0])
+    with site, pytest.raises(moefed.InvalidInputError, match="restore no checkpoint from an earlier round"):
+        training_round.load_experts()
+
+
+@pytest.mark.parametrize("working_set", [None, ALL_EXPERTS])
+def test_checkpoint_of_a_smaller_working_set_keeps_that_set_or_is_refused(cluster, working_set):
+    resume_round(cluster)[0].close()
+    publish_version(cluster)
+    checkpoint = train_checkpoint(cluster, working_set=[0, 1])
+    site, training_round, model = resume_round(cluster, checkpoint, working_set=working_set)
+    with site:
+        run_training_step(model, ALL_EXPERTS)
+        with pytest.raises(moefed.InvalidInputError, match="nothing was sent") if working_set else nullcontext():
+            assert training_round.submit().selection.tokens == {0: 9, 1: 9}
+
+
+def test_sole_contributor_may_restore_its_last_step(cluster):
+    checkpoint = None
+    for _ in range(3):
+        site, training_round, model = resume_round(cluster, checkpoint)
+        with site:
+            run_training_step(model, ALL_EXPERTS)
+            assert training_round.submit().is_acknowledged
+        checkpoint = model.state_dict()
+        cluster.close_round()
+
+
+@pytest.mark.parametrize("later_images", ["absent", "blank", "distinct"])
+def test_resumed_branch_is_sent_only_with_records_of_the_new_run(start_cluster, later_images):
+    def create_model():
+        model = create_plain_model(seed=0)
+        model.image_encoder, route_tokens = torch.nn.Linear(WIDTH, WIDTH), model.forward
+        model.forward = lambda tokens, choices, images: route_tokens(
+            tokens if images is None else tokens + model.image_encoder(images), choices
+        )
+        return model
+
+    cluster, checkpoint = start_cluster(create_model(), "--backbone=shared", has_floors=True), {}
+    blank_images = torch.zeros(128, WIDTH)
+    other_images = {"absent": None, "blank": blank_images, "distinct": torch.randn(128, WIDTH)}[later_images]
+    for images in (torch.cat([torch.randn(1, WIDTH), blank_images[1:]]), other_images):
+        with moefed.torch.Site(cluster.get_site_config(0), model := create_model()) as site:
+            training_round = next(site.iterate_rounds())
+            model.load_state_dict(checkpoint, strict=False)
+            training_round.add_records(range(128))
+            model(*create_batch([0] * 128), images).sin().sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.01).step()
+            assert not checkpoint or training_round.submit().is_acknowledged
+            checkpoint = model.state_dict()
+    base, published = (export_tensors(cluster, it) for it in (0, cluster.close_round()))
+    changed_names = {name for name in base if not torch.equal(base[name], published[name])}
+    assert "experts.0.0.weight" in changed_names
+    assert ("image_encoder.bias" in changed_names) == (later_images == "distinct")

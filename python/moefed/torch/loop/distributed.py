@@ -43,7 +43,8 @@ class DistributedCounter:
 
     def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
         self.add_records, self.hold_records = counter.add_records, counter.hold_records
-        self.holds_logged_step = counter.holds_logged_step
+        self.holds_logged_step, self.has_logged_steps = counter.holds_logged_step, counter.has_logged_steps
+        self.observe_samples, self.report_start = counter.observe_samples, counter.report_start
         self.select_step_log = ranks.register_operation(partial(counter.select_step_log, rank_index=ranks.index))
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)

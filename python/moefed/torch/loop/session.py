@@ -29,12 +29,13 @@ from moefed.torch.loop.data_pass import PassHistory
 from moefed.torch.loop.deadline import check_is_running, wait_for_deadline
 from moefed.torch.loop.private.release_plan import ReleasePlan, read_release_plan
 from moefed.torch.loop.private.update import UpdateRule
+from moefed.torch.loop.step_bases import StepBases
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import Arrays, WorkingCopy
 from moefed.torch.loop.working_set import RoutingHistory, select_outside_experts
 from moefed.torch.model.adapter_copies import AdapterCopyDetector
 from moefed.torch.model.anchors import suspend_anchor_observers
-from moefed.torch.model.stale_copy import StaleCopyDetector
+from moefed.torch.model.stale_copy import REMEDY, StaleCopyDetector
 from moefed.upload import Upload
 
 UPLOAD_POLL_INTERVAL = timedelta(seconds=0.5)
@@ -64,6 +65,10 @@ class ClusterSession:
         self.detector = StaleCopyDetector(
             working_copy.get_merged_parameters, client.state_directory, first_version, adapter_copies
         )
+        self._step_bases = StepBases(client.state_directory, self.detector.has_replaced_weights)
+        working_copy.counter.observe_samples(self._step_bases)
+        self._round_version, self._is_round_repeated = self.detector.last_version, False
+        """The version that was last loaded for training, and whether an earlier round or process had loaded it too."""
         self.passes = PassHistory(client.state_directory)
         self.update_rule = UpdateRule(client.layout)
         self.trained_branches: set[str] = set()
@@ -209,6 +214,8 @@ class ClusterSession:
                 self.working_copy.local_state.reset_optimizers()
         working_set = self._fixed_working_set
         if working_set is None:
+            working_set = self._find_resumed_working_set(snapshot)
+        if working_set is None:
             priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())
             excluded_experts = self.planner.excluded_experts | round_info.excluded_experts
             sendable_experts = set(self._all_experts) - excluded_experts
@@ -221,6 +228,14 @@ class ClusterSession:
         self._load_snapshot(snapshot, working_set, self._get_trained_model())
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
+
+    def _find_resumed_working_set(self, snapshot: Snapshot) -> set[int] | None:
+        """Return the working set of an earlier process that trained on this version, as in its checkpoints."""
+        counter, state_directory = self.working_copy.counter, self.client.state_directory
+        is_first_load = self.detector.is_before_first_load and self._get_trained_model() is not None
+        if not (is_first_load and counter.has_logged_steps(state_directory, snapshot.version)):
+            return None
+        return set(self._all_experts).difference(snapshot.list_outdated_experts()) or None
 
     def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
         """Skip at most one closed round and one open one, so that a site that is always late still takes part."""
@@ -290,10 +305,10 @@ class ClusterSession:
     def _load_snapshot(
         self, snapshot: Snapshot, working_set: Collection[int], trained_model: Module | None = None
     ) -> None:
-        def read_groups() -> Iterator[Arrays]:
-            yield snapshot.read_gate()
+        def read_groups() -> Iterator[tuple[int | None, Arrays]]:
+            yield None, snapshot.read_gate()
             for expert in self._all_experts:
-                yield snapshot.read_expert(expert) if expert in working_set else snapshot.read_cached_expert(expert)
+                yield expert, (snapshot.read_expert if expert in working_set else snapshot.read_cached_expert)(expert)
 
         self.snapshot = None
         snapshot.fetch_experts(working_set)
@@ -302,10 +317,26 @@ class ClusterSession:
         replaces_checkpoint = self.detector.is_before_first_load and self._holds_logged_step(snapshot.version)
         self.working_copy.reset_model(snapshot.read_frozen)
         with self.detector.record_load(snapshot.version, trained_model, replaces_checkpoint):
-            self.working_copy.load_groups(read_groups())
+            self.working_copy.load_groups(self._step_bases.record_groups(read_groups()))
         base_version = None if trained_model is None else snapshot.version
         self.working_copy.counter.select_step_log(self.client.state_directory, base_version)
+        if base_version is not None:
+            self._round_version, self._is_round_repeated = base_version, base_version == self._round_version
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
+
+    def may_have_resumed(self) -> bool:
+        """Return whether the model may hold an earlier run's training on this version, whose records are unknown."""
+        return self._step_bases.is_resumed or (
+            self._is_round_repeated and (self._has_earlier_change or self.detector.has_replaced_weights())
+        )
+
+    def _check_step_base(self) -> None:
+        if self._step_bases.has_other_base:
+            raise InvalidInputError(
+                "the round began with a checkpoint that was trained from other weights than the loaded ones: another "
+                "version, working set or weights_format. Its delta would include their difference; nothing was sent. "
+                f"{REMEDY}"
+            )
 
     def _holds_logged_step(self, version: int) -> bool:
         """Return whether the model holds a checkpoint that the site's own loop has trained on `version`."""
@@ -332,11 +363,15 @@ class ClusterSession:
             # The checkpoint has trained the other experts from this version.
             written_experts = sorted(self._outdated_experts.intersection(new_experts))
         if written_experts:
+            if changed_paths:
+                self.working_copy.counter.report_start()
+                self._check_step_base()
             binding = self.working_copy.binding
             locations = (it for expert in written_experts for it in binding.list_expert_locations(expert))
             self._has_earlier_change |= bool(changed_paths - {it.path for it in locations if it.row is None})
             with self.detector.record_load(snapshot.version, self._get_trained_model()):
-                self.working_copy.load_groups(map(snapshot.read_expert, written_experts))
+                groups = ((expert, snapshot.read_expert(expert)) for expert in written_experts)
+                self.working_copy.load_groups(self._step_bases.record_groups(groups))
         self.working_set = self.working_set.union(new_experts)
 
     def check_is_untrained(self, version: int) -> None:
@@ -363,6 +398,7 @@ class ClusterSession:
             it for expert in self.working_set - self.trained_experts for it in binding.list_expert_locations(expert)
         )
         self.detector.check_weights(((it.path, it.row) for it in locations), checks_start=not has_initialized_weights)
+        self._check_step_base()
 
     def start_upload(self, submission_input: InputArgument) -> Upload:
         upload = self.client._start_upload(submission_input)

@@ -208,7 +208,8 @@ class TrainingRound(BatchSource):
         self._check_is_current()
         self._check_own_training()
         session, usage = self._session, self._session.working_copy.counter.read_usage()
-        return Withholding(session.client, session.working_copy.binding, usage, session.carry, session.trained_branches)
+        binding, is_resumed = session.working_copy.binding, session.may_have_resumed()
+        return Withholding(session.client, binding, usage, session.carry, session.trained_branches, is_resumed)
 
     def _count_waiting_tokens(self, token_counts: Mapping[int, int]) -> dict[int, int]:
         """Return the tokens since its last upload of each expert that the site uses and may send."""

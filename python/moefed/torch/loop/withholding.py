@@ -34,12 +34,21 @@ MAX_RECORD_SHARE = 1 / 4
 
 
 class Withholding:
-    """Adds to `trained_branches` the paths of the branches that have a gradient in this round."""
+    """Adds to `trained_branches` the paths of the branches that have a gradient in this round.
+
+    `is_resumed` is true if the model may hold an earlier run's training, whose records are not in `usage`.
+    """
 
     def __init__(
-        self, site: Site, binding: ModelBinding, usage: RoundUsage, carry: CarryStore, trained_branches: set[str]
+        self,
+        site: Site,
+        binding: ModelBinding,
+        usage: RoundUsage,
+        carry: CarryStore,
+        trained_branches: set[str],
+        is_resumed: bool,
     ) -> None:
-        self._site, self._carry = site, carry
+        self._site, self._carry, self._is_resumed = site, carry, is_resumed
         self._carried_keys = carry.get_token_counts().keys()
         self.token_counts, self.has_skipped_step = usage.token_counts, usage.has_skipped_step
         self.record_sets: dict[Key, RecordSets] = {it: usage.get_record_sets(it) for it in self.token_counts}
@@ -131,6 +140,8 @@ class Withholding:
                 counts = ((it, self.expert_counts[it]) for it in experts & self.expert_counts.keys())
                 if any(it in self._carried_keys or self._site._find_shortfall(it, count) for it, count in counts):
                     self._protected_routers.add(part.name)
+        branches = (it for it, _ in usage.usages if isinstance(it, Branch) and self._is_resumed)
+        paths_without_data = {it.path for it in branches if not usage.has_data(it)}
         for name, key in {**keys, **self._shared_keys}.items():
             part, location = self._parts[name], binding.locations.get(name)
             if location is None:
@@ -138,6 +149,15 @@ class Withholding:
             if part.is_statistic:
                 is_synchronized = isinstance(location.module, SyncBatchNorm)
                 self._examine_statistic(part, key, usage, None if is_synchronized else usage.first_rank)
+            elif (
+                self._is_resumed
+                and isinstance(location.get_tensor(), Parameter)
+                and (
+                    key in paths_without_data
+                    or (name not in usage.parameter_records and count_records(self.record_sets[key]))
+                )
+            ):
+                self._discarded_tensors[name] = "no record has trained it since the round was resumed"
             elif name in usage.parameter_records:
                 record_count, min_records = len(usage.parameter_records[name]), self._site._floors.min_records
                 if record_count < min(min_records, count_records(self.record_sets[key])):

@@ -10,7 +10,7 @@ Sampling never synchronizes with the device.
 
 import math
 import zipfile
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -92,6 +92,11 @@ class StaleCopyDetector:
     @property
     def is_before_first_load(self) -> bool:
         return len(self._initial) == 0
+
+    @property
+    def last_version(self) -> int:
+        """The version of the last load, by this process or an earlier one, or -1."""
+        return self._last_version
 
     def stop_observing(self) -> None:
         self._is_observing = False
@@ -232,6 +237,17 @@ class StaleCopyDetector:
     def list_changed_parameters(self) -> list[str]:
         sample = WeightSampler(self._get_parameters()).read_sample()
         return self._list_changed_parameters(sample.cpu())
+
+    def has_replaced_weights(self, parameter_ids: Container[int] | None = None) -> bool:
+        """Return whether a parameter, of `parameter_ids` if given, was written before the round's first gradient.
+
+        It involves no other rank, so it examines only the parameter objects of the last load.
+        """
+        start = (self._sampler.read_sample() if self._start_sample is None else self._start_sample).cpu()
+        loaded, parameters = self._history[-1], self._sampler.parameters
+        slices = self._select_written_slices(loaded, start) if len(start) == len(loaded) else {}
+        names = (name for name in slices if parameter_ids is None or id(parameters[name]) in parameter_ids)
+        return any(is_outdated(start[slices[name]], loaded[slices[name]]) for name in names)
 
     def _list_changed_parameters(self, sample: Tensor) -> list[str]:
         is_comparable = len(sample) == len(self._history[-1])

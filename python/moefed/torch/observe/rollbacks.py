@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from typing import Protocol
 
 import numpy as np
 import torch
@@ -61,12 +62,22 @@ class _Trial:
             usage.add_usage(other_usage)
 
 
+class SampleObserver(Protocol):
+    def observe_start(self, sampler: WeightSampler, sample: Tensor) -> None:
+        """Receive the sample from before the round's first step, on the host."""
+
+    def record_step(self, sampler: WeightSampler, sample: Tensor) -> None:
+        """Receive each later sample that is new in the round."""
+
+
 class RollbackDetector:
     def __init__(
         self, binding: ModelBinding, updates: UpdateTracker, meters: Sequence[tuple[Subject, UsageMeter]]
     ) -> None:
         self._binding, self._model, self._updates, self._meters = binding, binding.model, updates, meters
         self.step_log: StepLog | None = None
+        self.sample_observer: SampleObserver | None = None
+        """Called while `step_log` is set."""
         self.reset_round()
 
     @cached_property
@@ -131,9 +142,18 @@ class RollbackDetector:
         """Return a sampler if the weights are those of a logged step. No step follows a run's last checkpoint."""
         if step_log is None:
             return None
-        sampler = self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
+        sampler = self._create_checkpoint_sampler()
         counts = None if sampler is None else step_log.find_counts(_hash_sample(sampler.read_sample().cpu()))
         return sampler if counts is not None and counts.any() else None
+
+    def _create_checkpoint_sampler(self) -> WeightSampler | None:
+        """It equals the sampler of a run whose first optimizer has every trainable parameter."""
+        return self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
+
+    def report_start(self) -> None:
+        """Pass the present weights to `sample_observer` as the round's start, before a load overwrites some."""
+        if self.sample_observer and self.step_log and (sampler := self._create_checkpoint_sampler()):
+            self.sample_observer.observe_start(sampler, sampler.read_sample().cpu())
 
     def _create_table_histories(self) -> Iterator[tuple[int, TableHistory]]:
         layout, factors = self._binding.layout, defaultdict[int, list[Tensor]](list)
@@ -154,6 +174,11 @@ class RollbackDetector:
         sample, token_counts = tensor.numpy(), self._read_token_counts()
         sample_hash, last_counts = _hash_sample(tensor), self._counts_by_hash.get(self._last_hash)
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
+        if self.sample_observer and self.step_log and self._sampler and sample_hash not in self._counts_by_hash:
+            if self._last_hash:
+                self.sample_observer.record_step(self._sampler, tensor)
+            else:
+                self.sample_observer.observe_start(self._sampler, tensor)
         if self.step_log is not None and self._last_hash and sample_hash not in self._counts_by_hash:
             # Deterministic training repeats the logged steps, with their token counts.
             stored_counts = self.step_log.find_counts(sample_hash)

@@ -35,7 +35,7 @@ from moefed.torch.observe.observers import (
 from moefed.torch.observe.penalties import PenaltyDetector
 from moefed.torch.observe.replay import ProbedModules
 from moefed.torch.observe.replicas import propose_replica_ranks
-from moefed.torch.observe.rollbacks import RollbackDetector
+from moefed.torch.observe.rollbacks import RollbackDetector, SampleObserver
 from moefed.torch.observe.row_contents import RowOwners
 from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
 from moefed.torch.observe.step_log import StepLog
@@ -156,6 +156,15 @@ class TokenCounter:
         """Return whether the first rank's trainable parameters are those of an earlier run's step on `base_version`."""
         step_log = self._open_step_log(state_directory, base_version, 0)
         return self._rollbacks.find_checkpoint_sampler(step_log) is not None
+
+    def has_logged_steps(self, state_directory: Path, base_version: int) -> bool:
+        return self._open_step_log(state_directory, base_version, 0).has_entries
+
+    def observe_samples(self, observer: SampleObserver) -> None:
+        self._rollbacks.sample_observer = observer
+
+    def report_start(self) -> None:
+        self._rollbacks.report_start()
 
     def _open_step_log(self, state_directory: Path, base_version: int, rank_index: int) -> StepLog:
         length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))

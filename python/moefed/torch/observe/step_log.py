@@ -38,6 +38,11 @@ class StepLog:
                     file.seek(offset)
                     self._offsets[file.read(HASH_SIZE)] = offset
 
+    @property
+    def has_entries(self) -> bool:
+        """Whether the file had any when this object was created."""
+        return bool(self._offsets)
+
     def find_counts(self, sample_hash: bytes) -> Indexes | None:
         """Search the entries that the file had when this object was created."""
         if sample_hash in self._offsets:
