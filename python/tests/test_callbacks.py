@@ -181,6 +181,7 @@ def test_lightning_keeps_explicit_epochs_and_validates_after_a_slow_first_batch(
     ("select_dataset", "limits"),
     [
         pytest.param(lambda epoch: ROWS, {"limit_train_batches": 5}, id="same dataset"),
+        pytest.param(lambda epoch: list(ROWS), {"limit_train_batches": 5}, id="rebuilt dataset"),
         pytest.param(lambda epoch: ROWS[64:] if epoch else ROWS[:64], {}, id="two datasets"),
     ],
 )

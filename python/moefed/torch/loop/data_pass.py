@@ -51,6 +51,17 @@ class DataPass:
             return self.seed + 1, 0
         return self.seed, int(self._compute_keys()[self.rows[self.trained_row_count]])
 
+    def avoid_passes(self, earlier_passes: Sequence["DataPass"]) -> None:
+        """Move the start, before `rows` is read, if an incomplete pass of the round may have begun with the same rows.
+
+        A rebuilt dataset may have other rows too, so each pass keeps a cycle of its own. Successive passes begin at
+        1/2, 1/4, 3/4, 1/8 and so on of it.
+        """
+        passes = [it for it in earlier_passes if it.row_count == self.row_count and not it.is_shuffled]
+        if not self.is_shuffled and any(it.first_key == self.first_key and not it.is_complete for it in passes):
+            digits = f"{len(passes):b}"[::-1]
+            self.first_key = (self.first_key + (int(digits, 2) * self.row_count >> len(digits))) % self.row_count
+
     def split_batches(
         self, batch_size: int, rank_index: int, rank_count: int, min_step_count: int = 1
     ) -> list[tuple[list[int], int]]:

@@ -7,6 +7,7 @@ A framework begins each run anew: with the first rows of the same order, the sam
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from functools import partial
 from typing import Any
@@ -94,6 +95,7 @@ class FrameworkRun:
         self._samplers: dict[int, _PassSampler] = {}
         """By the index of the loader."""
         self._datasets: list[object] = []
+        self._passes_by_loader: dict[int, list[DataPass]] = defaultdict(list)
         self.replace_loaders(loaders)
         self._seed_generators()
         previous_optimizers, training_round.rank.optimizers = training_round.rank.optimizers, tuple(optimizers)
@@ -120,7 +122,10 @@ class FrameworkRun:
             data_pass = self._samplers[index].data_pass
             if (data_pass.row_count, data_pass.is_shuffled) == (row_count, is_shuffled):
                 return data_pass
-        return self._training_round._start_pass(row_count, is_shuffled)
+        data_pass = self._training_round._start_pass(row_count, is_shuffled)
+        data_pass.avoid_passes(self._passes_by_loader[index])
+        self._passes_by_loader[index].append(data_pass)
+        return data_pass
 
     def _restore_samplers(self) -> None:
         for sampler in self._samplers.values():
