@@ -13,6 +13,6 @@ that trained them, until the next version. Exempting them without that replaceme
 written its outdated initial weights.
 
 **Cost.** weight-samples-1.npz has one more sample, which earlier releases ignore. The step log is found only if the run's first optimizer had
-all trainable parameters; otherwise the refusal stays.
+all trainable parameters; otherwise the refusal stays. It also stayed in a trial with FSDP2, in which the step log lacked the last step.
 
 **Test.** The script, and `test_retry_with_the_same_model_is_refused_only_for_an_outdated_copy` in python/tests/test_resumed_rounds.py.

@@ -1,0 +1,10 @@
+# OB11: a round that resumes after unfreezing parameters loses its tokens
+
+- **Found by:** a model, as tester. Release 0.3.0 was not checked.
+- **Promise:** P8: a delta is weighted by the tokens that trained it.
+- **Symptom:** A round trains the head and then the whole model, and resumes in the second phase. The whole delta is accepted with 1,024
+  of its 4,096 tokens.
+- **Cause:** As in OB10. The restarted process samples other parameters, so the step log lacks its hash.
+- **Script:** tests/known_bugs/training/resumed_second_phase_loses_token_counts.py.
+
+**Open.** No fix was tried. It needs that of OB10.
