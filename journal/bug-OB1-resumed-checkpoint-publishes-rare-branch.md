@@ -13,4 +13,7 @@ was written before the first gradient.
 
 **Cost.** Such a round also discards its training of a layer with a constant input, and of a parameter that no gradient updates.
 
+**Tried.** Taking a parameter without `parameter_records` for untrained discarded every parameter under FSDP2, which has none.
+`test_resumed_round_sends_the_sharded_parameters_that_it_trains` in python/tests/test_distributed.py covers that.
+
 **Test.** The case, and `test_resumed_branch_is_sent_only_with_records_of_the_new_run` in python/tests/test_resumed_rounds.py.

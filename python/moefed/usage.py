@@ -317,6 +317,8 @@ class RoundUsage:
     """In a sum, the usage of the rank whose buffers are sent."""
     gradient_sources: dict[str, GradientSource] = field(default_factory=dict)
     """By the name of a shared part, where it is known."""
+    names_with_gradient: set[str] = field(default_factory=set)
+    """The parts that have had a gradient, or whose adapter has. With FSDP, `parameter_records` lacks them."""
 
     def __add__(self, other: "RoundUsage") -> "RoundUsage":
         if not self.usages:
@@ -331,6 +333,7 @@ class RoundUsage:
             self.record_shares,
             self.first_rank or self,
             {name: max(self.gradient_sources[name], other.gradient_sources[name]) for name in names},
+            self.names_with_gradient | other.names_with_gradient,
         )
 
     def select_frozen_experts(self) -> "RoundUsage":

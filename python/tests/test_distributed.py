@@ -371,3 +371,44 @@ def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, stor
     run_ranks(2, resume_from_checkpoint, cluster, storage)
     first_counts, resumed_counts = torch.load(cluster.directory / "counts-0")
     assert resumed_counts == {expert: 2 * first_counts[expert] for expert in range(6)}
+
+
+def report_with_sharded_adapter(job):
+    model = add_adapters(create_plain_model(1), CASES["modules"][2] | {"init_lora_weights": "orthogonal"})
+    fully_shard(model, mesh=init_device_mesh("cpu", (job.rank_count,)))
+    model.disable_adapter_layers()  # A load would set the B matrices of an active adapter to zero.
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round = next(site.iterate_rounds())
+        model.enable_adapter_layers()
+        assert training_round.report_metrics({"loss": 1}, record_count=99) == "accepted"
+        run_step(model, "modules", [job.rank])
+        assert training_round.submit().is_acknowledged
+        version = site.load_latest()
+        if job.rank == 1:
+            model.experts[0][0].lora_B["default"].weight.data.to_local().add_(1)
+        with pytest.raises(moefed.InvalidInputError, match="has been trained"):
+            site.report_metrics({"loss": 1}, version=version, record_count=99)
+
+
+def test_product_of_a_sharded_adapter_includes_every_rank(cluster):
+    run_ranks(2, report_with_sharded_adapter, cluster)
+
+
+def resume_sharded_round(job):
+    checkpoint = None
+    for _ in range(2):
+        model = distribute_model(create_plain_model(1), "fsdp")
+        with moefed.torch.Site(job.kits[0], model) as site:
+            training_round = next(site.iterate_rounds())
+            if checkpoint is not None:
+                model.load_state_dict(checkpoint)
+            training_round.add_records(range(600 * job.rank, 600 * (job.rank + 1)))
+            model(*create_batch([0, 1, 2, 3, 4, 5] * 100)).sin().mean().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            receipt = None if checkpoint is None else training_round.submit()
+            checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+    assert receipt.is_acknowledged and not receipt.withheld_tensors
+
+
+def test_resumed_round_sends_the_sharded_parameters_that_it_trains(start_cluster):
+    run_ranks(2, resume_sharded_round, start_cluster(create_plain_model(0), has_floors=True))

@@ -39,9 +39,8 @@ def has_bug(is_control):
             return False
         published = read_version(cluster, cluster.close_round())
     deltas = (published[name] - checkpoint[name] for name in (f"experts.{it}.0.weight" for it in range(4)))
-    print(
-        f"the experts' published deltas have the ranks {[int(torch.linalg.matrix_rank(it, rtol=1e-3)) for it in deltas]}"
-    )
+    ranks = [int(torch.linalg.matrix_rank(it, rtol=1e-3)) for it in deltas]
+    print(f"the experts' published deltas have the ranks {ranks}")
     return True
 
 

@@ -149,13 +149,8 @@ class Withholding:
             if part.is_statistic:
                 is_synchronized = isinstance(location.module, SyncBatchNorm)
                 self._examine_statistic(part, key, usage, None if is_synchronized else usage.first_rank)
-            elif (
-                self._is_resumed
-                and isinstance(location.get_tensor(), Parameter)
-                and (
-                    key in paths_without_data
-                    or (name not in usage.parameter_records and count_records(self.record_sets[key]))
-                )
+            elif isinstance(location.get_tensor(), Parameter) and (
+                key in paths_without_data or self._lacks_gradient_since_resume(name, key, usage)
             ):
                 self._discarded_tensors[name] = "no record has trained it since the round was resumed"
             elif name in usage.parameter_records:
@@ -167,6 +162,11 @@ class Withholding:
                     "it is a buffer whose rows may each be one record's, as in a queue of features. Have the operator "
                     "give it the role local, or the role statistic if it is a running average"
                 )
+
+    def _lacks_gradient_since_resume(self, name: str, key: Key, usage: RoundUsage) -> bool:
+        """A round without any gradient or record since its checkpoint is carried as a whole."""
+        names = usage.names_with_gradient
+        return self._is_resumed and bool(names) and name not in names and count_records(self.record_sets[key]) > 0
 
     def _examine_statistic(self, part: TensorPart, key: Key, usage: RoundUsage, first_rank: RoundUsage | None) -> None:
         record_sets = self.record_sets[key]

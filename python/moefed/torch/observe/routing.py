@@ -246,7 +246,10 @@ class TokenCounter:
         usages, records = self._read_meters(may_wait=True).usages, self._tensor_records
         shares, sources = records.read_record_shares(), self._penalties.read_sources()
         usages = [(self._rollbacks.select_tables(subject), usage) for subject, usage in usages]
-        return RoundUsage(usages, records.read_parameter_records(), shares, gradient_sources=sources)
+        names = records.read_names_with_gradient()
+        return RoundUsage(
+            usages, records.read_parameter_records(), shares, gradient_sources=sources, names_with_gradient=names
+        )
 
     def _read_meters(self, may_wait: bool) -> RoundUsage:
         """Without `may_wait`, it may leave out the last two steps on a device."""

@@ -8,7 +8,7 @@ passes without gradients. Both are credited with whole batches, so these are upp
 
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -159,19 +159,27 @@ class TensorRecords:
                 if (checksum := _compute_checksum(parameter)) != records.initial_checksum:
                     records.early_keys[checksum] = records.last_keys
 
-    def read_parameter_records(self) -> dict[str, set[int]]:
-        """Return, by part name, the records of the steps that trained a parameter or its active adapters."""
+    def _iterate_trained_tensors(self) -> Iterator[tuple[str, Tensor]]:
+        """Yield each part's name with its parameter and the factors of its active adapters, if they had a gradient."""
         factors: dict[int, list[Tensor]] = defaultdict(list)
         for adapter in self._binding.tensors.adapter_set.adapters if self._records else ():
             if adapter.is_applied:
                 factors[id(adapter.get_weight())] += (factor.weight for factor in adapter.list_factors())
-        keys_by_name: dict[str, set[int]] = {}
         for name, location in self._locations.items() if self._records else ():
-            for tensor in (weight := location.get_tensor(), *factors.get(id(weight), ())):
-                if (records := self._records.get(tensor)) and (keys := records.find_current_keys(tensor)):
-                    if 0 < (row_count := self._data_row_counts.get(tensor, 0)) < len(keys):
-                        keys = set(sorted(keys)[: int(row_count)])
-                    keys_by_name[name] = keys | keys_by_name.get(name, set())
+            tensors = (weight := location.get_tensor(), *factors.get(id(weight), ()))
+            yield from ((name, it) for it in tensors if it in self._records)
+
+    def read_names_with_gradient(self) -> set[str]:
+        return {name for name, _ in self._iterate_trained_tensors()}
+
+    def read_parameter_records(self) -> dict[str, set[int]]:
+        """Return, by part name, the records of the steps that trained a parameter or its active adapters."""
+        keys_by_name: dict[str, set[int]] = {}
+        for name, tensor in self._iterate_trained_tensors():
+            if keys := self._records[tensor].find_current_keys(tensor):
+                if 0 < (row_count := self._data_row_counts.get(tensor, 0)) < len(keys):
+                    keys = set(sorted(keys)[: int(row_count)])
+                keys_by_name[name] = keys | keys_by_name.get(name, set())
         return keys_by_name
 
     def _observe_statistics(self, module: Module, is_gradient_enabled: bool) -> None:
