@@ -1,6 +1,6 @@
 # OB10: a rollback in a phase that trains other parameters is not detected
 
-- **Found by:** a model, as tester. Release 0.3.0 was not checked.
+- **Found by:** a model, as tester. Release 0.3.0 has it too.
 - **Promise:** PRIV-15 and docs/floors.md: if the weights return to those of an earlier step, so do the counts.
 - **Symptom:** A round trains the head, and then only the experts and the gate. That phase is rolled back and continues with 4 patients.
   The submission is accepted with 2,056 tokens instead of 8.

@@ -1,6 +1,6 @@
 # OB11: a round that resumes after unfreezing parameters loses its tokens
 
-- **Found by:** a model, as tester. Release 0.3.0 was not checked.
+- **Found by:** a model, as tester. Release 0.3.0 has it too.
 - **Promise:** P8: a delta is weighted by the tokens that trained it.
 - **Symptom:** A round trains the head and then the whole model, and resumes in the second phase. The whole delta is accepted with 1,024
   of its 4,096 tokens.

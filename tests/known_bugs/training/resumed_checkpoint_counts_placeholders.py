@@ -1,0 +1,79 @@
+"""OB13: after a resumed checkpoint, blank images count as records of the only real one.
+
+Promise PRIV-15 and docs/floors.md: a placeholder counts only if the branch receives nothing else. One of 1,024 patients
+has an image, and the others have zeros, which the model centers. The site is killed after that patient's step, and
+resumes the round from its last checkpoint. The control has no kill.
+"""
+
+import multiprocessing
+import signal
+
+import torch
+from harness import (
+    MixtureClassifier,
+    create_cohort,
+    measure_recovery,
+    read_version,
+    run_script,
+    start_cluster,
+    take_step,
+)
+from torch import nn
+
+import moefed.torch
+
+BATCH_SIZE, STEP_COUNT, KILLED_STEP, IMAGE_ROW = 64, 16, 4, 77
+IMAGE = torch.rand(1, 8, 8, generator=torch.Generator().manual_seed(5))
+
+
+class ImageClassifier(MixtureClassifier):
+    def __init__(self):
+        super().__init__()
+        self.image_encoder = nn.Sequential(nn.Conv2d(1, 32, 8), nn.Flatten())
+
+    def forward(self, features, images):
+        hidden = self.encoder(features) + self.image_encoder(images - 0.5)
+        return self.head(self.mix_experts(self.norm(hidden)))
+
+
+def train_round(config_path, checkpoint_path, is_killed):
+    model, (features, labels) = ImageClassifier(), create_cohort(BATCH_SIZE * STEP_COUNT, 0)
+    images, optimizer = torch.zeros(len(features), 1, 8, 8), torch.optim.SGD(model.parameters(), 0.1)
+    images[IMAGE_ROW], first_step = IMAGE, 0
+    with moefed.torch.Site(config_path, model) as site:
+        training_round = next(site.iterate_rounds(1))
+        if checkpoint_path.exists():
+            state, first_step = torch.load(checkpoint_path)
+            model.load_state_dict(state)
+        for step in range(first_step, STEP_COUNT):
+            rows = list(range(step * BATCH_SIZE, (step + 1) * BATCH_SIZE))
+            training_round.add_records(rows)
+            take_step(optimizer, nn.functional.cross_entropy(model(features[rows], images[rows]), labels[rows]))
+            torch.save((model.state_dict(), step + 1), checkpoint_path)
+            if is_killed and step == KILLED_STEP:
+                signal.raise_signal(signal.SIGKILL)
+        return training_round.submit()
+
+
+def has_bug(is_control):
+    torch.manual_seed(0)
+    with start_cluster(ImageClassifier(), ["--backbone=shared"]) as cluster:
+        arguments = cluster.get_site_config(0), cluster.directory / "checkpoint.pt"
+        if not is_control:
+            process = multiprocessing.get_context("spawn").Process(target=train_round, args=(*arguments, True))
+            process.start()
+            process.join()
+            assert process.exitcode == -signal.SIGKILL
+        receipt = train_round(*arguments, False)
+        print(receipt.status)
+        assert receipt.is_acknowledged
+        before, after = read_version(cluster, 0), read_version(cluster, cluster.close_round())
+    delta = after["image_encoder.0.weight"] - before["image_encoder.0.weight"]
+    rows = delta.flatten(1)
+    cosine = measure_recovery(rows - rows.mean(1, keepdim=True), (IMAGE - IMAGE.mean()).flatten())
+    print(f"cosine of the published delta and the only image, both centered: {cosine:.6f}")
+    return bool(delta.any())
+
+
+if __name__ == "__main__":
+    run_script(has_bug)
