@@ -21,7 +21,8 @@ score has a result with better values.
 `crates/ledger/tests/ledger/evaluations.rs`.
 
 **Cost.** After that release the revert cannot be undone. A reverted version that is at least as good as the best one still stays on full
-disks, like the best version itself, because its release would lose the study's best weights after a mistaken revert.
+disks, like the best version itself, because its release would lose the study's best weights after a mistaken revert (TA9b). The fix
+also trusted incomplete reports (OF1).
 
 **Changed case.** It first filled the disks 7 MiB beyond their unreserved space. Other history then covered the shortage, and it passed 4
 of 4 runs without the fix. It now fills 10 MiB.

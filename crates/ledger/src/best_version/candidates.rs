@@ -34,17 +34,27 @@ impl Ledger {
     }
 
     /// Returns whether `version` is reverted, and every search that has its score has a result with better values.
+    /// Missing reports can end the lead of that result, so some version must also be better without any missing.
     pub(crate) fn is_reverted_and_superseded(&self, version: Version) -> bool {
         let is_superseded = |criterion: &String| {
             let scores = self.list_retained_scores(criterion);
             let Some(score) = scores.iter().find(|score| score.summary.version == version) else { return true };
             let Ok(Some((_, sign))) = parse_best_metric(criterion) else { return true };
-            self.find_retained_result(criterion).is_some_and(|best| {
-                best.improves_on(score, sign, self.feature_level)
-                    && best.has_better_values(score, sign, self.feature_level)
-            })
+            let is_better = |other: &Score| {
+                !self.evaluations.best_versions.is_reverted(other.summary.version)
+                    && other.improves_on(score, sign, self.feature_level)
+                    && other.has_better_values(score, sign, self.feature_level)
+            };
+            self.find_retained_result(criterion).is_some_and(|best| is_better(&best))
+                && scores.iter().any(|other| is_better(other) && !self.has_missing_reports(other, score))
         };
         self.evaluations.best_versions.is_reverted(version) && self.iterate_backup_criteria().all(is_superseded)
+    }
+
+    /// Returns whether the version of `score` is open, and lacks the report of a participating reporter of `other`.
+    fn has_missing_reports(&self, score: &Score, other: &Score) -> bool {
+        score.summary.version >= self.get_min_reportable_version()
+            && other.values.keys().any(|site| !score.values.contains_key(site) && self.is_site_participating(site))
     }
 
     pub(super) fn list_retained_scores(&self, criterion: &str) -> Vec<Score> {
