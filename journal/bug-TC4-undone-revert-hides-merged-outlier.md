@@ -6,6 +6,6 @@
 - **Cause:** `revert_sizes` in crates/ledger/src/outliers.rs deletes the entries of `merged_outliers` after the target.
 - **Script:** tests/known_bugs/operations/undone_revert_hides_merged_outlier.py.
 - **Fix:** From feature level 4 on, a revert keeps the entries, and `list_merged_outliers` omits the rounds from which the latest version
-  does not descend. An entry expires four rounds after its own, as it does without a revert, so a later undoing reports nothing.
+  does not descend. TC4b covers an undoing after more than four rounds.
 - **Test:** The script, and `merged_outlier_is_reported_again_after_its_revert_is_undone` in crates/ledger/tests/ledger/outliers.rs.
 - **Cost:** The version before a reverted outlier is retained until the entry expires, unless the disks are full.

@@ -284,21 +284,39 @@ impl Ledger {
         }
     }
 
-    /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported. The same holds
-    /// separately among the reverted rounds, since their revert can be undone.
-    fn remove_expired_outliers(&mut self, closing_round: Version) {
-        let is_recent = |round: &Version| {
+    /// Returns whether the outliers of `round` outlast the close of `closing_round`. From feature level 4 on, those of a
+    /// reverted round stay while a retained version contains them, and a revert that republishes them resets their age.
+    fn has_recent_outliers(&self, round: Version, closing_round: Version) -> bool {
+        let is_recent = |round: Version| {
             // Only a backup from feature level 4 on carries an outlier across a restore.
             let restores = self.restores.range(round.get_next()..);
             let skipped_count: u64 =
                 restores.map(|(version, backup_version)| version.0.saturating_sub(backup_version.0)).sum();
             round.0 + skipped_count + REPORTED_ROUND_COUNT > closing_round.0
         };
-        let recent_rounds = self.merged_outliers.iter().filter(|(round, _)| is_recent(round));
+        if is_recent(round) || self.feature_level < FeatureLevel::V4 {
+            return is_recent(round);
+        }
+        let lineage = &self.evaluations.best_versions;
+        let contains_round = |version: Version| lineage.is_ancestor(round, version);
+        if self.is_round_reverted(round) {
+            return self.versions.keys().copied().any(contains_round);
+        }
+        let mut recent_reverts = lineage.reverts.keys().copied().rev().take_while(|revert| is_recent(*revert));
+        recent_reverts.any(|revert| contains_round(revert) && !revert.get_previous().is_some_and(contains_round))
+    }
+
+    /// From feature level 4 on, a site's first outlier stays for as long as a later one is reported. The same holds
+    /// separately among the reverted rounds, since their revert can be undone.
+    fn remove_expired_outliers(&mut self, closing_round: Version) {
+        let rounds = self.merged_outliers.keys().copied();
+        let recent_rounds = BTreeSet::from_iter(rounds.filter(|round| self.has_recent_outliers(*round, closing_round)));
+        let is_recent = |round: &Version| recent_rounds.contains(round);
+        let recent_entries = self.merged_outliers.iter().filter(|(round, _)| is_recent(round));
         let reverted_rounds =
             BTreeSet::from_iter(self.merged_outliers.keys().copied().filter(|it| self.is_round_reverted(*it)));
         let create_key = |round: &Version, site: &String| (reverted_rounds.contains(round), site.clone());
-        let recent_sites = recent_rounds.flat_map(|(round, sites)| sites.keys().map(|site| create_key(round, site)));
+        let recent_sites = recent_entries.flat_map(|(round, sites)| sites.keys().map(|site| create_key(round, site)));
         let mut reported_sites = BTreeSet::from_iter(recent_sites.filter(|_| self.feature_level >= FeatureLevel::V4));
         self.merged_outliers.retain(|round, sites| {
             sites.retain(|site, _| reported_sites.remove(&create_key(round, site)) || is_recent(round));

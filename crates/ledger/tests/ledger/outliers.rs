@@ -256,6 +256,43 @@ fn merged_outlier_is_reported_again_after_its_revert_is_undone() {
     }
 }
 
+/// Returns a study in which version 1 is pinned and contains an outlier, ten rounds after a revert to version 0.
+fn create_study_with_reverted_outlier() -> Harness {
+    let mut harness = Harness::from_genesis(create_federation_genesis());
+    assert_eq!(run_round(&mut harness, &scale_sites([USUAL; SITE_COUNT], [0], 1000.0)), NONE);
+    harness.execute(AdminAction::PinVersion { version: Version(1) }).unwrap();
+    harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+    (0..10).for_each(|_| assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE));
+    harness
+}
+
+#[test]
+fn merged_outlier_is_reported_for_four_rounds_after_an_old_revert_is_undone() {
+    for is_restored in [false, true] {
+        let mut harness = create_study_with_reverted_outlier();
+        if is_restored {
+            harness = restore_backup(&harness);
+            assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        }
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+        harness.execute(AdminAction::RevertModel { version: Version(1) }).unwrap();
+        for _ in 0..4 {
+            assert_eq!(harness.ledger.list_merged_outliers().get("site-0").map(|(round, _)| *round), Some(Version(1)));
+            assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        }
+        assert!(harness.ledger.list_merged_outliers().is_empty());
+    }
+}
+
+#[test]
+fn reverted_outlier_expires_once_no_retained_version_contains_it() {
+    let mut harness = create_study_with_reverted_outlier();
+    harness.update_settings(|settings| settings.version_history = Some(Default::default()));
+    harness.execute(AdminAction::UnpinVersion { version: Version(1) }).unwrap();
+    (0..2).for_each(|_| assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE));
+    assert!(harness.list_versions().iter().all(|version| *version > 2), "{:?}", harness.list_versions());
+}
+
 #[test]
 fn zero_deltas_are_no_reference() {
     assert_eq!(run_round(&mut create_federation(&[USUAL.scale_deltas(0.0); SITE_COUNT]), &[USUAL; 3]), NONE);
