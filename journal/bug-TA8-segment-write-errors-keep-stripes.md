@@ -10,4 +10,4 @@
 
 **Test.** Case TA8.
 
-**Cost and limits.** A fault that spares new files of one block still clears the error.
+**Cost and limits.** A fault that spares new files of one block still cleared the error (PA2).

@@ -119,6 +119,8 @@ struct SharedState {
     refused_record_bytes: AtomicU64,
     available_bytes: AtomicU64,
     write_error: Mutex<Option<StoreError>>,
+    /// The length of the batch that failed with `write_error`.
+    failed_batch_bytes: AtomicU64,
     stall_detector: StallDetector,
     disk_full_count: AtomicU64,
     _directory_lock: Box<dyn Send + Sync>,
@@ -170,6 +172,7 @@ impl Store {
                 refused_record_bytes: AtomicU64::new(0),
                 available_bytes: AtomicU64::new(0),
                 write_error: Mutex::default(),
+                failed_batch_bytes: AtomicU64::new(0),
                 stall_detector: StallDetector::default(),
                 disk_full_count: AtomicU64::new(0),
                 _directory_lock: directory_lock,

@@ -229,9 +229,11 @@ impl SharedState {
         let result = if admitted_blobs.is_empty() { Ok(()) } else { self.commit_batch(class, &admitted_blobs, buffer) };
         if let Err(error @ StoreError::Io { .. }) = &result
             && class.is_durable()
-            && self.write_error.lock().replace(error.clone()).is_none()
         {
-            tracing::error!(%error, "cannot write to the store");
+            self.failed_batch_bytes.store(batch_bytes, Ordering::SeqCst);
+            if self.write_error.lock().replace(error.clone()).is_none() {
+                tracing::error!(%error, "cannot write to the store");
+            }
         }
         self.finished_bytes.fetch_add(batch_bytes, Ordering::SeqCst);
         // Reclaim repeats and logs a failed measurement.
@@ -239,18 +241,20 @@ impl SharedState {
         admissions.into_iter().map(|admission| admission.and(result.clone())).collect()
     }
 
-    /// Clears the write error if a new file can be written again in the same way as a segment.
+    /// Clears the write error if a new file can be written again in the same way as a segment. Its length is that of
+    /// the failed batch, up to [`BATCH_BYTES`] and half of the free space.
     pub async fn retry_failed_write(self: &Arc<Self>) {
         if self.write_error.lock().is_none() {
             return;
         }
         let (file_system, path) = (self.file_system.clone(), self.directory.join("write-test"));
+        let max_bytes = (self.available_bytes.load(Ordering::Relaxed) / 2).min(BATCH_BYTES as u64);
+        let block_count = self.failed_batch_bytes.load(Ordering::SeqCst).min(max_bytes) as usize / BLOCK_BYTES;
         let write = move || {
-            let (allocation, block) = allocate_blocks(BLOCK_BYTES);
+            let (allocation, blocks) = allocate_blocks(block_count.max(1) * BLOCK_BYTES);
             let file = file_system.open_direct(&path, OpenMode::Create)?;
-            file.write_all_at(&allocation[block], 0)?;
-            file.sync()?;
-            file_system.remove_file(&path)
+            let result = file.write_all_at(&allocation[blocks], 0).and_then(|()| file.sync());
+            result.and(file_system.remove_file(&path))
         };
         if self.stall_detector.monitor_write(run_blocking(write)).await.is_ok() {
             *self.write_error.lock() = None;
