@@ -13,7 +13,7 @@ use moefed_protocol::status::{ClusterStatus, ShardReport, StripeStatus};
 use moefed_protocol::{Capacity, FeatureLevel, NodeId, NodeSpec, StripePlacement, SubmissionId, Version};
 use moefed_rpc::Method;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::certificates::{CertificateExpiry, read_expiries};
 use crate::cluster_view::ClusterView;
@@ -73,6 +73,9 @@ pub(crate) struct NodeReport {
     /// Releases before 0.3.1 report none.
     #[serde(default)]
     pub disk: Option<DiskReport>,
+    /// For how long every report of this process has had a failed or a stalled write. Releases before 0.3.1 report none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_blocked_duration: Option<Duration>,
     /// The versions that clients have recently asked this node to retain.
     #[serde(default)]
     pub requested_holds: Vec<Version>,
@@ -212,7 +215,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         // The weights that no replica has are yet to be imported.
         (disk.lost_blob_count, disk.lost_versions) = Default::default();
     }
-    NodeReport {
+    let mut report = NodeReport {
         space_refusal_age,
         refused_site: refusal.as_ref().map(|refusal| refusal.site.clone()).unwrap_or_default(),
         refused_begin_bytes: refusal.map(|refusal| refusal.required_bytes).unwrap_or_default(),
@@ -223,6 +226,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         disk_full_count: usage.disk_full_count,
         refused_record_bytes: usage.refused_record_bytes,
         disk: Some(disk),
+        write_blocked_duration: None,
         requested_holds: context.hold_requests.list_recent_versions(),
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
@@ -233,7 +237,11 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         digest: *context.ledger.latest_digest.lock(),
         load: context.ledger.read(|ledger| context.load.build_report(ledger, context.ledger.has_stalled_barrier())),
         blocking_replicas: context.shard.list_blocking_replicas(),
-    }
+    };
+    let mut write_blocked_since = context.write_blocked_since.lock();
+    *write_blocked_since = (!report.can_write()).then(|| write_blocked_since.unwrap_or_else(Instant::now));
+    report.write_blocked_duration = write_blocked_since.map(|time| time.elapsed());
+    report
 }
 
 pub(crate) async fn check_quorum(context: &NodeContext) -> bool {

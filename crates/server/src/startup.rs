@@ -98,6 +98,7 @@ impl Node {
             hold_requests: Default::default(),
             metrics: Default::default(),
             known_expiries: Default::default(),
+            write_blocked_since: Default::default(),
             settings_lock: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,

@@ -146,6 +146,10 @@ pub(super) async fn execute_action(
     if !matches!(request.action, AdminAction::AddNode { .. }) {
         check_configured_nodes(&context)?;
     }
+    if matches!(request.action, AdminAction::RevertModel { .. }) {
+        // A stale ledger can lack the target, whose weights would then not be checked.
+        context.ledger.wait_for_barrier().await?;
+    }
     if let AdminAction::RevertModel { version } = request.action
         && context.ledger.read(|ledger| ledger.find_action_result(&caller.name, &request)).is_none()
         && (NodeProbes::probe_nodes(&context).await.list_lost_versions().contains(&version)

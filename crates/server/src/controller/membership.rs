@@ -171,11 +171,14 @@ impl Controller {
                 // The views include the terms of earlier leaders, whose own links may have been broken.
                 let is_down_across_terms = health.has_been_down_for(MIN_REPLACEMENT_DELAY)
                     && self.context.view.get_down_duration(node.spec.id) >= delay;
+                let is_write_blocked_across_terms = health.has_been_write_blocked_for(MIN_REPLACEMENT_DELAY)
+                    && health.get_current_report().and_then(|report| report.write_blocked_duration) >= Some(delay);
                 health.has_been_down_for(delay)
                     || is_down_across_terms
                     || health.has_been_lagging_for(delay)
                     || (health.detector.is_down() && health.has_been_crashing_for(delay))
-                    || health.write_blocked_since.is_some_and(|time| time.elapsed() >= delay)
+                    || health.has_been_write_blocked_for(delay)
+                    || is_write_blocked_across_terms
             };
             if is_failed != node.is_failed {
                 operations.push(Operation::SetNodeFailed { node: node.spec.id, is_failed });

@@ -71,6 +71,10 @@ impl NodeHealth {
         TICK_INTERVAL * self.lagging_report_count >= duration
     }
 
+    pub fn has_been_write_blocked_for(&self, duration: Duration) -> bool {
+        self.write_blocked_since.is_some_and(|time| time.elapsed() >= duration)
+    }
+
     /// A node that has been catching up for all of `duration` counts as down, because it stores nothing.
     pub fn has_been_down_for(&self, duration: Duration) -> bool {
         (self.detector.is_down() || self.catching_up_since.is_some_and(|time| time.elapsed() >= duration))

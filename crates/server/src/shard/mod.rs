@@ -83,8 +83,7 @@ impl Shard {
             new_weights,
         };
         let durability = DurabilityChecker { ledger: ledger.clone(), replica: replica.clone(), intake: intake.clone() };
-        let version_checker =
-            VersionChecker { ledger: ledger.clone(), replica: replica.clone(), progress: Default::default() };
+        let version_checker = VersionChecker { replica: replica.clone(), progress: Default::default() };
         let shard = Self {
             version_checker: Arc::new(version_checker),
             uploads: Arc::new(uploads),
@@ -154,8 +153,8 @@ impl Shard {
         rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
             replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
         });
-        rpc.register_handler(PROBE_BLOBS, &self.version_checker, async |checker, blobs, _| {
-            Ok(checker.probe_blobs(blobs).await)
+        rpc.register_handler(PROBE_BLOBS, &self.version_checker, async |checker, probe, _| {
+            Ok(checker.probe_blobs(probe).await)
         });
         rpc.register_handler(LIST_RELEASED_KEYS, &rounds.ledger, async |ledger, (node, keys), _| {
             list_released_keys(&ledger, node, keys).await

@@ -15,19 +15,29 @@ use moefed_platform::Lane;
 use moefed_protocol::{ApiError, ErrorCode, NodeId, Version};
 use moefed_rpc::Method;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::Shard;
-use super::ledger_view::LedgerReader;
+use super::ledger_view::get_latest_hash;
 
 /// The answer for a blob is whether the node has it intact, or `None` if the node has yet to read it.
-pub(super) const PROBE_BLOBS: Method<Vec<BlobId>, Vec<Option<bool>>> = Method::new("shard/probe-blobs", Lane::Control);
+pub(super) const PROBE_BLOBS: Method<BlobProbe, Vec<Option<bool>>> = Method::new("shard/probe-blobs", Lane::Control);
 /// A request begins reads of whole blobs for this long. The client's retry continues with the other blobs.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A verification starts anew after this long without a request. It covers the repetition of a command that timed out.
 const PROGRESS_LIFETIME: Duration = Duration::from_secs(300);
 const RETRY_AFTER_MS: u64 = 50;
 const READ_CONCURRENCY: usize = 4;
+
+/// The request carries the state of the caller's ledger, because the replica's can be stale.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlobProbe {
+    blobs: Vec<BlobId>,
+    /// The blobs that the latest version has too. They need no verification, because a revert does not change them.
+    unchanged_blobs: BTreeSet<BlobId>,
+    action_count: u64,
+}
 
 /// The copies that were found intact since the ledger's latest action, and so since the latest revert.
 #[derive(Default)]
@@ -38,34 +48,27 @@ pub(super) struct VerificationProgress {
 }
 
 pub(super) struct VersionChecker {
-    pub ledger: Arc<LedgerReader>,
     pub replica: Arc<Replica>,
     pub progress: Mutex<VerificationProgress>,
 }
 
 impl VersionChecker {
-    /// Returns the answer of [`PROBE_BLOBS`] for the copies on `node`, as `verify_blob` finds them. The weights of the
-    /// latest version count as intact, because a revert does not change them.
+    /// Returns the answer of [`PROBE_BLOBS`] for the copies on `node`, as `verify_blob` finds them.
     async fn verify_blobs<F: Future<Output = bool>>(
         &self,
         node: NodeId,
-        blobs: &[BlobId],
+        BlobProbe { blobs, unchanged_blobs, action_count }: &BlobProbe,
         verify_blob: impl Fn(BlobId) -> F,
     ) -> Vec<Option<bool>> {
-        let (action_count, latest_hashes) = self.ledger.read(|ledger| {
-            (ledger.get_action_count(), ledger.get_version(ledger.get_latest_version()).cloned().unwrap_or_default())
-        });
         let mut answers = {
             let mut progress = self.progress.lock();
             let is_expired =
                 progress.requested_at.replace(Instant::now()).is_some_and(|time| time.elapsed() >= PROGRESS_LIFETIME);
-            if std::mem::replace(&mut progress.action_count, action_count) != action_count || is_expired {
+            if std::mem::replace(&mut progress.action_count, *action_count) != *action_count || is_expired {
                 progress.intact_copies.clear();
             }
-            let is_intact = |blob: &BlobId| {
-                latest_hashes.get(blob.stripe.to_usize()) == Some(&blob.hash)
-                    || progress.intact_copies.contains(&(node, *blob))
-            };
+            let is_intact =
+                |blob: &BlobId| unchanged_blobs.contains(blob) || progress.intact_copies.contains(&(node, *blob));
             Vec::from_iter(blobs.iter().map(|blob| is_intact(blob).then_some(true)))
         };
         let unverified_indexes = Vec::from_iter((0..blobs.len()).filter(|index| answers[*index].is_none()));
@@ -81,11 +84,11 @@ impl VersionChecker {
     }
 
     /// Serves [`PROBE_BLOBS`].
-    pub async fn probe_blobs(&self, blobs: Vec<BlobId>) -> Vec<Option<bool>> {
+    pub async fn probe_blobs(&self, probe: BlobProbe) -> Vec<Option<bool>> {
         let store = &self.replica.store;
         let verify_blob = |blob: BlobId| async move { store.verify_blob(&blob.get_key()).await.is_some() };
-        let answers = self.verify_blobs(self.replica.peers.node_id, &blobs, verify_blob).await;
-        let flags = store.probe_blobs(blobs.iter().map(|blob| blob.get_key()).collect()).await;
+        let answers = self.verify_blobs(self.replica.peers.node_id, &probe, verify_blob).await;
+        let flags = store.probe_blobs(probe.blobs.iter().map(|blob| blob.get_key()).collect()).await;
         answers
             .into_iter()
             .zip(flags)
@@ -95,22 +98,27 @@ impl VersionChecker {
 }
 
 impl Shard {
-    async fn probe_node(&self, node: NodeId, blobs: &Vec<BlobId>) -> Result<Vec<Option<bool>>, ApiError> {
+    async fn probe_node(&self, node: NodeId, blobs: &[BlobId]) -> Result<Vec<Option<bool>>, ApiError> {
+        let probe = self.rounds.ledger.read(|ledger| BlobProbe {
+            blobs: blobs.to_vec(),
+            unchanged_blobs: blobs.iter().copied().filter(|it| it.hash == get_latest_hash(ledger, it.stripe)).collect(),
+            action_count: ledger.get_action_count(),
+        });
         let peers = &self.replica.peers;
-        match peers.call_node(node, &PROBE_BLOBS, blobs).await {
+        match peers.call_node(node, &PROBE_BLOBS, &probe).await {
             // Releases before 0.3.1 lack the method, so they have to send the blobs.
             Err(error) if error.code == ErrorCode::NotFound => {
                 let fetch_blob = |blob: BlobId| async move {
                     peers.call_node(node, &READ_BLOB, &blob.build_payload(Bytes::new())).await.is_ok()
                 };
-                Ok(self.version_checker.verify_blobs(node, blobs, fetch_blob).await)
+                Ok(self.version_checker.verify_blobs(node, &probe, fetch_blob).await)
             }
             result => result,
         }
     }
 
     /// Returns whether a holder lacks some weights of `version`, and no holder that answers has them. Fails if no
-    /// holder of some stripe answers, or if the verification is unfinished.
+    /// holder of some stripe answers, or if the verification is unfinished. The caller has waited for a read barrier.
     pub(crate) async fn has_missing_weights(&self, version: Version) -> Result<bool, ApiError> {
         let (peers, mut blobs_by_node) = (&self.replica.peers, BTreeMap::<NodeId, Vec<BlobId>>::new());
         let mut unconfirmed_stripes = BTreeSet::new();

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use moefed_platform::{FileSystem, OpenMode};
-use moefed_protocol::admin::AdminAction;
-use moefed_protocol::api::SubmissionState;
+use moefed_protocol::admin::{ActionRequest, AdminAction};
+use moefed_protocol::api::{RoundInfo, SubmissionState};
 use moefed_protocol::layout::Striping;
 use moefed_protocol::{ErrorCode, ModelLayout, NodeId, StripeIndex, Version};
 use moefed_server::Node;
 use moefed_test_cluster::{
-    ClusterOptions, EXPERT_COUNT, TestCluster, TestNode, build_node_config, create_layout, create_values,
+    ClusterOptions, EXPERT_COUNT, Reply, TestCluster, TestNode, build_node_config, create_layout, create_values,
     run_with_cluster,
 };
 use tokio::time::sleep;
@@ -129,6 +129,27 @@ fn node_that_cannot_write_its_store_is_replaced_until_it_can() {
         cluster.get_node(1).disk.set_unwritable_directory(None);
         cluster.wait_for_status("the return", |status| status.nodes[1].stripe_count > 0).await;
         cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn leader_changes_do_not_postpone_the_replacement_of_a_node_that_cannot_write() {
+    let mut options = create_options(5);
+    options.settings.replace_node_after = Duration::from_secs(30);
+    run_with_cluster(options, async |cluster| {
+        let index = (cluster.find_leader().await + 1) % 5;
+        cluster.get_node(index).disk.set_unwritable_directory(Some(STORE_DIRECTORY));
+        cluster.run_round().await;
+        for election_index in 0..5 {
+            let leader = cluster.get_node(cluster.find_leader().await);
+            leader.process.pause();
+            sleep(Duration::from_secs(3)).await;
+            leader.process.resume();
+            sleep(Duration::from_secs(8)).await;
+            let stripe_count = cluster.admin.get_status().await.unwrap().nodes[index as usize].stripe_count;
+            assert!(election_index >= 2 || stripe_count > 0, "the node is replaced before replace_node_after");
+            assert!(election_index < 4 || stripe_count == 0, "the node has {stripe_count} stripes");
+        }
     });
 }
 
@@ -331,6 +352,57 @@ fn revert_needs_one_replica_with_an_intact_payload() {
             cluster.run_round().await;
         });
     }
+}
+
+/// Stalls one write of a follower's ledger, and publishes `round_count` rounds, which that node does not apply. Its
+/// store stays readable. Returns that follower, the other one and the leader.
+async fn publish_beside_stalled_ledger(cluster: &TestCluster, round_count: u64) -> [TestNode; 3] {
+    cluster.wait_until_ready().await;
+    let leader = cluster.find_leader().await;
+    let nodes = [1, 2, 0].map(|offset| cluster.get_node((leader + offset) % 3));
+    nodes[0].process.set_max_blocking_delay(Duration::from_secs(1_000_000));
+    request_action(&nodes[2], 1, AdminAction::ResumeRounds).await.unwrap();
+    sleep(Duration::from_millis(50)).await;
+    nodes[0].process.set_max_blocking_delay(Duration::from_millis(1));
+    for version in 1..=round_count {
+        RawSubmission::new(cluster, 0, version - 1, &ALL_EXPERTS).submit(&nodes[2]).await.unwrap();
+        request_action(&nodes[2], 1 + version, AdminAction::CloseRound { round: Version(version) }).await.unwrap();
+        while nodes[2].call_json::<RoundInfo>("site-0", "GET /v1/round", ()).await.unwrap().version.0 < version {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+    nodes
+}
+
+async fn request_action(node: &TestNode, request_id: u64, action: AdminAction) -> Reply {
+    let request = ActionRequest { request_id, action, expected_settings: None };
+    node.call("operator", "POST /v1/actions", serde_json::to_string(&request).unwrap()).await
+}
+
+#[test]
+fn revert_does_not_trust_a_replica_whose_stale_ledger_has_the_target_as_its_latest_version() {
+    for (corrupt_count, expected_code) in [(2, None), (3, Some(ErrorCode::Conflict))] {
+        run_with_cluster(create_options(3), async |cluster| {
+            let nodes = publish_beside_stalled_ledger(&cluster, 4).await;
+            nodes.iter().rev().take(corrupt_count).for_each(|node| overwrite_initial_weights(node, StripeIndex(3)));
+            let result = request_action(&nodes[2], 100, AdminAction::RevertModel { version: Version(0) }).await;
+            assert_eq!(result.err().map(|error| error.code), expected_code);
+        });
+    }
+}
+
+#[test]
+fn follower_with_a_stale_ledger_does_not_revert_to_deleted_weights() {
+    run_with_cluster(create_options(3), async |cluster| {
+        let nodes = publish_beside_stalled_ledger(&cluster, 2).await;
+        for node in &nodes {
+            list_segments(node, "weights").iter().for_each(|path| node.disk.remove_file(path).unwrap());
+        }
+        let action = AdminAction::RevertModel { version: Version(1) };
+        request_action(&nodes[0], 100, action.clone()).await.unwrap_err();
+        // The leader would return the record of a revert that the follower had proposed.
+        assert_eq!(request_action(&nodes[2], 100, action).await.unwrap_err().code, ErrorCode::Conflict);
+    });
 }
 
 /// A replica needs about 3.6 s to read 144 stripes, and the last one is corrupt.
