@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_protocol::{SubmissionId, Version};
+use moefed_protocol::{StripeIndex, SubmissionId, Version};
 use moefed_store::Store;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -29,6 +29,9 @@ pub struct DiskReport {
     pub is_repair_blocked: bool,
     /// The missing weights, by the versions that contain them. Their release frees nothing.
     pub missing_weights_bytes: Vec<(VersionRanges, u64)>,
+    /// The missing chunks of each stripe that moves to the node.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub incoming_chunk_bytes: Vec<(StripeIndex, u64)>,
     /// The chunks of pending submissions that have yet to arrive.
     pub upload_bytes: u64,
     /// The part of `upload_bytes` beyond the largest submission of each site.

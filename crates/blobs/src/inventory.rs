@@ -71,6 +71,18 @@ pub(crate) struct Inventory {
     pub version_bytes: u64,
 }
 
+impl Inventory {
+    /// Returns the disk space of the missing chunks of each stripe that moves to this node.
+    pub fn count_incoming_chunk_bytes(&self) -> Vec<(StripeIndex, u64)> {
+        let mut bytes_by_stripe = BTreeMap::new();
+        for missing in self.missing_blobs.iter().filter(|it| it.is_incoming && it.blob.submission.is_some()) {
+            *bytes_by_stripe.entry(missing.blob.stripe).or_default() +=
+                get_record_bytes(missing.length as usize) as u64;
+        }
+        bytes_by_stripe.into_iter().collect()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Scanner {
     pub placement_epoch: u64,

@@ -98,7 +98,7 @@ impl Controller {
         let (plan, space, planner) = run_compute(move || (planner.plan_moves_within(&mut space), space, planner)).await;
         for &node in &space.overcommitted_nodes {
             tracing::warn!(%node, "aborting moves to a node that has no disk space for them");
-            self.health.lock().entry(node).and_modify(|health| health.move_aborted_at = Some(Instant::now()));
+            self.health.lock().entry(node).and_modify(|health| reports.record_aborted_move(health));
         }
         if plan.changes.is_empty() {
             *settled_input = input.filter(|_| !space.has_limited_plan);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use moefed_protocol::NodeId;
+use moefed_protocol::{NodeId, StripeIndex};
 use tokio::time::Instant;
 
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
@@ -47,6 +47,8 @@ pub(super) struct NodeHealth {
     pub full_since: Option<(u64, Instant)>,
     /// When a move to the node was last aborted for lack of disk space.
     pub move_aborted_at: Option<Instant>,
+    /// The missing chunks of each stripe that was moving to the node then, as a fraction of the chunks on all nodes.
+    pub aborted_chunk_shares: Vec<(StripeIndex, f64)>,
 }
 
 impl NodeHealth {

@@ -9,7 +9,7 @@ use moefed_blobs::DiskReport;
 use moefed_ledger::Ledger;
 use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_platform::process::run_compute;
-use moefed_protocol::NodeId;
+use moefed_protocol::{NodeId, StripeIndex};
 use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
@@ -21,16 +21,26 @@ use crate::disk_admission::REFUSAL_LIFETIME;
 
 /// A node gives stripes away after it has lacked space for them this long, and gets none for as long after an abort.
 const FULL_NODE_DELAY: Duration = Duration::from_secs(10);
+/// The sizes that an aborted move has measured apply until this long after it, and from `FULL_NODE_DELAY` on, when the
+/// node has deleted the partial copies.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) struct SpaceReports {
     nodes: BTreeMap<NodeId, NodeSpace>,
     /// The chunks on these nodes: of all retained rounds, and of each node's largest round.
     chunk_bytes: u64,
     round_bytes: u64,
+    /// The fraction of `chunk_bytes` that one replica takes, for the stripes of recently aborted moves.
+    chunk_shares: BTreeMap<StripeIndex, f64>,
 }
 
 /// `refused_bytes` is the node's part of the largest submission that was recently refused.
-fn update_node_space(health: &mut NodeHealth, refused_bytes: u64, replace_node_after: Duration) -> Option<NodeSpace> {
+fn update_node_space(
+    health: &mut NodeHealth,
+    refused_bytes: u64,
+    releasable_bytes: Option<u64>,
+    replace_node_after: Duration,
+) -> Option<NodeSpace> {
     let full_since = health.full_since.take();
     let report = health.get_current_report()?;
     let disk = report.get_disk_report();
@@ -47,6 +57,8 @@ fn update_node_space(health: &mut NodeHealth, refused_bytes: u64, replace_node_a
             .full_since
             .filter(|(_, time)| time.elapsed() >= FULL_NODE_DELAY)
             .map(|_| demand_bytes),
+        has_unsatisfiable_demand: refused_bytes > 0
+            && releasable_bytes.is_some_and(|bytes| spare_bytes.saturating_add_unsigned(bytes) < demand_bytes),
         is_excluded: health.move_aborted_at.is_some_and(|time| time.elapsed() < FULL_NODE_DELAY),
         has_recent_link_failure: (health.link_failure_counts.values().max())
             .is_some_and(|failure_count| move_links::CHECK_INTERVAL * *failure_count < replace_node_after),
@@ -56,6 +68,13 @@ fn update_node_space(health: &mut NodeHealth, refused_bytes: u64, replace_node_a
 impl SpaceReports {
     pub fn has_deficit(&self) -> bool {
         self.nodes.values().any(|space| space.spare_bytes < 0 || space.unmet_demand_bytes.is_some())
+    }
+
+    pub fn record_aborted_move(&self, health: &mut NodeHealth) {
+        let report = health.get_current_report().map(|report| report.get_disk_report()).unwrap_or_default();
+        let compute_share = |(stripe, bytes)| (stripe, bytes as f64 / self.chunk_bytes.max(bytes).max(1) as f64);
+        health.aborted_chunk_shares = report.incoming_chunk_bytes.into_iter().map(compute_share).collect();
+        health.move_aborted_at = Some(Instant::now());
     }
 
     /// Returns the reports that are expected once `ledger` is the result of a release that has freed `get_freed_bytes`.
@@ -74,10 +93,11 @@ impl SpaceReports {
                 .and_modify(|space| space.spare_bytes = space.spare_bytes.saturating_add_unsigned(gained_bytes));
             chunk_bytes += count_chunk_bytes(ledger, report);
         }
-        Self { nodes, chunk_bytes, round_bytes: self.round_bytes }
+        Self { nodes, chunk_bytes, round_bytes: self.round_bytes, chunk_shares: self.chunk_shares.clone() }
     }
 
-    /// The manifests of published rounds are archived, so each stripe is assumed to have the mean size of chunks.
+    /// The manifests of published rounds are archived, so each stripe is assumed to have the mean size of chunks, unless
+    /// an aborted move has measured more.
     pub fn build_disk_space(&self, ledger: &Ledger) -> DiskSpace {
         let (Some(layout), placement) = (ledger.get_layout(), ledger.get_placement()) else {
             return DiskSpace::default();
@@ -87,7 +107,9 @@ impl SpaceReports {
         let stripe_bytes =
             layout.iterate_stripes().zip(count_stripe_weights_bytes(ledger)).map(|(stripe, weights_bytes)| {
                 let publication_bytes = get_record_bytes(layout.get_stripe(stripe).get_f32_bytes()) as u64;
-                weights_bytes + publication_bytes + self.chunk_bytes / replica_count
+                let measured_bytes =
+                    self.chunk_shares.get(&stripe).map_or(0.0, |share| share * self.chunk_bytes as f64);
+                weights_bytes + publication_bytes + (self.chunk_bytes / replica_count).max(measured_bytes as u64)
             });
         DiskSpace::new(placement, &self.nodes, stripe_bytes.collect(), self.round_bytes / replica_count)
     }
@@ -166,12 +188,27 @@ impl Controller {
         let get_refused_bytes =
             |node| refusals.values().flatten().filter_map(|bytes| bytes.get(&node).copied()).max().unwrap_or(0);
         let replace_node_after = self.context.ledger.read(|ledger| ledger.get_settings().replace_node_after);
+        let releasable_bytes = self.releasable_bytes.lock().clone();
         let mut health_by_node = self.health.lock();
+        let has_measurement = |health: &&NodeHealth| {
+            health.move_aborted_at.is_some_and(|time| (FULL_NODE_DELAY..MEASUREMENT_LIFETIME).contains(&time.elapsed()))
+        };
+        let measurements = health_by_node.values().filter(has_measurement);
+        let chunk_shares = measurements.flat_map(|health| health.aborted_chunk_shares.iter().copied()).collect();
         SpaceReports {
+            chunk_shares,
             nodes: health_by_node
                 .iter_mut()
                 .filter_map(|(node, health)| {
-                    Some((*node, update_node_space(health, get_refused_bytes(*node), replace_node_after)?))
+                    Some((
+                        *node,
+                        update_node_space(
+                            health,
+                            get_refused_bytes(*node),
+                            releasable_bytes.get(node).copied(),
+                            replace_node_after,
+                        )?,
+                    ))
                 })
                 .collect(),
             chunk_bytes: iterate_nodes().flatten().sum(),

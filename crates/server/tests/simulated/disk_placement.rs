@@ -152,3 +152,43 @@ fn stored_chunks_of_stalled_submissions_yield_to_a_stripe_without_a_majority() {
         cluster.close_and_verify_round(&[receipt]).await;
     });
 }
+
+#[test]
+fn submission_that_fits_no_node_moves_no_stripe() {
+    run_with_cluster(create_four_node_options(), async |cluster| {
+        let list_repaired_counts = async || {
+            let nodes = cluster.admin.get_status().await.unwrap().nodes;
+            Vec::from_iter(nodes.into_iter().map(|node| node.shard.unwrap().repaired_blob_count))
+        };
+        sleep(Duration::from_secs(7)).await;
+        set_free_bytes(&cluster, 0..4, RESERVED_BYTES + MODEL_BYTES + 2 * STRIPE_BYTES);
+        sleep(Duration::from_secs(7)).await;
+        let expected_counts = list_repaired_counts().await;
+        for _ in 0..30 {
+            RawSubmission::new(&cluster, 0, 0, &ALL_EXPERTS).begin(&cluster.get_node(0)).await.unwrap_err();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(list_repaired_counts().await, expected_counts);
+        }
+    });
+}
+
+#[test]
+fn history_yields_to_the_replacement_of_a_hot_stripe() {
+    let mut options = create_four_node_options();
+    options.settings.retained_rounds = 50;
+    run_with_cluster(options, async |cluster| {
+        for base_version in 0..6 {
+            for site_index in 0..10 {
+                let submission = RawSubmission::new(&cluster, site_index, base_version, &[6]);
+                submission.submit(&cluster.get_node(0)).await.unwrap();
+            }
+            cluster.admin.close_round().await.unwrap();
+        }
+        sleep(Duration::from_secs(7)).await;
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + 60 * STRIPE_BYTES);
+        cluster.crash_node(3);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(list_stripe_counts(&cluster).await[3], 0);
+        assert!(cluster.admin.audit(Version(4)).await.unwrap().matches, "more history than required is released");
+    });
+}
