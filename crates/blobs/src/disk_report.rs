@@ -29,9 +29,9 @@ pub struct DiskReport {
     pub is_repair_blocked: bool,
     /// The missing weights, by the versions that contain them. Their release frees nothing.
     pub missing_weights_bytes: Vec<(VersionRanges, u64)>,
-    /// The missing chunks of each stripe that moves to the node.
+    /// Each round's stored and missing chunks, for the largest stripes that move to the node.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub incoming_chunk_bytes: Vec<(StripeIndex, u64)>,
+    pub incoming_chunk_bytes: Vec<(StripeIndex, Vec<(Version, u64)>)>,
     /// The chunks of pending submissions that have yet to arrive.
     pub upload_bytes: u64,
     /// The part of `upload_bytes` beyond the largest submission of each site.

@@ -2,6 +2,7 @@
 //!
 //! A scan visits a submission's chunks once while it is pending, and after its commit until none is missing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use crate::replica::Replica;
 
 /// A scan loads manifests for at most this long, so that they do not delay urgent repairs.
 const MANIFEST_LOAD_DURATION: Duration = Duration::from_secs(1);
+/// Bounds the size of a report.
+const MAX_REPORTED_INCOMING_COUNT: usize = 16;
 
 pub(crate) struct MissingBlob {
     pub blob: BlobId,
@@ -66,20 +69,19 @@ pub(crate) struct Inventory {
     /// The incoming moves whose blobs are all here or lost, each with the epoch that began it.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub chunk_bytes: BTreeMap<Version, ChunkBytes>,
+    /// The disk space of each round's stored and missing chunks, for the stripes that move to this node.
+    incoming_chunk_bytes: BTreeMap<StripeIndex, BTreeMap<Version, u64>>,
     pub latest_version: Version,
     /// The disk space for one version of every stripe on this node.
     pub version_bytes: u64,
 }
 
 impl Inventory {
-    /// Returns the disk space of the missing chunks of each stripe that moves to this node.
-    pub fn count_incoming_chunk_bytes(&self) -> Vec<(StripeIndex, u64)> {
-        let mut bytes_by_stripe = BTreeMap::new();
-        for missing in self.missing_blobs.iter().filter(|it| it.is_incoming && it.blob.submission.is_some()) {
-            *bytes_by_stripe.entry(missing.blob.stripe).or_default() +=
-                get_record_bytes(missing.length as usize) as u64;
-        }
-        bytes_by_stripe.into_iter().collect()
+    pub fn list_largest_incoming_stripes(&self) -> Vec<(StripeIndex, Vec<(Version, u64)>)> {
+        let mut stripes = Vec::from_iter(&self.incoming_chunk_bytes);
+        stripes.sort_by_cached_key(|(_, rounds)| Reverse(rounds.values().sum::<u64>()));
+        let stripes = stripes.into_iter().take(MAX_REPORTED_INCOMING_COUNT);
+        stripes.map(|(stripe, rounds)| (*stripe, rounds.clone().into_iter().collect())).collect()
     }
 }
 
@@ -96,6 +98,8 @@ pub(crate) struct Scanner {
     removed_weights_count: u64,
     /// The manifests of the submissions with missing chunks, so that each scan need not load them.
     incomplete_manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
+    /// The disk space of each committed submission's chunks in the stripes that move to this node, if it has any.
+    incoming_chunks: BTreeMap<SubmissionId, Vec<(StripeIndex, u64)>>,
     /// The site of each pending submission, and the disk space that the submission will take on this node.
     pub pending_bytes: BTreeMap<SubmissionId, (Arc<str>, u64)>,
 }
@@ -197,12 +201,15 @@ impl Scanner {
     async fn scan_chunks(&mut self, replica: &Replica, expected: &ExpectedBlobs, inventory: &mut Inventory) {
         let known_complete = std::mem::take(&mut self.complete_submissions);
         let known_manifests = std::mem::take(&mut self.incomplete_manifests);
+        let mut known_incoming = std::mem::take(&mut self.incoming_chunks);
         let load_deadline = Instant::now() + MANIFEST_LOAD_DURATION;
         let is_held = |stripe| expected.placement.get_stripe(stripe).is_held_by(replica.peers.node_id);
         for &(submission, version) in &expected.submissions {
             let Some(version) = version else { continue };
             let mut stored_bytes = known_complete.get(&submission).copied().unwrap_or_default();
+            let mut incoming_chunks = known_incoming.remove(&submission).unwrap_or_default();
             if !known_complete.contains_key(&submission) {
+                incoming_chunks.clear();
                 let manifest = match expected.manifests.get(&submission).or(known_manifests.get(&submission)) {
                     Some(manifest) => Ok(manifest.clone()),
                     None if Instant::now() >= load_deadline => Err(ErrorCode::Unavailable),
@@ -212,17 +219,25 @@ impl Scanner {
                 let Ok(manifest) = manifest else { continue };
                 for chunk in manifest.chunks.iter().filter(|chunk| is_held(chunk.stripe)) {
                     let (blob, length) = (BlobId::for_chunk(submission, chunk), u64::from(chunk.length));
+                    let replicas = &expected.placement.get_stripe(chunk.stripe).replicas;
+                    let is_incoming = !replicas.contains(&replica.peers.node_id);
+                    incoming_chunks
+                        .extend(is_incoming.then(|| (chunk.stripe, get_record_bytes(length as usize) as u64)));
                     if replica.contains_blob(blob) {
                         stored_bytes.payload_bytes += length;
                         stored_bytes.record_bytes += get_record_bytes(length as usize) as u64;
                     } else {
                         let is_urgent = version > inventory.latest_version;
-                        let replicas = &expected.placement.get_stripe(chunk.stripe).replicas;
-                        let is_incoming = !replicas.contains(&replica.peers.node_id);
                         inventory.missing_blobs.push(MissingBlob { blob, length, version, is_urgent, is_incoming });
                         self.incomplete_manifests.insert(submission, manifest.clone());
                     }
                 }
+            }
+            for (stripe, byte_count) in &incoming_chunks {
+                *inventory.incoming_chunk_bytes.entry(*stripe).or_default().entry(version).or_default() += byte_count;
+            }
+            if !incoming_chunks.is_empty() {
+                self.incoming_chunks.insert(submission, incoming_chunks);
             }
             let round_bytes = inventory.chunk_bytes.entry(version).or_default();
             round_bytes.payload_bytes += stored_bytes.payload_bytes;

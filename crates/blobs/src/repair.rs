@@ -192,7 +192,7 @@ impl Repairer {
             missing_bytes: reserve.repair_bytes,
             missing_weights_bytes: inventory.missing_weights_bytes.clone().into_iter().collect(),
             is_repair_blocked: !inventory.missing_blobs.iter().all(|missing| self.has_space_for(missing)),
-            incoming_chunk_bytes: inventory.count_incoming_chunk_bytes(),
+            incoming_chunk_bytes: inventory.list_largest_incoming_stripes(),
             upload_bytes: reserve.upload_bytes,
             lost_blob_count: inventory.lost_blob_count,
             lost_versions: inventory.lost_versions.clone(),

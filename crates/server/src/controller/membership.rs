@@ -16,6 +16,7 @@ use moefed_rpc::CallError;
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
+use super::node_health::NodeHealth;
 use super::overload_filter::MAX_SILENCE;
 use crate::links::PING_NODE;
 use crate::probes::PROBE_TIMEOUT;
@@ -98,7 +99,7 @@ impl Controller {
         let (plan, space, planner) = run_compute(move || (planner.plan_moves_within(&mut space), space, planner)).await;
         for &node in &space.overcommitted_nodes {
             tracing::warn!(%node, "aborting moves to a node that has no disk space for them");
-            self.health.lock().entry(node).and_modify(|health| reports.record_aborted_move(health));
+            self.health.lock().entry(node).and_modify(NodeHealth::record_aborted_move);
         }
         if plan.changes.is_empty() {
             *settled_input = input.filter(|_| !space.has_limited_plan);

@@ -9,7 +9,7 @@ use moefed_blobs::DiskReport;
 use moefed_ledger::Ledger;
 use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
 use moefed_platform::process::run_compute;
-use moefed_protocol::{NodeId, StripeIndex};
+use moefed_protocol::{NodeId, StripeIndex, Version};
 use moefed_store::get_record_bytes;
 use tokio::time::Instant;
 
@@ -30,8 +30,8 @@ pub(super) struct SpaceReports {
     /// The chunks on these nodes: of all retained rounds, and of each node's largest round.
     chunk_bytes: u64,
     round_bytes: u64,
-    /// The fraction of `chunk_bytes` that one replica takes, for the stripes of recently aborted moves.
-    chunk_shares: BTreeMap<StripeIndex, f64>,
+    /// Each round's chunks in one replica, for the stripes of recently aborted moves.
+    measured_chunk_bytes: BTreeMap<StripeIndex, Vec<(Version, u64)>>,
 }
 
 /// `refused_bytes` is the node's part of the largest submission that was recently refused.
@@ -70,13 +70,6 @@ impl SpaceReports {
         self.nodes.values().any(|space| space.spare_bytes < 0 || space.unmet_demand_bytes.is_some())
     }
 
-    pub fn record_aborted_move(&self, health: &mut NodeHealth) {
-        let report = health.get_current_report().map(|report| report.get_disk_report()).unwrap_or_default();
-        let compute_share = |(stripe, bytes)| (stripe, bytes as f64 / self.chunk_bytes.max(bytes).max(1) as f64);
-        health.aborted_chunk_shares = report.incoming_chunk_bytes.into_iter().map(compute_share).collect();
-        health.move_aborted_at = Some(Instant::now());
-    }
-
     /// Returns the reports that are expected once `ledger` is the result of a release that has freed `get_freed_bytes`.
     fn predict_reports(
         &self,
@@ -93,7 +86,12 @@ impl SpaceReports {
                 .and_modify(|space| space.spare_bytes = space.spare_bytes.saturating_add_unsigned(gained_bytes));
             chunk_bytes += count_chunk_bytes(ledger, report);
         }
-        Self { nodes, chunk_bytes, round_bytes: self.round_bytes, chunk_shares: self.chunk_shares.clone() }
+        Self {
+            nodes,
+            chunk_bytes,
+            round_bytes: self.round_bytes,
+            measured_chunk_bytes: self.measured_chunk_bytes.clone(),
+        }
     }
 
     /// The manifests of published rounds are archived, so each stripe is assumed to have the mean size of chunks, unless
@@ -107,11 +105,14 @@ impl SpaceReports {
         let stripe_bytes =
             layout.iterate_stripes().zip(count_stripe_weights_bytes(ledger)).map(|(stripe, weights_bytes)| {
                 let publication_bytes = get_record_bytes(layout.get_stripe(stripe).get_f32_bytes()) as u64;
-                let measured_bytes =
-                    self.chunk_shares.get(&stripe).map_or(0.0, |share| share * self.chunk_bytes as f64);
-                weights_bytes + publication_bytes + (self.chunk_bytes / replica_count).max(measured_bytes as u64)
+                let rounds = self.measured_chunk_bytes.get(&stripe).into_iter().flatten();
+                let retained_rounds = rounds.filter(|(round, _)| ledger.get_round(*round).is_some());
+                let measured_bytes = retained_rounds.map(|(_, bytes)| bytes).sum();
+                weights_bytes + publication_bytes + (self.chunk_bytes / replica_count).max(measured_bytes)
             });
-        DiskSpace::new(placement, &self.nodes, stripe_bytes.collect(), self.round_bytes / replica_count)
+        // A finished study has no further round.
+        let growth_bytes = if ledger.get_final_version().is_some() { 0 } else { self.round_bytes / replica_count };
+        DiskSpace::new(placement, &self.nodes, stripe_bytes.collect(), growth_bytes)
     }
 }
 
@@ -194,9 +195,9 @@ impl Controller {
             health.move_aborted_at.is_some_and(|time| (FULL_NODE_DELAY..MEASUREMENT_LIFETIME).contains(&time.elapsed()))
         };
         let measurements = health_by_node.values().filter(has_measurement);
-        let chunk_shares = measurements.flat_map(|health| health.aborted_chunk_shares.iter().copied()).collect();
+        let measured_chunk_bytes = measurements.flat_map(|health| health.aborted_chunk_bytes.clone()).collect();
         SpaceReports {
-            chunk_shares,
+            measured_chunk_bytes,
             nodes: health_by_node
                 .iter_mut()
                 .filter_map(|(node, health)| {

@@ -192,3 +192,18 @@ fn history_yields_to_the_replacement_of_a_hot_stripe() {
         assert!(cluster.admin.audit(Version(4)).await.unwrap().matches, "more history than required is released");
     });
 }
+
+#[test]
+fn latest_round_of_a_finished_study_yields_to_a_replacement() {
+    run_with_cluster(create_four_node_options(), async |cluster| {
+        for site_index in 0..10 {
+            RawSubmission::new(&cluster, site_index, 0, &ALL_EXPERTS).submit(&cluster.get_node(0)).await.unwrap();
+        }
+        cluster.admin.close_round().await.unwrap();
+        cluster.execute_action(AdminAction::FinishStudy).await;
+        sleep(Duration::from_secs(7)).await;
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES);
+        cluster.crash_node(3);
+        cluster.wait_for_status("the replacement", |status| status.nodes[3].stripe_count == 0).await;
+    });
+}
