@@ -19,10 +19,6 @@ LARGE_EXPERT_COUNT = 8
 # The low rate makes the node lag behind the others. The high rate lets a submission that needs the node finish.
 LAGGING_BYTES_PER_SECOND = 4_000_000
 REQUIRED_BYTES_PER_SECOND = 16_000_000
-# A node is recognized as slow only while another replica stores most chunks within 100 ms (docs/guarantees.md). On a
-# busy host, that holds only for a paced upload. At this rate the slow node's share still exceeds its limit.
-UNPACED_SECONDS = 60
-PACED_UPLINK_MBPS = 100
 # More than a command's handshakes and JSON requests, and less than any chunk of an expert.
 MIN_UPLOAD_BYTES = 100_000
 # A few stripes, which is less than one site has in flight.
@@ -101,7 +97,7 @@ class LargeSite(Site):
                 sizes[path.name] = path.stat().st_size
         return sizes
 
-    def submit_large_input(self, submission_input, kill_point=None, **options):
+    def submit_large_input(self, submission_input, kill_point=None):
         """Submit, with a SIGKILL at `kill_point`, and return the `transfer` event with its sent and spooled bytes."""
         initial_bytes, old_files = self.cluster.get_api_bytes(), self.get_spool_sizes()
         fraction = self.random.random()
@@ -143,7 +139,7 @@ class LargeSite(Site):
             ),
         }[kill_point]
         with restrict_to_one_core(self.random) if kill_point else contextlib.nullcontext():
-            submit = self.submit_input(submission_input, should_kill=should_kill, **options)
+            submit = self.submit_input(submission_input, should_kill=should_kill)
         return self.cluster.history.record_event(
             "transfer",
             **{key: submit[key] for key in ("input_id", "state_generation", "exit_status")},
@@ -200,14 +196,13 @@ class LargeWorkload:
         status = self.cluster.wait_until_ready()
         [node] = [node for node in status["nodes"] if node["name"] == status["ledger_leader"]]
         other_node = next(name for name in self.cluster.get_running_nodes() if name != node["name"])
-        start, samples = time.monotonic(), []
+        deadline, samples = time.monotonic() + PROGRESS_TIMEOUT_SECONDS, []
         with self.cluster.limit_peer_rate(node["name"], LAGGING_BYTES_PER_SECOND):
-            while list_missing_reactions(samples) and time.monotonic() < start + PROGRESS_TIMEOUT_SECONDS:
+            while list_missing_reactions(samples) and time.monotonic() < deadline:
                 site = self.sites[len(samples) % len(self.sites)]
                 submission_input = site.create_large_input()
                 initial_bytes = self.cluster.get_api_bytes()
-                options = {"uplink_mbps": PACED_UPLINK_MBPS} if time.monotonic() > start + UNPACED_SECONDS else {}
-                transfer = site.submit_large_input(submission_input, **options)
+                transfer = site.submit_large_input(submission_input)
                 received_bytes = (self.cluster.get_api_bytes() - initial_bytes)[node["name"]]
                 response = self.cluster.require_response(other_node, site.name, "GET", "/v1/round")
                 status = self.cluster.require_command("status")
