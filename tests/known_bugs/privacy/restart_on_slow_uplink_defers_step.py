@@ -1,8 +1,8 @@
 """PB5: on a slow uplink, a restart during the passes defers the step, although half of the round is left.
 
 The upload takes about half of the round, so the release time is early. Two sites are killed before it and restart at
-the same time, one after its passes and one during them. Both must be accepted, unless the host's speed explains a
-deferral: the first has sent its charged upload of 13.8 s before any round, or the second's passes have ended in the
+the same time, one after its passes and one during them. A deferral is allowed for the first if it sends its charged
+upload of 13.8 s before any round, as it normally does, and for the second if its passes have ended in the
 round's last quarter. `test_restart_on_slow_uplink_meets_the_deadline` allows neither, on a simulated clock.
 The control has no restart.
 """
