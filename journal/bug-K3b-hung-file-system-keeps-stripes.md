@@ -1,4 +1,4 @@
-# K3b: hung file system keeps stripes (open)
+# K3b: hung file system keeps stripes
 
 **Found by.** A model, as tester.
 
@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The fix of K3 does not cover this trigger; see bug-K3-read-only-store.md.
 
-**Fix.** There was no time to try one.
+**Fix.** A node whose writes hang counts as failed, and is replaced.
 
-**Test.** Case K3b of tests/known_bugs, expected to fail.
+**Test.** Case K3b of tests/known_bugs.

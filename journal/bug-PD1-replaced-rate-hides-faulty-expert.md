@@ -1,4 +1,4 @@
-# PD1: a replaced rate hides an outlier in one expert (open)
+# PD1: a replaced rate hides an outlier in one expert
 
 - **Found by:** A model, as tester. It is a regression of the fix of YD3, which partly undoes that of YA8.
 - **Promise:** CORE-28: a commit over 30 times the group RMS reference is refused.

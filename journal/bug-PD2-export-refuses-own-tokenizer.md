@@ -1,4 +1,4 @@
-# PD2: an export is refused beside the model's own tokenizer (open)
+# PD2: an export is refused beside the model's own tokenizer
 
 - **Found by:** A model, as tester. It is a regression of the fix of TB8.
 - **Promise:** docs/checkpoints.md: only another model's tokenizer files cause a refusal.

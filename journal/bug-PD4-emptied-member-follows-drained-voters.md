@@ -1,4 +1,4 @@
-# PD4: an emptied member follows drained voters into the cluster from before a restore (open)
+# PD4: an emptied member follows drained voters into the cluster from before a restore
 
 - **Found by:** A model, as tester. It is a regression of the fix of YE1, which undoes that of SE1 after a change of the voters.
 - **Promise:** An accepted submission is merged. docs/backup.md: a member rejoins the old cluster only when most other voters of the

@@ -1,4 +1,4 @@
-# PD5: a restored correction of the rate raises the outlier limit (open)
+# PD5: a restored correction of the rate raises the outlier limit
 
 - **Found by:** A model, as tester. It is a regression of the fix of TC11.
 - **Promise:** CORE-28: a commit over 30 times the RMS reference is refused.
