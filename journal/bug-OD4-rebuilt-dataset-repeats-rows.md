@@ -12,3 +12,5 @@ pass was rejected: if the datasets have equal lengths and different rows, some r
 **Remaining.** The passes can overlap before all rows are trained, if their number is no power of two or the loaders shuffle.
 
 **Test.** `test_lightning_continues_the_pass_of_a_reloaded_loader[rebuilt dataset]` in python/tests/test_callbacks.py.
+The remainder is OD4b, an expected failure of `test_lightning_repeats_no_row_in_three_partial_epochs`: three epochs of 96 of 320 rows repeat
+32 rows, and more if the loaders shuffle.

@@ -16,3 +16,5 @@ written its outdated initial weights.
 all trainable parameters; otherwise the refusal stays. It also stayed in a trial with FSDP2, in which the step log lacked the last step.
 
 **Test.** The script, and `test_retry_with_the_same_model_is_refused_only_for_an_outdated_copy` in python/tests/test_resumed_rounds.py.
+The remaining refusals are PB9b, an expected failure of `test_retry_with_the_same_model_is_accepted_with_any_optimized_parameters` in that
+file and of `test_retry_with_the_same_distributed_model_is_accepted` in python/tests/test_distributed.py.

@@ -200,6 +200,24 @@ def test_lightning_continues_the_pass_of_a_reloaded_loader(start_cluster, tmp_pa
     assert set(module.rows) == set(range(320))
 
 
+OD4B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OD4b: each dataset object has its own pass")
+
+
+@pytest.mark.parametrize("is_shuffled", [False, True])
+@pytest.mark.parametrize("is_rebuilt", [False, pytest.param(True, marks=OD4B)])
+def test_lightning_repeats_no_row_in_three_partial_epochs(start_cluster, tmp_path, is_rebuilt, is_shuffled):
+    cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
+    module.train_dataloader = lambda: torch.utils.data.DataLoader(list(ROWS) if is_rebuilt else ROWS, 16, is_shuffled)
+    module.configure_optimizers = lambda: torch.optim.AdamW(module.parameters())
+    options = {"accelerator": "cpu", "barebones": True, "max_epochs": 3, "reload_dataloaders_every_n_epochs": 1}
+    with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+        training_round = next(site.iterate_rounds())
+        training_round.has_time_left = lambda background: True
+        callbacks = [moefed.torch.lightning.DeadlineCallback(training_round)]
+        lightning.Trainer(default_root_dir=tmp_path, callbacks=callbacks, limit_train_batches=6, **options).fit(module)
+    assert len(module.rows) == len(set(module.rows)) == 3 * 6 * 16
+
+
 def test_lightning_resumes_a_checkpoint_after_its_rows(start_cluster, tmp_path):
     cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
     module.configure_optimizers = lambda: torch.optim.AdamW(module.parameters())

@@ -412,3 +412,27 @@ def resume_sharded_round(job):
 
 def test_resumed_round_sends_the_sharded_parameters_that_it_trains(start_cluster):
     run_ranks(2, resume_sharded_round, start_cluster(create_plain_model(0), has_floors=True))
+
+
+def retry_with_the_same_model(job, strategy):
+    model, checkpoint = distribute_model(create_plain_model(1), strategy), None
+    for _ in range(2):
+        with moefed.torch.Site(job.kits[0], model) as site:
+            training_round = next(site.iterate_rounds())
+            if checkpoint is not None:
+                model.load_state_dict(checkpoint)
+            model.zero_grad()
+            model(*create_batch([0, 1, 2, 3, 4, 5])).sin().sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            assert checkpoint is None or training_round.submit().is_acknowledged
+            checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+
+
+PB9B = pytest.mark.xfail(
+    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="PB9b: the logged step is not found"
+)
+
+
+@pytest.mark.parametrize("strategy", ["ddp", pytest.param("fsdp", marks=PB9B)])
+def test_retry_with_the_same_distributed_model_is_accepted(cluster, strategy):
+    run_ranks(2, retry_with_the_same_model, cluster, strategy)

@@ -43,6 +43,24 @@ def test_retry_with_the_same_model_is_refused_only_for_an_outdated_copy(cluster,
             assert training_round.submit().selection.tokens == dict.fromkeys(ALL_EXPERTS, 4)
 
 
+PB9B = pytest.mark.xfail(strict=True, raises=moefed.InvalidInputError, reason="PB9b: the logged step is not found")
+
+
+@pytest.mark.parametrize("optimized_prefix", ["", pytest.param("experts.", marks=PB9B)])
+def test_retry_with_the_same_model_is_accepted_with_any_optimized_parameters(cluster, model, optimized_prefix):
+    checkpoint = None
+    for _ in range(2):
+        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+            training_round = next(site.iterate_rounds())
+            model.load_state_dict(checkpoint or {}, strict=False)
+            parameters = [it for name, it in model.named_parameters() if name.startswith(optimized_prefix)]
+            model.zero_grad()
+            model(*create_batch(ALL_EXPERTS)).sin().sum().backward()
+            torch.optim.SGD(parameters, lr=0.1).step()
+            assert checkpoint is None or training_round.submit().is_acknowledged
+            checkpoint = copy.deepcopy(model.state_dict())
+
+
 def test_checkpoint_that_the_model_held_is_outdated_in_the_next_round(cluster, model):
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         next(site.iterate_rounds())
