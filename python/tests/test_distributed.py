@@ -436,3 +436,31 @@ PB9B = pytest.mark.xfail(
 @pytest.mark.parametrize("strategy", ["ddp", pytest.param("fsdp", marks=PB9B)])
 def test_retry_with_the_same_distributed_model_is_accepted(cluster, strategy):
     run_ranks(2, retry_with_the_same_model, cluster, strategy)
+
+
+def skip_manual_update_of_new_adapter(job, strategy):
+    model = create_plain_model(1)
+    with moefed.torch.Site(job.kits[0], model) as site:
+        for loss_scale, expected_status in ((torch.nan, "skipped"), (1, "accepted")):
+            training_round = next(site.iterate_rounds())
+            if expected_status == "skipped":
+                torch.manual_seed(0)
+                wrapped_model = distribute_model(add_adapters(model, CASES["modules"][2]), strategy)
+            wrapped_model.zero_grad()
+            (compute_loss(wrapped_model, "modules", job.rank) * loss_scale).backward()
+            with torch.no_grad():
+                for parameter in (it for it in model.parameters() if it.grad is not None):
+                    parameter -= 0.1 * parameter.grad
+            receipt = training_round.submit()
+            assert receipt.status == expected_status
+    assert receipt.selection.tokens.keys() == set(range(6))
+    a_matrix = model.experts[0][0].lora_A["default"].weight.data
+    a_matrix = a_matrix.full_tensor() if strategy == "fsdp" else a_matrix
+    rank_matrices = [torch.empty_like(a_matrix) for _ in range(job.rank_count)]
+    distributed.all_gather(rank_matrices, a_matrix)
+    assert torch.equal(*rank_matrices)
+
+
+@pytest.mark.parametrize("strategy", ["ddp", "fsdp"])
+def test_new_adapter_trains_after_a_skipped_manual_update(cluster, strategy):
+    run_ranks(2, skip_manual_update_of_new_adapter, cluster, strategy)

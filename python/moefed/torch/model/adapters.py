@@ -18,7 +18,7 @@ from torch import Tensor
 from torch.nn import Module
 
 from moefed.errors import ModelMismatchError
-from moefed.torch.model.sharding import gather_tensor, get_local_shard
+from moefed.torch.model.sharding import assign_tensor, gather_tensor, get_local_shard
 
 PLAIN_LAYER_NAMES = ("Linear", "ParamWrapper", "_ConvNd")
 """The classes of `peft.tuners.lora.layer` that add B @ A to one weight. `ParamWrapper` exists since peft 0.17."""
@@ -56,6 +56,14 @@ class Adapter:
     @property
     def is_in_model(self) -> bool:
         return self.is_applied or self.name in self.layer.merged_adapters
+
+    def initialize_factors(self, seed: int) -> None:
+        """Apply peft's default initialization, with values that are equal on all ranks."""
+        a_matrix = self.layer.lora_A[self.name].weight
+        generator, bound = torch.Generator().manual_seed(seed), math.prod(a_matrix.shape[1:]) ** -0.5
+        values = torch.empty(a_matrix.shape, device="cpu").uniform_(-bound, bound, generator=generator)
+        assign_tensor(a_matrix, values.to(a_matrix.device, a_matrix.dtype))
+        get_local_shard(self.get_b_matrix()).zero_()
 
     def compute_product(self) -> Tensor:
         """peft reads the factors from their modules, so sharded ones are replaced for the call."""
@@ -129,6 +137,14 @@ class AdapterSet:
             if adapter in self.adapters:
                 for factor, values in zip(adapter.list_factors(), initial_factors, strict=True):
                     get_local_shard(factor.weight).copy_(get_local_shard(values))
+        # Manual updates, and those of a parameter group that was added later, follow no `record_start`.
+        recorded_adapters = self._known_adapters.union(self._start_flags)
+        adapters = [it for it in self.adapters if it.is_applied and it not in recorded_adapters]
+        factors = [factor for adapter in adapters for factor in adapter.list_factors()]
+        finite_flags = [gather_tensor(it.weight).isfinite().all() for it in factors]
+        if not all(finite_flags):
+            for seed, adapter in enumerate(adapters):
+                adapter.initialize_factors(seed)
 
     def check_start(self) -> bool:
         """Check the last two invariants. Return whether an adapter's initialization has changed its weight."""
