@@ -5,6 +5,7 @@ from contextlib import nullcontext
 
 import pytest
 import torch
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
 import moefed.torch
 from plain_model import EXPERT_COUNT, WIDTH, create_batch, create_plain_model, export_tensors, run_training_step
@@ -153,6 +154,20 @@ def test_checkpoint_of_an_unsubmitted_round_is_refused_in_the_next(cluster, rest
         training_round = next(site.iterate_rounds())
         run_training_step(model, ALL_EXPERTS)
         assert training_round.submit().is_acknowledged
+
+
+@pytest.mark.parametrize("is_round_closed", [False, True])
+def test_optimizer_initialization_of_a_distributed_checkpoint_is_no_step(cluster, is_round_closed):
+    checkpoint = train_checkpoint(cluster)
+    if is_round_closed:
+        publish_version(cluster)
+    site, training_round, model = resume_round(cluster)
+    with site:
+        _, state = get_state_dict(model, optimizer := torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9))
+        set_state_dict(model, optimizer, model_state_dict=checkpoint, optim_state_dict=state)
+        run_training_step(model, ALL_EXPERTS)
+        with pytest.raises(moefed.InvalidInputError, match="nothing was sent") if is_round_closed else nullcontext():
+            assert training_round.submit().selection.tokens == dict.fromkeys(ALL_EXPERTS, 9)
 
 
 def test_load_experts_hides_no_checkpoint_of_an_earlier_round(cluster):

@@ -70,6 +70,14 @@ def is_in_backward() -> bool:
     return get_backward_id() >= 0
 
 
+def is_initializing_optimizer() -> bool:
+    """Return whether `torch.distributed.checkpoint` is creating an optimizer's state, with a step at `lr=0`."""
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_code.co_name != "_init_optim_state":
+        frame = frame.f_back
+    return frame is not None and frame.f_globals.get("__name__") == "torch.distributed.checkpoint.state_dict"
+
+
 def call_after_backward(callback: Callable[[], None]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)
 

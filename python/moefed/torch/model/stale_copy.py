@@ -23,6 +23,7 @@ from torch.utils.hooks import RemovableHandle
 
 from moefed._state_files import replace_file
 from moefed.errors import InvalidInputError
+from moefed.torch import _compat
 from moefed.torch.model.adapter_copies import AdapterCopyDetector
 from moefed.torch.model.anchors import AnchorObserver
 from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
@@ -202,10 +203,12 @@ class StaleCopyDetector:
 
     def observe_step(self, optimizer: torch.optim.Optimizer, has_stepped: bool) -> None:
         assert self._sources is not None
-        self._observe_start()
-        self._remove_gradient_hooks()
         if self._adapter_copies is not None:
             self._adapter_copies.observe_step(optimizer, has_stepped)
+        if _compat.is_initializing_optimizer():
+            return
+        self._observe_start()
+        self._remove_gradient_hooks()
         self._observe_weights(is_training=self._sources.is_training_step(optimizer) and has_stepped)
         if has_stepped:
             self._has_optimizer = True

@@ -149,6 +149,8 @@ class UpdateTracker:
 
     def _is_own_step(self, optimizer: torch.optim.Optimizer) -> bool:
         """The hooks see every optimizer of the process. One with master weights is known only by its thread."""
+        if _compat.is_initializing_optimizer():
+            return False
         if threading.get_ident() == self.batches.thread_id:
             return True
         own_ids = {key for meter in list(self.active_meters) for key in meter.list_parameter_ids()}
