@@ -190,6 +190,28 @@ def test_checkpoint_of_a_smaller_working_set_keeps_that_set_or_is_refused(cluste
             assert training_round.submit().selection.tokens == {0: 9, 1: 9}
 
 
+@pytest.mark.parametrize("weights_format", ["auto", "f32"])
+def test_restart_after_a_quantized_download_keeps_the_working_set(cluster, weights_format):
+    resume_round(cluster)[0].close()
+    with moefed.torch.Site(cluster.get_site_config(1), model := create_plain_model(seed=2)) as site:
+        training_round = next(site.iterate_rounds())
+        run_training_step(model, [0, 1])
+        training_round.submit()
+    cluster.close_round()
+    checkpoint = train_checkpoint(cluster, weights_format="quantized")
+    is_automatic = weights_format == "auto"
+    site, training_round, model = resume_round(cluster, is_automatic and checkpoint, weights_format=weights_format)
+    with site:
+        run_training_step(model, ALL_EXPERTS)
+        receipt = training_round.submit()
+    assert receipt.selection.tokens == dict.fromkeys(ALL_EXPERTS, 9 if is_automatic else 1)
+    assert receipt.weights_format == ("quantized" if is_automatic else "f32")
+    cluster.close_round()
+    site, training_round, _ = resume_round(cluster)
+    with site:
+        assert training_round.snapshot.weights_format == "f32"
+
+
 def test_sole_contributor_may_restore_its_last_step(cluster):
     checkpoint = None
     for _ in range(3):

@@ -229,11 +229,16 @@ class ClusterSession:
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
 
+    def _has_earlier_steps(self, version: int) -> bool:
+        """Return whether this process has loaded nothing yet, and an earlier one has trained on `version`."""
+        is_first_load = self.detector.is_before_first_load and self._get_trained_model() is not None
+        return is_first_load and self.working_copy.counter.has_logged_steps(self.client.state_directory, version)
+
     def _find_resumed_working_set(self, snapshot: Snapshot) -> set[int] | None:
         """Return the working set of an earlier process that trained on this version, as in its checkpoints."""
-        counter, state_directory = self.working_copy.counter, self.client.state_directory
-        is_first_load = self.detector.is_before_first_load and self._get_trained_model() is not None
-        if not (is_first_load and counter.has_logged_steps(state_directory, snapshot.version)):
+        # In another format, the experts of that working set may be outdated too.
+        has_same_format = self._step_bases.weights_format in (None, self.client.weights_format)
+        if not (has_same_format and self._has_earlier_steps(snapshot.version)):
             return None
         return set(self._all_experts).difference(snapshot.list_outdated_experts()) or None
 
@@ -277,8 +282,12 @@ class ClusterSession:
     def _select_weights_format(self, missing_experts: Iterable[int]) -> WeightsFormat:
         if self.weights_format != "auto":
             return self.weights_format
+        round_info = self.client.get_round()
+        is_resumed = self._min_version <= round_info.version and self._has_earlier_steps(round_info.version)
+        if is_resumed and self._step_bases.weights_format is not None:
+            return self._step_bases.weights_format  # A checkpoint of this round has that format's rounding.
         experts = self._all_experts if self._fixed_working_set is None else self._fixed_working_set
-        return self.planner.select_weights_format({*experts, *missing_experts}, self.client.get_round())
+        return self.planner.select_weights_format({*experts, *missing_experts}, round_info)
 
     def _wait_for_upload_or_version(self, upload: Upload) -> bool:
         """Return True if the upload ended first. The version may depend on it, so its failure must end the wait."""
@@ -321,6 +330,7 @@ class ClusterSession:
         base_version = None if trained_model is None else snapshot.version
         self.working_copy.counter.select_step_log(self.client.state_directory, base_version)
         if base_version is not None:
+            self._step_bases.record_weights_format(self.client.weights_format)
             self._round_version, self._is_round_repeated = base_version, base_version == self._round_version
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
 

@@ -13,13 +13,16 @@ from pathlib import Path
 
 from torch import Tensor
 
-from moefed._state_files import replace_file
+from moefed._arguments import WeightsFormat
+from moefed._state_files import read_record, replace_file, write_record
 from moefed.errors import StorageError
 from moefed.torch.loop.working_copy import Arrays
 from moefed.torch.model.weight_sampler import WeightSampler
 
 FILE_NAME = "step-bases-1.bin"
 """The name includes the version of the file format."""
+FORMAT_FILE_NAME = "weights-format.json"
+FORMAT_VERSION = 1
 HASH_SIZE = 8
 MAX_FILE_SIZE = 2**23
 """A load removes the older half of a larger file."""
@@ -41,6 +44,15 @@ class StepBases:
         """Those of the last sample. A parameter that a step has not changed gets no entry."""
         self.is_resumed = False
         """Whether this round continues a stored step that was trained from the loaded weights."""
+        self._format_path = state_directory / FORMAT_FILE_NAME
+        self.weights_format: WeightsFormat | None = read_record(self._format_path, FORMAT_VERSION).get("weights_format")
+        """That of the last load for training, by this process or an earlier one."""
+
+    def record_weights_format(self, weights_format: WeightsFormat) -> None:
+        if weights_format != self.weights_format:
+            with suppress(StorageError):
+                write_record(self._format_path, FORMAT_VERSION, {"weights_format": weights_format})
+                self.weights_format = weights_format
 
     def record_groups(self, groups: Iterable[tuple[int | None, Arrays]]) -> Iterator[Arrays]:
         """Yield the arrays of `groups` for a load. They are hashed before the model rounds or shards them."""
