@@ -6,5 +6,7 @@
 - **Cause:** `RollbackDetector._observe_change` (python/moefed/torch/observe/rollbacks.py) copies a trial's usage at the next trial's first
   step, when that batch's words have been counted.
 - **Script:** tests/known_bugs/training/selected_trial_has_words_of_next_trial.py.
-
-**Open.** No fix was tried, for lack of time. A trial needs the word counts of its last step, which are copied only at growing intervals.
+- **Fix:** A meter keeps its usage from before the passes that it has counted since the last sample of the weights. A trial, a table's
+  history and a snapshot before a step use that copy.
+- **Cost:** One copy of each table's token counts in each step.
+- **Tests:** the script, and `test_selected_trial_has_no_words_of_the_next_trial` in python/tests/test_rollbacks.py.

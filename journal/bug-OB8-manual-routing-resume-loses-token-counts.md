@@ -5,5 +5,5 @@
 - **Symptom:** After a kill at step 12 of 16, the whole delta is accepted with 1,024 of its 4,096 tokens.
 - **Cause:** As in OB9. `_synchronize_step_log` restores counts only if the round's first sample has none.
 - **Script:** tests/known_bugs/training/manual_routing_resume_loses_token_counts.py.
-
-**Open.** No fix was tried. It needs that of OB9.
+- **Fix and cost:** Those of OB9. The round's first sample now precedes its first step, and has no tokens.
+- **Test:** the script.

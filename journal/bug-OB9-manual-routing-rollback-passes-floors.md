@@ -6,6 +6,8 @@
 - **Cause:** `UsageMeter.add_pass` (python/moefed/torch/observe/updates.py) counts a manual pass at once. The weights are then not sampled
   before the step, or the sample is not taken for an assignment.
 - **Script:** tests/known_bugs/training/manual_routing_rollback_passes_floors.py.
-
-**Open.** No fix was tried, for lack of time. Sampling in `record_routing` would read FSDP's gathered parameters, once for each layer. The
-alternative is to defer manual passes until the step.
+- **Fix:** The weights are sampled before a step that follows a manual pass. The comparison leaves out the tokens since the last sample,
+  and adds them again afterwards.
+- **Cost:** One more sample in each step. The first step after a rollback has its tokens and no records, because `record_routing` cannot
+  tell whether a pass ran before the rollback. A loop that restores the weights before every step therefore has no records.
+- **Tests:** the script, and the tests of manual routing in python/tests/test_rollbacks.py.

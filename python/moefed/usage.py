@@ -7,6 +7,7 @@ A row that mixes several records counts as one, and only if none of them has cou
 what selected the expert, so the count must not exceed the fewest records that could explain every row.
 """
 
+import copy
 import hashlib
 import itertools
 import numbers
@@ -88,6 +89,10 @@ class KeySets:
         self.is_full: Flags = np.zeros(set_count, bool) if limit else np.ones(set_count, bool)
         """May lag behind the latest additions."""
         self.are_all_full = limit == 0
+
+    def copy_sets(self) -> "KeySets":
+        (sets := copy.copy(self))._additions = list(self._additions)
+        return sets
 
     def add_keys(self, indexes: Indexes, keys: Keys) -> None:
         self._add_entries([indexes << KEY_BITS | keys & KEY_MASK])
@@ -214,6 +219,14 @@ class Usage:
         """Whether the module or matrix was used in a way that hides its records."""
         self.has_only_placeholders = False
         """Whether the branch's input was constant on this rank. Its records then count only if it was on all ranks."""
+
+    def copy_counts(self) -> "Usage":
+        """The copy shares the arrays of keys, which are never modified in place."""
+        usage = copy.copy(self)
+        usage.token_counts, usage.has_output_gradient = self.token_counts.copy(), self.has_output_gradient.copy()
+        usage.records, usage.positions = self.records.copy_sets(), self.positions.copy_sets()
+        usage.mixed_rows = copy.copy(self.mixed_rows)
+        return usage
 
     def clear_records(self) -> None:
         self.records = KeySets(len(self.token_counts), self._record_limit)

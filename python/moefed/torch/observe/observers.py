@@ -419,6 +419,7 @@ class ManualObserver(ModuleObserver):
         )
         if self._prepare_pass(layout, forward_pass):
             self._meter.add_pass(forward_pass, experts.device, checks_range=True)
+            self._observed.updates.has_manual_pass = True
 
 
 def _select_outputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor]:

@@ -113,7 +113,7 @@ class RollbackDetector:
         names = self._tables[index].restarted_names if index in self._tables else ()
         return replace(subject, axes=tuple(it for it in subject.axes if (it[0] in names) == subject.is_restarted))
 
-    def observe_weights(self, optimizer: Optimizer | None = None) -> None:
+    def observe_weights(self, optimizer: Optimizer | None = None, is_before_step: bool = False) -> None:
         """Sample the trainable parameters, from the first step of an optimizer that has any of them."""
         had_sampler = self._sampler is not None
         if not had_sampler and optimizer is not None and optimizer not in self._examined_optimizers:
@@ -127,8 +127,9 @@ class RollbackDetector:
         if self._sampler is not None:
             table_samples = {index: table.read_samples() for index, table in self._tables.items()}
             sample = self._sampler.read_sample()
-            compare_samples = partial(self._compare_samples, copy_to_host(sample), table_samples)
-            self._updates.queue.add_task(compare_samples, sample.device)
+            process_samples = partial(self._process_samples, copy_to_host(sample), table_samples, is_before_step)
+            self._updates.queue.add_task(process_samples, sample.device)
+            self._updates.has_manual_pass = False
 
     def _create_sampler(self, optimized_ids: set[int]) -> WeightSampler | None:
         trainable = [(name, it) for name, it in self._model.named_parameters() if it.requires_grad]
@@ -170,7 +171,19 @@ class RollbackDetector:
                 if tables:
                     yield index, TableHistory(tables, meter)
 
-    def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]]) -> None:
+    def _process_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]], is_before_step: bool) -> None:
+        """The tokens that `record_routing` has counted before a step belong to that step, and not to the sample."""
+        meters = [meter for subject, meter in self._meters if is_before_step and isinstance(subject, ExpertGroup)]
+        early_counts = [(meter, meter.count_early_tokens()) for meter in meters if meter.has_early_passes]
+        for meter, counts in early_counts:
+            meter.get_token_counts()[:] -= counts
+        self._compare_samples(tensor, table_samples, is_before_step)
+        for meter, counts in early_counts:
+            meter.get_token_counts()[:] += counts
+        for _, meter in self._meters:
+            meter.accept_early_passes()
+
+    def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]], is_before_step: bool) -> None:
         sample, token_counts = tensor.numpy(), self._read_token_counts()
         sample_hash, last_counts = _hash_sample(tensor), self._counts_by_hash.get(self._last_hash)
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
@@ -193,7 +206,7 @@ class RollbackDetector:
                 meter.restore_usage(usage := self._first_snapshot[restarted_index])
                 self._replace_snapshot(restarted_index, usage)
         if sample_hash != self._last_hash:
-            self._observe_change(sample, sample_hash, token_counts, is_assigned)
+            self._observe_change(sample, sample_hash, token_counts, is_assigned, is_before_step)
         for index in table_samples:
             self._tables[index].record_snapshot(self._snapshot[index])
 
@@ -201,12 +214,18 @@ class RollbackDetector:
         self._snapshot = [*self._snapshot[:index], usage, *self._snapshot[index + 1 :]]
 
     def _observe_change(
-        self, sample: NDArray[np.float32], sample_hash: bytes, token_counts: Indexes, is_assigned: bool
+        self,
+        sample: NDArray[np.float32],
+        sample_hash: bytes,
+        token_counts: Indexes,
+        is_assigned: bool,
+        is_before_step: bool,
     ) -> None:
         if sample_hash in self._counts_by_hash:
             self._snapshot, restored_counts = self._counts_by_hash[sample_hash]
             if is_assigned:
-                trial = _Trial(sample, self._last_sample, self._copy_usages(), (token_counts - restored_counts).clip(0))
+                usages = self._copy_usages(has_early_passes=False)
+                trial = _Trial(sample, self._last_sample, usages, (token_counts - restored_counts).clip(0))
                 self._record_trial(trial, token_counts)
             self._restore_counts(self._snapshot, restored_counts)
         else:
@@ -214,7 +233,7 @@ class RollbackDetector:
                 self._add_averaged_trials(sample)
             self._synchronize_step_log(sample_hash)
             if self._step_count >= SNAPSHOT_STEP_RATIO * self._snapshot_step:
-                self._snapshot, self._snapshot_step = self._copy_usages(), self._step_count
+                self._snapshot, self._snapshot_step = self._copy_snapshot(is_before_step), self._step_count
             self._first_snapshot = self._first_snapshot or self._snapshot
             for index in () if self._last_hash else (*self._tables, *self._restarted_indexes.values()):
                 self._snapshot[index].clear_records()  # Words count in their pass, before the first step applies it.
@@ -233,7 +252,8 @@ class RollbackDetector:
         if len(self._trials) < MAX_TRIAL_COUNT:
             self._trials.append(trial)
         elif len(self._trials) == MAX_TRIAL_COUNT:
-            self._trials.append(replace(trial, snapshot=self._copy_usages()))  # `add_trial` modifies the snapshot.
+            # `add_trial` modifies the snapshot.
+            self._trials.append(replace(trial, snapshot=self._copy_usages(has_early_passes=False)))
         else:
             self._trials[-1].add_trial(trial)
 
@@ -280,8 +300,15 @@ class RollbackDetector:
             errors[elements] *= torch.finfo(self._sampler.parameters[name].dtype).eps
         return errors
 
-    def _copy_usages(self) -> list[Usage]:
-        return [meter.copy_usage() for _, meter in self._meters]
+    def _copy_usages(self, has_early_passes: bool = True) -> list[Usage]:
+        return [meter.copy_usage(has_early_passes) for _, meter in self._meters]
+
+    def _copy_snapshot(self, is_before_step: bool) -> list[Usage]:
+        """The first snapshot keeps a vocabulary's early tokens, without which no input of a linear layer is a word."""
+        return [
+            meter.copy_usage(not is_before_step or (not self._last_hash and isinstance(subject, Vocabulary)))
+            for subject, meter in self._meters
+        ]
 
     def _read_token_counts(self) -> Indexes:
         meters = (meter for subject, meter in self._meters if isinstance(subject, ExpertGroup))

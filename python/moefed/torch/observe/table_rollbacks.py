@@ -51,7 +51,7 @@ class TableHistory:
         usages = [self._usages_by_hash[it] for it in changed_hashes if it in self._usages_by_hash]
         if not (usages and may_restore):
             return None
-        self._usages_by_hash |= dict.fromkeys(last_hashes - hashes, self._meter.copy_usage())
+        self._usages_by_hash |= dict.fromkeys(last_hashes - hashes, self._meter.copy_usage(has_early_passes=False))
         self._meter.restore_usage(usage := min(usages, key=lambda it: int(it.token_counts.sum())))
         return usage
 

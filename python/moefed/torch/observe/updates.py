@@ -47,7 +47,8 @@ class UpdateTracker:
         self.diverted_passes: list[tuple[UsageMeter, ForwardPass, Tensor | None]] | None = None
         """If set, it receives each pass and its gradient flags, in place of the meters."""
         self.observe_parameters: Callable[[Iterable[Tensor]], None] = lambda _: None
-        self.observe_weights: Callable[[torch.optim.Optimizer], None] = lambda _: None
+        self.observe_weights: Callable[[torch.optim.Optimizer, bool], None] = lambda *_: None
+        """The second argument is true before the optimizer's step, and false after it."""
         self.observe_step_end: Callable[[], None] = lambda: None
         self.list_parameters: Callable[[], Iterable[Tensor]] = list
         self.reset_state()
@@ -65,6 +66,8 @@ class UpdateTracker:
         self.last_backward_id = self._finished_backward_id = -1
         self.error: InvalidInputError | None = None
         self.has_pass_run = False
+        self.has_manual_pass = False
+        """Whether `record_routing` has counted a pass since the weights were last sampled."""
         self.optimized_ids: set[int] = set()
         """The parameters that an optimizer has stepped."""
         self.are_gradients_copied: bool | None = None
@@ -78,8 +81,8 @@ class UpdateTracker:
         if self._is_own_step(optimizer):
             # A step without new passes, as of an outer optimizer, applies the training of the weights that it replaced.
             has_closure = _has_closure(arguments, keywords)
-            if (self.active_meters or has_closure) and not _compat.is_in_backward():
-                self.observe_weights(optimizer)
+            if (self.active_meters or self.has_manual_pass or has_closure) and not _compat.is_in_backward():
+                self.observe_weights(optimizer, True)
             self._observe_step(optimizer, has_gradients=not has_closure)
             if has_closure:
                 arguments = (arguments[0], *map(self._wrap_closure, arguments[1:]))
@@ -144,7 +147,7 @@ class UpdateTracker:
             if _has_closure(arguments, keywords):
                 self._observe_master_step(optimizer)
             if not _compat.is_in_backward():
-                self.observe_weights(optimizer)
+                self.observe_weights(optimizer, False)
             self.run_tasks()
 
     def _is_own_step(self, optimizer: torch.optim.Optimizer) -> bool:
@@ -197,6 +200,8 @@ class UsageMeter:
 
     def reset_usage(self) -> None:
         self._applied = self._create_usage()
+        self._before_early_passes: Usage | None = None
+        """`_applied` without the early passes: those that `add_pass` has counted since the weights were sampled."""
         self._accumulated = self._create_usage()
         """The passes whose gradients are in `.grad`."""
         self._unapplied = self._create_usage()
@@ -238,18 +243,34 @@ class UsageMeter:
     def get_token_counts(self) -> Indexes:
         return self._applied.token_counts
 
-    def copy_usage(self) -> Usage:
-        (usage := self._create_usage()).add_usage(self._applied)
+    def copy_usage(self, has_early_passes: bool = True) -> Usage:
+        source = self._applied if has_early_passes else self._before_early_passes or self._applied
+        (usage := self._create_usage()).add_usage(source)
         return usage
+
+    @property
+    def has_early_passes(self) -> bool:
+        return self._before_early_passes is not None
+
+    def count_early_tokens(self) -> Indexes:
+        return self._applied.token_counts - (self._before_early_passes or self._applied).token_counts
+
+    def accept_early_passes(self) -> None:
+        self._before_early_passes = None
+
+    def _begin_early_pass(self) -> None:
+        self._before_early_passes = self._before_early_passes or self._applied.copy_counts()
 
     def restore_usage(self, usage: Usage) -> None:
         """Replace the applied passes by the result of an earlier `copy_usage`."""
+        self._before_early_passes = None
         self._applied.clear_records()
         self._applied.token_counts[:], self._applied.has_skipped_step = 0, True
         self._applied.add_usage(usage)
 
     def discard_records(self) -> None:
-        for usage in filter(None, (self._applied, self._accumulated, self._unapplied, self._provisional)):
+        usages = self._applied, self._before_early_passes, self._accumulated, self._unapplied, self._provisional
+        for usage in filter(None, usages):
             usage.clear_records()
 
     def mark_placeholders(self, has_only_placeholders: bool) -> None:
@@ -303,6 +324,7 @@ class UsageMeter:
             check_range()
         elif checks_range:
             tracker.queue.add_task(check_range, device)
+        tracker.queue.add_task(self._begin_early_pass)
         tracker.queue.add_task(partial(self._count_pass, forward_pass, None), device)
         self._finish_update(is_direct=True)
         tracker.bound_tasks()
