@@ -22,7 +22,7 @@ def train_batches(model, counter, batch_indexes, is_manual=False):
         counter.add_records(ROWS + ROW_COUNT * index)
         if is_manual:
             counter.record_routing(CHOICES[:, None, None].expand(-1, ROW_COUNT, 1), True, None)
-        model(*create_features()).square().sum().backward()
+        model(*create_features()).square().mean().backward()
         take_step(model)
     return copy.deepcopy(model.state_dict())
 
@@ -63,8 +63,62 @@ def test_selected_trial_has_no_words_of_the_next_trial(observe_model, path):
         module.load_state_dict(base)
         for step, word in enumerate(words):
             counter.add_records(ROWS + 100 * trial + 10 * step)
-            model(torch.full((ROW_COUNT,), word)).square().sum().backward()
+            model(torch.full((ROW_COUNT,), word)).square().mean().backward()
             take_step(model)
         states.append(copy.deepcopy(module.state_dict()))
     module.load_state_dict(states[0])
     assert list_common_words(counter, "embedding.weight") == [0]
+
+
+def begin_second_phase(observe_model, is_stem_frozen=True):
+    """Train a stem alone, and then make the experts trainable."""
+    model = Network(lambda model, it: model.route(model.stem(it)), stem=nn.Linear(WIDTH, WIDTH))
+    counter = observe_model(model, 999)
+    model.moe.requires_grad_(False)
+    states = [train_batches(model, counter, [index]) for index in range(90, 93)]
+    model.requires_grad_(True).stem.requires_grad_(not is_stem_frozen)
+    return model, counter, states
+
+
+@pytest.mark.parametrize("is_stem_frozen", [False, True])
+@pytest.mark.parametrize(("state_index", "kept_count"), [(0, 0), (2, 0), (3, 2)])
+def test_rollback_in_a_second_phase_restores_its_counts(observe_model, is_stem_frozen, state_index, kept_count):
+    model, counter, states = begin_second_phase(observe_model, is_stem_frozen)
+    states.append(train_batches(model, counter, range(2)))
+    train_batches(model, counter, range(10, 20))
+    assert read_expert_counts(counter) == (12, 12)
+    model.load_state_dict(states[state_index])
+    train_batches(model, counter, [20])
+    assert read_expert_counts(counter) == (kept_count + 1, kept_count + 1)
+
+
+def test_average_of_trials_in_a_second_phase_has_their_counts(observe_model):
+    model, counter, (*_, base) = begin_second_phase(observe_model)
+    states = []
+    for trial in range(3):
+        model.load_state_dict(base)
+        states.append(train_batches(model, counter, range(10 * trial, 10 * trial + 2)))
+    model.load_state_dict({name: torch.stack([it[name] for it in states]).mean(0) for name in base})
+    assert read_expert_counts(counter) == (6, 6)
+
+
+@pytest.mark.parametrize("first_step_count", [2, 1])
+def test_first_phases_parameters_that_alone_return_to_a_step_have_its_counts(observe_model, first_step_count):
+    model = Network(lambda model, it: model.stem(model.route(it)), stem=nn.Linear(WIDTH, WIDTH).requires_grad_(False))
+    counter = observe_model(model, 999)
+    train_batches(model, counter, range(first_step_count))
+    model.requires_grad_(True)
+    state = train_batches(model, counter, range(first_step_count, 2))
+    train_batches(model, counter, range(10, 20))
+    model.load_state_dict({name: it for name, it in state.items() if name.startswith("moe")}, strict=False)
+    assert read_expert_counts(counter) == (2, 2)
+
+
+def test_clamped_parameter_of_a_second_phase_is_no_rollback(observe_model):
+    model = Network(lambda model, it: model.route(it) * model.scale)
+    model.scale = nn.Parameter(torch.ones(1), requires_grad=False)
+    counter = observe_model(model, 999)
+    for index in range(100):
+        train_batches(model, counter, [index])
+        model.scale.requires_grad_(True).data.clamp_(min=1)
+    assert read_expert_counts(counter) == (100, 100)

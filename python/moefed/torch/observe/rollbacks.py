@@ -7,7 +7,6 @@ an earlier process's checkpoint has that step's tokens, and none of its records.
 The steps that a rollback undoes are a trial. Their counts return if the weights are later averaged with its last ones.
 """
 
-import hashlib
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -19,19 +18,24 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
-from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
 
 from moefed.torch.model.adapters import list_adapters
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
+from moefed.torch.observe.phases import (
+    LaterPhases,
+    collect_trainable_ids,
+    create_sampler,
+    has_dense_values,
+    hash_sample,
+)
 from moefed.torch.observe.step_log import StepLog
 from moefed.torch.observe.table_rollbacks import TableHistory
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.usage import ExpertGroup, Indexes, Subject, Usage, Vocabulary
 
-MAX_SAMPLED_PARAMETER_COUNT = 64
 SNAPSHOT_STEP_RATIO = 9 / 8
 MAX_TRIAL_COUNT = 64
 """The trials of a round that can have their own weight in an average. Later ones are combined into one."""
@@ -95,7 +99,11 @@ class RollbackDetector:
         self._sampler: WeightSampler | None = None
         self._examined_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
         self._counts_by_hash: dict[bytes, tuple[list[Usage], Indexes]] = {}
-        self._last_hash = b""
+        self._counts_by_first_hash: dict[bytes, tuple[list[Usage], Indexes]] = {}
+        """By the hash of the first phase's parameters alone, for a checkpoint that restores no others."""
+        self._last_hash = self._last_first_hash = b""
+        self._phase_count = 0
+        """The later phases that `_last_sample` and the trials' samples include."""
         self._snapshot: list[Usage] = []
         self._first_snapshot: list[Usage] = []
         self._snapshot_step = self._step_count = self._trial_count = self._late_snapshot_bytes = 0
@@ -118,38 +126,32 @@ class RollbackDetector:
         had_sampler = self._sampler is not None
         if not had_sampler and optimizer is not None and optimizer not in self._examined_optimizers:
             self._examined_optimizers.add(optimizer)
-            ids = {id(it) for group in optimizer.param_groups for it in group["params"] if it.requires_grad}
-            self._sampler = self._create_sampler(ids)
+            self._sampler = create_sampler(self._model, collect_trainable_ids(optimizer))
         elif not had_sampler and optimizer is None and not self._updates.has_pass_run:
             self._sampler = self.find_checkpoint_sampler(self.step_log)
         if self._sampler is not None and not had_sampler:
-            self._tables = dict(self._create_table_histories())
+            self._tables, self._phases = dict(self._create_table_histories()), LaterPhases(self._model)
+        elif had_sampler and optimizer is not None:
+            self._phases.detect_phase(optimizer)
         if self._sampler is not None:
             table_samples = {index: table.read_samples() for index, table in self._tables.items()}
             sample = self._sampler.read_sample()
-            process_samples = partial(self._process_samples, copy_to_host(sample), table_samples, is_before_step)
+            samples = [copy_to_host(sample), *self._phases.read_samples(self._updates.queue)]
+            process_samples = partial(self._process_samples, samples, table_samples, is_before_step)
             self._updates.queue.add_task(process_samples, sample.device)
             self._updates.has_manual_pass = False
-
-    def _create_sampler(self, optimized_ids: set[int]) -> WeightSampler | None:
-        trainable = [(name, it) for name, it in self._model.named_parameters() if it.requires_grad]
-        if not (items := [(name, it) for name, it in trainable if id(it) in optimized_ids]):
-            return None
-        others = [(name, it) for name, it in trainable if id(it) not in optimized_ids and _has_dense_values(it)]
-        groups = (group[:: len(group) // MAX_SAMPLED_PARAMETER_COUNT + 1] for group in (items, others))
-        return WeightSampler({name: it for group in groups for name, it in group})
 
     def find_checkpoint_sampler(self, step_log: StepLog | None) -> WeightSampler | None:
         """Return a sampler if the weights are those of a logged step. No step follows a run's last checkpoint."""
         if step_log is None:
             return None
         sampler = self._create_checkpoint_sampler()
-        counts = None if sampler is None else step_log.find_counts(_hash_sample(sampler.read_sample().cpu()))
+        counts = None if sampler is None else step_log.find_counts(hash_sample(sampler.read_sample().cpu()))
         return sampler if counts is not None and counts.any() else None
 
     def _create_checkpoint_sampler(self) -> WeightSampler | None:
         """It equals the sampler of a run whose first optimizer has every trainable parameter."""
-        return self._create_sampler({id(it) for it in self._model.parameters() if _has_dense_values(it)})
+        return create_sampler(self._model, {id(it) for it in self._model.parameters() if has_dense_values(it)})
 
     def report_start(self) -> None:
         """Pass the present weights to `sample_observer` as the round's start, before a load overwrites some."""
@@ -171,32 +173,41 @@ class RollbackDetector:
                 if tables:
                     yield index, TableHistory(tables, meter)
 
-    def _process_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]], is_before_step: bool) -> None:
+    def _process_samples(
+        self, samples: list[Tensor], table_samples: dict[int, list[Tensor]], is_before_step: bool
+    ) -> None:
         """The tokens that `record_routing` has counted before a step belong to that step, and not to the sample."""
         meters = [meter for subject, meter in self._meters if is_before_step and isinstance(subject, ExpertGroup)]
         early_counts = [(meter, meter.count_early_tokens()) for meter in meters if meter.has_early_passes]
         for meter, counts in early_counts:
             meter.get_token_counts()[:] -= counts
-        self._compare_samples(tensor, table_samples, is_before_step)
+        self._compare_samples(samples, table_samples, is_before_step)
         for meter, counts in early_counts:
             meter.get_token_counts()[:] += counts
         for _, meter in self._meters:
             meter.accept_early_passes()
 
-    def _compare_samples(self, tensor: Tensor, table_samples: dict[int, list[Tensor]], is_before_step: bool) -> None:
-        sample, token_counts = tensor.numpy(), self._read_token_counts()
-        sample_hash, last_counts = _hash_sample(tensor), self._counts_by_hash.get(self._last_hash)
+    def _compare_samples(
+        self, tensors: list[Tensor], table_samples: dict[int, list[Tensor]], is_before_step: bool
+    ) -> None:
+        """`tensors` has one sample for each phase."""
+        self._pad_samples(tensors[1:])
+        sample, token_counts = np.concatenate([it.numpy() for it in tensors]), self._read_token_counts()
+        first_hash, last_counts = hash_sample(tensors[0]), self._counts_by_hash.get(self._last_hash)
+        sample_hash = self._phases.extend_hash(first_hash, tensors[1:])
         is_assigned = last_counts is not None and np.array_equal(last_counts[1], token_counts)
-        if self.sample_observer and self.step_log and self._sampler and sample_hash not in self._counts_by_hash:
+        first_counts = self._counts_by_hash.get(first_hash) or self._counts_by_first_hash.get(first_hash)
+        if self.sample_observer and self.step_log and self._sampler and first_counts is None:
             if self._last_hash:
-                self.sample_observer.record_step(self._sampler, tensor)
+                self.sample_observer.record_step(self._sampler, tensors[0])
             else:
-                self.sample_observer.observe_start(self._sampler, tensor)
-        if self.step_log is not None and self._last_hash and sample_hash not in self._counts_by_hash:
-            # Deterministic training repeats the logged steps, with their token counts.
-            stored_counts = self.step_log.find_counts(sample_hash)
-            if stored_counts is not None and not np.array_equal(stored_counts, token_counts):
-                self._counts_by_hash[sample_hash] = self._first_snapshot, stored_counts
+                self.sample_observer.observe_start(self._sampler, tensors[0])
+        if sample_hash not in self._counts_by_hash:
+            counts = self._find_logged_counts(sample_hash, token_counts)
+            if counts is None and first_hash != self._last_first_hash:
+                counts = first_counts or self._find_logged_counts(first_hash, token_counts)
+            if counts is not None:
+                self._counts_by_hash[sample_hash] = counts
         is_rollback = sample_hash != self._last_hash and sample_hash in self._counts_by_hash
         for index, samples in table_samples.items():
             if usage := self._tables[index].restore_counts(samples, is_assigned and not is_rollback):
@@ -207,8 +218,27 @@ class RollbackDetector:
                 self._replace_snapshot(restarted_index, usage)
         if sample_hash != self._last_hash:
             self._observe_change(sample, sample_hash, token_counts, is_assigned, is_before_step)
+        if first_counts is None and first_hash != sample_hash:
+            self._counts_by_first_hash[first_hash] = self._counts_by_hash[sample_hash]
+            if not is_rollback:
+                self._synchronize_step_log(first_hash)
+        self._last_first_hash = first_hash
         for index in table_samples:
             self._tables[index].record_snapshot(self._snapshot[index])
+
+    def _pad_samples(self, later_samples: list[Tensor]) -> None:
+        """A new phase's parameters had their present values in the earlier steps."""
+        for sample in later_samples[self._phase_count :]:
+            self._last_sample = np.append(self._last_sample, values := sample.numpy())
+            for trial in self._trials:
+                trial.start_sample = np.append(trial.start_sample, values)
+                trial.end_sample = np.append(trial.end_sample, values)
+        self._phase_count = len(later_samples)
+
+    def _find_logged_counts(self, sample_hash: bytes, token_counts: Indexes) -> tuple[list[Usage], Indexes] | None:
+        """Return the counts of an earlier process's step. Deterministic training repeats it with equal counts."""
+        counts = self.step_log.find_counts(sample_hash) if self.step_log is not None and self._last_hash else None
+        return None if counts is None or np.array_equal(counts, token_counts) else (self._first_snapshot, counts)
 
     def _replace_snapshot(self, index: int, usage: Usage) -> None:
         self._snapshot = [*self._snapshot[:index], usage, *self._snapshot[index + 1 :]]
@@ -295,9 +325,11 @@ class RollbackDetector:
     def _compute_rounding_errors(self, sample: NDArray[np.float32]) -> NDArray[np.float32]:
         """Return a bound for each element of `sample`, from the dtype of its parameter."""
         assert self._sampler is not None
-        errors = np.abs(sample)
-        for name, elements in self._sampler.iterate_slices():
-            errors[elements] *= torch.finfo(self._sampler.parameters[name].dtype).eps
+        errors, offset = np.abs(sample), 0
+        for sampler in (self._sampler, *self._phases.samplers):
+            for name, elements in sampler.iterate_slices():
+                errors[offset:][elements] *= torch.finfo(sampler.parameters[name].dtype).eps
+            offset += elements.stop
         return errors
 
     def _copy_usages(self, has_early_passes: bool = True) -> list[Usage]:
@@ -324,11 +356,3 @@ class RollbackDetector:
         for subject, meter in self._meters:
             if isinstance(subject, ExpertGroup):
                 meter.get_token_counts()[:] = [next(remaining_counts) for _ in subject.experts]
-
-
-def _has_dense_values(parameter: Tensor) -> bool:
-    return not (is_lazy(parameter) or parameter.is_meta or parameter.is_sparse)
-
-
-def _hash_sample(sample: Tensor) -> bytes:
-    return hashlib.sha256(sample.numpy().tobytes()).digest()
