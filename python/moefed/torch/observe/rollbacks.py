@@ -7,6 +7,7 @@ an earlier process's checkpoint has that step's tokens, and none of its records.
 The steps that a rollback undoes are a trial. Their counts return if the weights are later averaged with its last ones.
 """
 
+import hashlib
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -102,6 +103,9 @@ class RollbackDetector:
         self._counts_by_first_hash: dict[bytes, tuple[list[Usage], Indexes]] = {}
         """By the hash of the first phase's parameters alone, for a checkpoint that restores no others."""
         self._last_hash = self._last_first_hash = b""
+        self._restart_sampler: WeightSampler | None = None
+        """In a later phase, the sampler that a process would create if it resumed the round there."""
+        self._last_restart_hash = b""
         self._phase_count = 0
         """The later phases that `_last_sample` and the trials' samples include."""
         self._snapshot: list[Usage] = []
@@ -131,8 +135,8 @@ class RollbackDetector:
             self._sampler = self.find_checkpoint_sampler(self.step_log)
         if self._sampler is not None and not had_sampler:
             self._tables, self._phases = dict(self._create_table_histories()), LaterPhases(self._model)
-        elif had_sampler and optimizer is not None:
-            self._phases.detect_phase(optimizer)
+        elif had_sampler and optimizer is not None and self._phases.detect_phase(optimizer):
+            self._restart_sampler = create_sampler(self._model, collect_trainable_ids(optimizer))
         if self._sampler is not None:
             table_samples = {index: table.read_samples() for index, table in self._tables.items()}
             sample = self._sampler.read_sample()
@@ -140,6 +144,15 @@ class RollbackDetector:
             process_samples = partial(self._process_samples, samples, table_samples, is_before_step)
             self._updates.queue.add_task(process_samples, sample.device)
             self._updates.has_manual_pass = False
+        if self._restart_sampler is not None and self.step_log is not None:
+            sample, is_after_step = self._restart_sampler.read_sample(), optimizer is not None and not is_before_step
+            log_sample = partial(self._log_restart_sample, copy_to_host(sample), is_after_step)
+            self._updates.queue.add_task(log_sample, sample.device)
+
+    def _log_restart_sample(self, sample: Tensor, is_after_step: bool) -> None:
+        last_hash, self._last_restart_hash = self._last_restart_hash, _derive_restart_hash(hash_sample(sample))
+        if is_after_step and last_hash != self._last_restart_hash:
+            self._synchronize_step_log(self._last_restart_hash)
 
     def find_checkpoint_sampler(self, step_log: StepLog | None) -> WeightSampler | None:
         """Return a sampler if the weights are those of a logged step. No step follows a run's last checkpoint."""
@@ -294,6 +307,8 @@ class RollbackDetector:
             self.step_log.append_counts(sample_hash, token_counts)
         elif not self._last_hash:
             if (stored_counts := self.step_log.find_counts(sample_hash)) is None:
+                stored_counts = self.step_log.find_counts(_derive_restart_hash(sample_hash))
+            if stored_counts is None:
                 self.step_log.append_counts(sample_hash, token_counts)  # A resumed round may return to the base.
             else:
                 self._set_token_counts(stored_counts)
@@ -356,3 +371,8 @@ class RollbackDetector:
         for subject, meter in self._meters:
             if isinstance(subject, ExpertGroup):
                 meter.get_token_counts()[:] = [next(remaining_counts) for _ in subject.experts]
+
+
+def _derive_restart_hash(sample_hash: bytes) -> bytes:
+    """`sample_observer` has not received such a step, so `find_checkpoint_sampler` must not find it in the log."""
+    return hashlib.sha256(b"restart" + sample_hash).digest()
