@@ -32,7 +32,7 @@ class LaterPhases:
         """By the index of the sampler."""
 
     def _take_new_parameters(self) -> list[tuple[str, Tensor]]:
-        trainable = list_trainable_parameters(self._model)
+        trainable = _list_trainable_parameters(self._model)
         items = [
             (name, it) for name, it in trainable if id(it) not in self._known_ids and name not in self._known_names
         ]
@@ -46,7 +46,7 @@ class LaterPhases:
             return False
         items = self._take_new_parameters()
         self._known_ids |= ids
-        if items := _limit_parameters([(name, it) for name, it in items if has_dense_values(it)]):
+        if items := _limit_parameters([(name, it) for name, it in items if _has_dense_values(it)]):
             self.samplers.append(WeightSampler(dict(items)))
         return bool(items)
 
@@ -67,10 +67,10 @@ class LaterPhases:
 
 def create_sampler(model: Module, optimized_ids: Container[int]) -> WeightSampler | None:
     """Return None if no trainable parameter is in `optimized_ids`."""
-    trainable = list_trainable_parameters(model)
+    trainable = [(name, it) for name, it in _list_trainable_parameters(model) if _has_dense_values(it)]
     if not (items := [(name, it) for name, it in trainable if id(it) in optimized_ids]):
         return None
-    others = [(name, it) for name, it in trainable if id(it) not in optimized_ids and has_dense_values(it)]
+    others = [(name, it) for name, it in trainable if id(it) not in optimized_ids]
     return WeightSampler(dict(_limit_parameters(items) + _limit_parameters(others)))
 
 
@@ -78,7 +78,7 @@ def _limit_parameters(items: list[tuple[str, Tensor]]) -> list[tuple[str, Tensor
     return items[:: len(items) // MAX_SAMPLED_PARAMETER_COUNT + 1]
 
 
-def list_trainable_parameters(model: Module) -> list[tuple[str, Tensor]]:
+def _list_trainable_parameters(model: Module) -> list[tuple[str, Tensor]]:
     return [(name, it) for name, it in model.named_parameters() if it.requires_grad]
 
 
@@ -86,7 +86,7 @@ def collect_trainable_ids(optimizer: Optimizer) -> set[int]:
     return {id(it) for group in optimizer.param_groups for it in group["params"] if it.requires_grad}
 
 
-def has_dense_values(parameter: Tensor) -> bool:
+def _has_dense_values(parameter: Tensor) -> bool:
     return not (is_lazy(parameter) or parameter.is_meta or parameter.is_sparse)
 
 

@@ -25,13 +25,7 @@ from moefed.torch.model.adapters import list_adapters
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
-from moefed.torch.observe.phases import (
-    LaterPhases,
-    collect_trainable_ids,
-    create_sampler,
-    has_dense_values,
-    hash_sample,
-)
+from moefed.torch.observe.phases import LaterPhases, collect_trainable_ids, create_sampler, hash_sample
 from moefed.torch.observe.step_log import StepLog
 from moefed.torch.observe.table_rollbacks import TableHistory
 from moefed.torch.observe.updates import UpdateTracker, UsageMeter
@@ -164,7 +158,7 @@ class RollbackDetector:
 
     def _create_checkpoint_sampler(self) -> WeightSampler | None:
         """It equals the sampler of a run whose first optimizer has every trainable parameter."""
-        return create_sampler(self._model, {id(it) for it in self._model.parameters() if has_dense_values(it)})
+        return create_sampler(self._model, set(map(id, self._model.parameters())))
 
     def report_start(self) -> None:
         """Pass the present weights to `sample_observer` as the round's start, before a load overwrites some."""
