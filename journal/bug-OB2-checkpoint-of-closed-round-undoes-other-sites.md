@@ -13,8 +13,8 @@ begins at a step of other arrays is refused, and its own steps inherit that base
 
 **Cost.** One more append for each step, of up to 80 bytes. Its time was not measured.
 
-**Remaining, by the code.** Only the test of the direction judges a checkpoint that is restored after the first step, with `assign=True` or
-in another precision, or that was trained without a `torch.optim` optimizer on the model's own parameters.
+**Remaining, by the code.** Only the test of the direction judges a checkpoint that is restored after the first step or
+in another precision (OJ6 covers `assign=True`), or that was trained without a `torch.optim` optimizer on the model's own parameters.
 
 **Test.** The case, `test_checkpoint_of_an_unsubmitted_round_is_refused_in_the_next` and
 `test_load_experts_hides_no_checkpoint_of_an_earlier_round` in python/tests/test_resumed_rounds.py.

@@ -120,11 +120,11 @@ def test_load_experts_hides_no_change_from_report_metrics(cluster, model, change
         assert site.report_metrics({"loss": 1}, version=site.load_latest(), record_count=99) == "accepted"
 
 
-def resume_round(cluster, checkpoint=None, **options):
+def resume_round(cluster, checkpoint=None, is_assigned=False, **options):
     """Return an open site, its round and its model, which holds the tensors of `checkpoint`."""
     site = moefed.torch.Site(cluster.get_site_config(0), model := create_plain_model(seed=3), **options)
     training_round = next(site.iterate_rounds())
-    model.load_state_dict(checkpoint or {}, strict=False)
+    model.load_state_dict(checkpoint or {}, strict=False, assign=is_assigned)
     return site, training_round, model
 
 
@@ -212,10 +212,11 @@ def test_restart_after_a_quantized_download_keeps_the_working_set(cluster, weigh
         assert training_round.snapshot.weights_format == "f32"
 
 
-def test_sole_contributor_may_restore_its_last_step(cluster):
+@pytest.mark.parametrize("is_assigned", [False, True])
+def test_sole_contributor_may_restore_its_last_step(cluster, is_assigned):
     checkpoint = None
     for _ in range(3):
-        site, training_round, model = resume_round(cluster, checkpoint)
+        site, training_round, model = resume_round(cluster, checkpoint, is_assigned)
         with site:
             run_training_step(model, ALL_EXPERTS)
             assert training_round.submit().is_acknowledged

@@ -33,9 +33,11 @@ SAMPLE_LENGTH = 256
 
 
 class StepBases:
-    """`has_replaced_weights` takes the ids of parameters, and returns whether one was written before training."""
+    """`has_replaced_weights` takes a sampler, its sample and parameter ids, and returns whether one was written."""
 
-    def __init__(self, state_directory: Path, has_replaced_weights: Callable[[set[int]], bool]) -> None:
+    def __init__(
+        self, state_directory: Path, has_replaced_weights: Callable[[WeightSampler, Tensor, set[int]], bool]
+    ) -> None:
         self._path, self._has_replaced_weights = state_directory / FILE_NAME, has_replaced_weights
         self._group_hashes: dict[int | None, bytes] = {}
         """By the expert's index, or None for the gate."""
@@ -85,7 +87,7 @@ class StepBases:
             if self._loaded_base in bases:
                 self.is_resumed = True
             # A sole contributor's last step equals the next version, without any write.
-            elif bases and self._has_replaced_weights(ids):
+            elif bases and self._has_replaced_weights(sampler, sample, ids):
                 self._trained_base = bases[0]
 
     def record_step(self, sampler: WeightSampler, sample: Tensor) -> None:

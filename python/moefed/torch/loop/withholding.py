@@ -140,8 +140,11 @@ class Withholding:
                 counts = ((it, self.expert_counts[it]) for it in experts & self.expert_counts.keys())
                 if any(it in self._carried_keys or self._site._find_shortfall(it, count) for it, count in counts):
                     self._protected_routers.add(part.name)
-        branches = (it for it, _ in usage.usages if isinstance(it, Branch) and self._is_resumed)
+        branches = [it for it, _ in usage.usages if isinstance(it, Branch) and self._is_resumed]
         paths_without_data = {it.path for it in branches if not usage.has_data(it)}
+        has_trained = bool(usage.names_with_gradient or count_records(self.record_sets[SHARED_KEY]))
+        # If these were carried, a later round's placeholders would count as their records.
+        uncounted_names = {name for it in branches if not has_trained for name in it.names}
         for name, key in {**keys, **self._shared_keys}.items():
             part, location = self._parts[name], binding.locations.get(name)
             if location is None:
@@ -150,7 +153,9 @@ class Withholding:
                 is_synchronized = isinstance(location.module, SyncBatchNorm)
                 self._examine_statistic(part, key, usage, None if is_synchronized else usage.first_rank)
             elif isinstance(location.get_tensor(), Parameter) and (
-                key in paths_without_data or self._lacks_gradient_since_resume(name, key, usage)
+                key in paths_without_data
+                or name in uncounted_names
+                or self._lacks_gradient_since_resume(name, key, usage)
             ):
                 self._discarded_tensors[name] = "no record has trained it since the round was resumed"
             elif name in usage.parameter_records:
@@ -164,7 +169,7 @@ class Withholding:
                 )
 
     def _lacks_gradient_since_resume(self, name: str, key: Key, usage: RoundUsage) -> bool:
-        """A round without any gradient or record since its checkpoint is carried as a whole."""
+        """A round without any gradient or record since its checkpoint is carried, apart from its branches."""
         names = usage.names_with_gradient
         return self._is_resumed and bool(names) and name not in names and count_records(self.record_sets[key]) > 0
 

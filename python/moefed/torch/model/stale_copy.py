@@ -27,6 +27,7 @@ from moefed.torch import _compat
 from moefed.torch.model.adapter_copies import AdapterCopyDetector
 from moefed.torch.model.anchors import AnchorObserver
 from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
+from moefed.torch.model.sharding import is_sharded
 from moefed.torch.model.weight_copies import RELATIVE_TOLERANCE, find_outdated_copies, is_outdated
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.model.write_sources import WriteSources
@@ -251,6 +252,21 @@ class StaleCopyDetector:
         slices = self._select_written_slices(loaded, start) if len(start) == len(loaded) else {}
         names = (name for name in slices if parameter_ids is None or id(parameters[name]) in parameter_ids)
         return any(is_outdated(start[slices[name]], loaded[slices[name]]) for name in names)
+
+    def has_written_parameter(self, sampler: WeightSampler, sample: Tensor, parameter_ids: Container[int]) -> bool:
+        """Like `has_replaced_weights`, but also for the objects of `load_state_dict(assign=True)` in `sampler`.
+
+        `sample` is that sampler's, from before the round's first step.
+        """
+        loaded, loaded_slices = self._history[-1], dict(self._sampler.iterate_slices())
+        for name, elements in sampler.iterate_slices():
+            new, old = sampler.parameters[name], self._sampler.parameters.get(name)
+            if old is None or old is new or id(new) not in parameter_ids or is_sharded(old) or is_sharded(new):
+                continue
+            values, loaded_values = sample[elements], loaded[loaded_slices[name]]
+            if old.dtype == new.dtype and len(values) == len(loaded_values) and is_outdated(values, loaded_values):
+                return True
+        return self.has_replaced_weights(parameter_ids)
 
     def _list_changed_parameters(self, sample: Tensor) -> list[str]:
         is_comparable = len(sample) == len(self._history[-1])
