@@ -65,7 +65,7 @@ class ClusterSession:
         self.detector = StaleCopyDetector(
             working_copy.get_merged_parameters, client.state_directory, first_version, adapter_copies
         )
-        self._step_bases = StepBases(client.state_directory, self.detector.has_written_parameter)
+        self._step_bases = StepBases(client.state_directory, self.detector)
         working_copy.counter.observe_samples(self._step_bases)
         self._round_version, self._is_round_repeated = self.detector.last_version, False
         """The version that was last loaded for training, and whether an earlier round or process had loaded it too."""

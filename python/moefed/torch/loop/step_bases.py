@@ -6,7 +6,7 @@ version by the working set and the weights format. Each entry of the file is the
 
 import hashlib
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,6 +17,7 @@ from moefed._arguments import WeightsFormat
 from moefed._state_files import read_record, replace_file, write_record
 from moefed.errors import StorageError
 from moefed.torch.loop.working_copy import Arrays
+from moefed.torch.model.stale_copy import StaleCopyDetector
 from moefed.torch.model.weight_sampler import WeightSampler
 
 FILE_NAME = "step-bases-1.bin"
@@ -33,12 +34,8 @@ SAMPLE_LENGTH = 256
 
 
 class StepBases:
-    """`has_replaced_weights` takes a sampler, its sample and parameter ids, and returns whether one was written."""
-
-    def __init__(
-        self, state_directory: Path, has_replaced_weights: Callable[[WeightSampler, Tensor, set[int]], bool]
-    ) -> None:
-        self._path, self._has_replaced_weights = state_directory / FILE_NAME, has_replaced_weights
+    def __init__(self, state_directory: Path, detector: StaleCopyDetector) -> None:
+        self._path, self._detector = state_directory / FILE_NAME, detector
         self._group_hashes: dict[int | None, bytes] = {}
         """By the expert's index, or None for the gate."""
         self._loaded_base = self._trained_base = b""
@@ -85,9 +82,11 @@ class StepBases:
             # An incomplete entry shifts the later ones, so the search assumes no alignment.
             bases = [it[:HASH_SIZE] for it in entries.split(step_hash)[1:] if len(it) >= HASH_SIZE]
             if self._loaded_base in bases:
-                self.is_resumed = True
+                # A local tensor or an adapter's A matrix keeps its last step's values through a load.
+                is_evidence = len(ids) > 1 or ids <= self._detector.loaded_parameter_ids
+                self.is_resumed |= is_evidence or self._detector.has_written_parameter(sampler, sample, ids)
             # A sole contributor's last step equals the next version, without any write.
-            elif bases and self._has_replaced_weights(sampler, sample, ids):
+            elif bases and self._detector.has_written_parameter(sampler, sample, ids):
                 self._trained_base = bases[0]
 
     def record_step(self, sampler: WeightSampler, sample: Tensor) -> None:

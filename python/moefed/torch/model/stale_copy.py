@@ -100,6 +100,10 @@ class StaleCopyDetector:
         """The version of the last load, by this process or an earlier one, or -1."""
         return self._last_version
 
+    @property
+    def loaded_parameter_ids(self) -> set[int]:
+        return self._sampler.parameter_ids
+
     def stop_observing(self) -> None:
         self._is_observing = False
         remove_step_observer(self)
