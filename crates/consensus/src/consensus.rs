@@ -212,6 +212,12 @@ impl<M: StateMachine> Consensus<M> {
         self.local.leader.leader_id.subscribe()
     }
 
+    /// Returns whether this node's log has an entry that it has not applied.
+    pub fn has_unapplied_entries(&self) -> bool {
+        let last_log_index = self.local.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_log_index);
+        last_log_index.is_some_and(|index| index > self.local.storage.state.get_applied_index())
+    }
+
     /// Returns the voters that can take over the leadership. It is empty unless this node leads.
     pub fn list_successors(&self) -> BTreeSet<u32> {
         self.membership.list_successors()

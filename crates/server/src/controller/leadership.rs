@@ -21,8 +21,8 @@ use crate::links::{LINK_TIMEOUT, LIST_LINKS, are_nodes_linked, list_linked_nodes
 /// A leader that finds itself linked with every node within this time causes no check on the other voters.
 const SEARCH_DELAY: Duration = Duration::from_millis(100);
 const MIN_RECHECK_TIMEOUT: Duration = Duration::from_millis(100);
-/// A leader that applies no entry for this long while requests to it are stalled gets no allowance for slow links. Its
-/// own link may be full of repeated appends, which only a transfer ends.
+/// A leader that applies none of its pending entries for this long while requests to it are stalled gets no allowance
+/// for slow links. Its own link may be full of repeated appends, which only a transfer ends.
 const MAX_LEDGER_STALL: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(350);
 /// Checking the links over a slow one takes most of a second, during which every commit is slow too.
@@ -44,6 +44,7 @@ impl Controller {
             let is_stalled = !self.list_stalled_nodes().is_empty();
             if std::mem::replace(&mut applied_index, self.context.ledger.get_applied_index()) != applied_index
                 || !is_stalled
+                || !self.context.ledger.consensus.has_unapplied_entries()
             {
                 progressed_at = Instant::now();
             }
