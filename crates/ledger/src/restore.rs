@@ -177,7 +177,11 @@ impl Ledger {
         let first_index = restore.later_actions.iter().rposition(|it| self.has_action(it)).map_or(0, |index| index + 1);
         let mut records = restore.later_actions[first_index..].to_vec();
         records.retain(|record| match &record.action {
-            AdminAction::SetAccountState { state, .. } => *state != AccountState::Active,
+            // A resumption can end a suspension of `records`, but not the ledger's, which may be newer.
+            AdminAction::SetAccountState { name, state: AccountState::Active } => {
+                self.get_account(name).is_ok_and(|account| account.state == AccountState::Active)
+            }
+            AdminAction::SetAccountState { .. } => true,
             // The revocation may be newer, and the rotation would end it.
             AdminAction::RotateToken { name, .. } => {
                 self.get_account(name).is_ok_and(|account| account.state != AccountState::Revoked)

@@ -11,7 +11,7 @@ def submit_and_publish(cluster, site_index):
     cluster.close_round()
 
 
-def run_undone_restore(cluster):
+def run_undone_restore(cluster, restore_arguments=("backup", "restore", "backups/first")):
     """Site 0 submits before and after the restore, in the old cluster. Site 1 submits only in the restored cluster.
 
     With --control there is no restore, and site 1 does not submit.
@@ -23,7 +23,7 @@ def run_undone_restore(cluster):
         cluster.stop_nodes()
         data_directory.rename(old_directory)
         cluster.start_nodes()
-        cluster.run_command("backup", "restore", "backups/first", check=True)
+        cluster.run_command(*restore_arguments, check=True)
         submit_and_publish(cluster, 1)
         cluster.stop_nodes()
         shutil.rmtree(data_directory)

@@ -23,6 +23,9 @@ pub struct ActionLogCopy {
     pub first_version: Version,
     pub latest_version: Version,
     pub restores: BTreeMap<Version, Version>,
+    /// See [`Backup::earlier_first_versions`].
+    #[serde(default)]
+    pub earlier_first_versions: BTreeSet<Version>,
     /// The length of the prefix.
     pub action_count: u64,
     /// Identifies the prefix's last action, unless its record is lost.
@@ -255,6 +258,15 @@ impl OperatorHistory {
         (follows_restores && incarnation < self.get_restored_version()).then_some(incarnation)
     }
 
+    /// Returns whether `incarnation` has executed an action since `later_log` began, and has a version that it lacks.
+    pub(super) fn has_continued_after(&self, incarnation: Version, later_log: &ActionLogCopy) -> bool {
+        let next_restore = later_log.restores.range(incarnation.get_next()..).next();
+        self.logs.get(&incarnation).zip(next_restore).is_some_and(|(log, (_, final_version))| {
+            log.get_epoch(log.action_count.saturating_sub(1)) > later_log.first_epoch
+                && log.latest_version > *final_version
+        })
+    }
+
     /// Returns the last time at which the history had every action of the cluster.
     pub fn get_completion_time_ms(&self) -> Option<u64> {
         self.logs.values().filter_map(|log| log.completed_at_ms).max()
@@ -366,10 +378,16 @@ impl OperatorHistory {
                     let bounds = copies.chain(restores.iter().copied()).filter(|(count, _)| *count > entry_index);
                     let incarnation = bounds.map(|(_, incarnation)| incarnation).min().unwrap_or(Version(u64::MAX));
                     let position = LogPosition::Preceding { entry_index };
+                    // The disks of another incarnation may have returned before this entry.
+                    let entry_log = later_log.map(|log| {
+                        let logs =
+                            self.logs.values().filter(|it| it.epoch > log.epoch && it.entry_count <= entry_index);
+                        logs.max_by_key(|it| it.epoch).unwrap_or(log)
+                    });
                     KnownAction {
                         record,
                         is_confirmed: true,
-                        first_version: later_log.map_or(first_version, |log| log.first_version),
+                        first_version: entry_log.map_or(first_version, |log| log.first_version),
                         epoch: self.find_first_epoch(incarnation),
                         incarnation,
                         position,

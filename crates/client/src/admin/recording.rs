@@ -99,6 +99,7 @@ impl Admin {
             log.first_epoch = log.epoch;
         }
         (log.first_version, log.latest_version, log.restores) = (round.first_version, round.version, round.restores);
+        log.earlier_first_versions = round.earlier_first_versions;
         log.incarnation_id = incarnation_id.or(log.incarnation_id);
         let lacks_accounts = incarnation > Version(0) && log.accounts.iter().all(|it| it.token_hash.is_none());
         // An auditor cannot list the accounts, and still copies the actions.

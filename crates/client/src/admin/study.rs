@@ -1,5 +1,6 @@
 //! Starts the next study on empty nodes, from the backup of a finished one or from the operator's history alone.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use moefed_platform::process::get_unix_millis;
@@ -26,7 +27,9 @@ fn remove_undone_restores(history: &OperatorHistory, returned_incarnation: Optio
 /// Inserts a study without rounds above every version of `history`. Sites then discard the receipts of the undone
 /// restores, and no node takes the one in its `restored-version.json` for a restore that the caller has no record of.
 fn skip_undone_versions(previous: &mut PreviousStudy, history: &OperatorHistory) {
-    let version = history.get_known_version().max(previous.final_version).get_next();
+    // Versions stay below the Unix time, so this also exceeds the undone rounds that `history` lacks.
+    let min_version = Version(history.get_completion_time_ms().unwrap_or(0));
+    let version = history.get_known_version().max(previous.final_version).get_next().max(min_version);
     previous.restores.insert(version, std::mem::replace(&mut previous.final_version, version));
     previous.earlier_first_versions.insert(version);
 }
@@ -38,6 +41,24 @@ fn find_returned_incarnation_of(backup: &Backup, history: &OperatorHistory) -> O
     undone_logs
         .all(|log| log.first_version == backup.first_version && log.completed_at_ms < Some(backup.created_at_ms))
         .then_some(incarnation)
+}
+
+/// Returns whether `incarnation` has continued after the start of every later study. Reading its disks discards none.
+fn has_replaced_later_studies(history: &OperatorHistory, incarnation: Version) -> bool {
+    let first_version = history.logs[&incarnation].first_version;
+    (history.logs.range(incarnation.get_next()..))
+        .all(|(_, log)| log.first_version == first_version || history.has_continued_after(incarnation, log))
+}
+
+/// Returns whether the incarnation before `first_version` has continued after that start. The entry of `first_version`
+/// in `restores` then discards published rounds.
+fn has_discarded_rounds(
+    history: &OperatorHistory,
+    restores: &BTreeMap<Version, Version>,
+    first_version: Version,
+) -> bool {
+    let incarnation = restores.range(..first_version).next_back().map(|(version, _)| *version).unwrap_or_default();
+    history.logs.range(first_version..).next().is_some_and(|(_, log)| history.has_continued_after(incarnation, log))
 }
 
 impl Admin {
@@ -68,7 +89,7 @@ impl Admin {
         if find_returned_incarnation_of(ledger, &history).is_some() {
             skip_undone_versions(&mut previous_study, &history);
         }
-        self.import_next_model(previous_study, &ledger.accounts, spec, model).await
+        self.import_next_model(previous_study, &history, &ledger.accounts, spec, model).await
     }
 
     /// Like [`Self::start_next_study`] without a backup. The history supplies the accounts' states and tokens.
@@ -81,15 +102,18 @@ impl Admin {
         let exported_version = model.get_exported_version(self.get_cluster_id());
         // A model that was exported from the restored cluster continues that one.
         let returned_incarnation = history.find_returned_incarnation().filter(|incarnation| {
-            exported_version < Some(history.get_restored_version())
-                || exported_version <= Some(history.logs[incarnation].latest_version)
+            has_replaced_later_studies(history, *incarnation)
+                && (exported_version < Some(history.get_restored_version())
+                    || exported_version <= Some(history.logs[incarnation].latest_version))
         });
         let continued_history = remove_undone_restores(history, returned_incarnation);
         let logs = &continued_history.logs;
+        let first_versions =
+            logs.values().flat_map(|log| log.earlier_first_versions.iter().chain([&log.first_version]));
         let mut previous_study = PreviousStudy {
             final_version: self.find_final_version(&continued_history, &*model),
             restores: logs.values().next_back().map(|log| log.restores.clone()).unwrap_or_default(),
-            earlier_first_versions: logs.values().map(|log| log.first_version).collect(),
+            earlier_first_versions: first_versions.copied().collect(),
             former_nodes: history.list_former_nodes(&spec.nodes, Vec::new()),
             ..PreviousStudy::default()
         };
@@ -102,7 +126,8 @@ impl Admin {
         history.remove_unconfirmed_rotations(|name, new_hash| {
             new_hash != token_hash && caller.is_some_and(|account| account.name == name)
         });
-        self.import_next_model(previous_study, &history.list_accounts(spec.accounts.clone()), spec, model).await
+        let accounts = history.list_accounts(spec.accounts.clone());
+        self.import_next_model(previous_study, &history, &accounts, spec, model).await
     }
 
     /// Returns the highest version of the last known incarnation that `history` or an exported model shows as published.
@@ -116,6 +141,7 @@ impl Admin {
     async fn import_next_model(
         &self,
         mut previous: PreviousStudy,
+        history: &OperatorHistory,
         accounts: &[Account],
         mut spec: ClusterSpec,
         model: Arc<dyn StripeSource>,
@@ -129,7 +155,9 @@ impl Admin {
             .await?;
         spec.accounts = accounts.iter().map(|account| account.spec.clone()).collect();
         previous.account_states = accounts.iter().map(|account| (account.spec.name.clone(), account.state)).collect();
-        previous.earlier_first_versions.retain(|version| previous.restores.contains_key(version));
+        previous.earlier_first_versions.retain(|version| {
+            previous.restores.contains_key(version) && !has_discarded_rounds(history, &previous.restores, *version)
+        });
         previous.next_first_version = choose_first_version(previous.final_version, get_unix_millis());
         self.import_model(spec, Some(previous), model).await?;
         // After an interruption, the cluster keeps the version of the first call.

@@ -71,8 +71,10 @@ fn resumed_restore_repeats_each_new_invalidation_once_before_it_opens() {
     let first_actions = vec![set_state("site-0", AccountState::Suspended), set_state("site-0", AccountState::Active)];
     let new_actions = vec![
         set_state("site-1", AccountState::Revoked),
+        set_state("site-0", AccountState::Suspended),
         rotate_token("site-2", b"new"),
         rotate_token("operator", b"unused"),
+        set_state("site-0", AccountState::Active),
     ];
     for actions in [first_actions, new_actions, Vec::new()] {
         for action in actions {
