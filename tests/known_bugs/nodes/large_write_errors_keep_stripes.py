@@ -1,7 +1,7 @@
 """PA2: a node that can store no expert is never replaced if it can write a test file of one block (CORE-13).
 
-On one node of five, writes of over 4 KiB in `store/` fail with EIO. Rounds are published for five times
-`replace_node_after`. With `--control`, shorter writes there fail too. It needs a C compiler.
+On one node of five, writes of over 4 KiB in `store/` fail with EIO. Rounds are published until it has no
+stripes, for up to 120 s. With `--control`, shorter writes there fail too. It needs a C compiler.
 """
 
 import os
@@ -38,13 +38,15 @@ faulty_node = next(node for node in cluster.nodes if node is not leader)
 faulty_node.kill_process()
 os.environ["LD_PRELOAD"] = str(directory / "fault.so")
 faulty_node.start_process()
-deadline = time.monotonic() + 25
-while time.monotonic() < deadline:
+deadline = time.monotonic() + 120
+while True:
     version = cluster.publish_round(range(4))
     time.sleep(2)
+    status = cluster.get_status()
+    stripe_count = status["nodes"][faulty_node.index]["stripe_count"]
+    if stripe_count == 0 or time.monotonic() > deadline:
+        break
 assert faulty_node.find_log_lines("cannot write to the store"), "no write failed"
-status = cluster.get_status()
-stripe_count = status["nodes"][faulty_node.index]["stripe_count"]
 harness.exit_with_result(
     stripe_count > 0,
     f"at version {version}, {faulty_node.name} has {stripe_count} stripes; problems: {status['problems']}",
