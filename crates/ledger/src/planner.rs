@@ -234,11 +234,6 @@ impl Planner {
         let full_replicas =
             Vec::from_iter(stripe.replicas.iter().copied().filter(|node| space.should_unload_node(*node)));
         let is_refusing_submissions = !stripe.has_majority(|node| !space.has_refused_demand(node));
-        // A move from a full replica to a node that cannot store the refused submission either would only take space.
-        let useless_targets = match !full_replicas.is_empty() && stripe.replicas.iter().all(|node| self.is_up(*node)) {
-            true => space.list_nodes_with_unsatisfiable_demand(),
-            false => BTreeSet::new(),
-        };
         let mut has_space = |node: NodeId, is_optional| {
             let can_hold = space.can_hold_stripe(node, index, is_optional);
             space.has_limited_plan |= !can_hold;
@@ -289,14 +284,12 @@ impl Planner {
                 return None;
             }
         }
-        let is_suitable = |it: &ReplicaMove| {
-            self.count_added_zone_conflicts(stripe, *it) <= 0 && !useless_targets.contains(&it.incoming)
-        };
+        let keeps_zones = |it: &ReplicaMove| self.count_added_zone_conflicts(stripe, *it) <= 0;
         let mut choose_replacement = |outgoing_nodes: Vec<NodeId>, is_optional| {
-            let moves = outgoing_nodes.into_iter().flat_map(create_moves).filter(is_suitable);
+            let moves = outgoing_nodes.into_iter().flat_map(create_moves).filter(keeps_zones);
             moves.filter(|it| has_space(it.incoming, is_optional)).min_by_key(get_rank)
         };
-        let has_target = |node: NodeId| create_moves(node).any(|it| is_suitable(&it));
+        let has_target = |node: NodeId| create_moves(node).any(|it| keeps_zones(&it));
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
             let blocking_replicas = self.list_blocking_replicas(stripe);
             let is_required = blocking_replicas.iter().copied().any(has_target);
@@ -309,13 +302,13 @@ impl Planner {
             space.has_immovable_shortage |=
                 !stripe.has_majority(|node| !space.has_refused_demand(node) || has_target(node));
             let is_awaited = |&incoming: &NodeId| {
-                is_suitable(&ReplicaMove { outgoing, incoming })
+                keeps_zones(&ReplicaMove { outgoing, incoming })
                     && self.is_awaiting_target(index, incoming, space, true)
             };
             if replica_move.is_none() && is_refusing_submissions && !self.nodes.keys().any(is_awaited) {
                 space.record_blocked_replacement(
                     index,
-                    create_moves(outgoing).filter(is_suitable).map(|it| it.incoming),
+                    create_moves(outgoing).filter(keeps_zones).map(|it| it.incoming),
                     true,
                 );
             }

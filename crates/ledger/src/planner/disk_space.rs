@@ -16,8 +16,6 @@ pub struct NodeSpace {
     pub placement_epoch: u64,
     /// Set if `spare_bytes` has long been below this need of the open round. The node then gives stripes away.
     pub unmet_demand_bytes: Option<i64>,
-    /// The node would lack space for a refused submission even without its releasable history.
-    pub has_unsatisfiable_demand: bool,
     /// A move to the node was recently aborted for lack of space.
     pub is_excluded: bool,
     /// Some links of the node are broken, and none has been for `replace_node_after`.
@@ -128,10 +126,6 @@ impl DiskSpace {
     /// Returns whether the node lacks space for a refused submission even after its outgoing moves.
     pub(super) fn has_refused_demand(&self, node: NodeId) -> bool {
         self.should_unload_node(node) && self.budgets[&node].space.unmet_demand_bytes > Some(0)
-    }
-
-    pub(super) fn list_nodes_with_unsatisfiable_demand(&self) -> BTreeSet<NodeId> {
-        self.budgets.iter().filter(|(_, it)| it.space.has_unsatisfiable_demand).map(|(node, _)| *node).collect()
     }
 
     /// Assigns a failed or full node's stripe, for which none of `targets` has space, to the one that lacks least.

@@ -35,12 +35,7 @@ pub(super) struct SpaceReports {
 }
 
 /// `refused_bytes` is the node's part of the largest submission that was recently refused.
-fn update_node_space(
-    health: &mut NodeHealth,
-    refused_bytes: u64,
-    releasable_bytes: Option<u64>,
-    replace_node_after: Duration,
-) -> Option<NodeSpace> {
+fn update_node_space(health: &mut NodeHealth, refused_bytes: u64, replace_node_after: Duration) -> Option<NodeSpace> {
     let full_since = health.full_since.take();
     let report = health.get_current_report()?;
     let disk = report.get_disk_report();
@@ -57,8 +52,6 @@ fn update_node_space(
             .full_since
             .filter(|(_, time)| time.elapsed() >= FULL_NODE_DELAY)
             .map(|_| demand_bytes),
-        has_unsatisfiable_demand: refused_bytes > 0
-            && releasable_bytes.is_some_and(|bytes| spare_bytes.saturating_add_unsigned(bytes) < demand_bytes),
         is_excluded: health.move_aborted_at.is_some_and(|time| time.elapsed() < FULL_NODE_DELAY),
         has_recent_link_failure: (health.link_failure_counts.values().max())
             .is_some_and(|failure_count| move_links::CHECK_INTERVAL * *failure_count < replace_node_after),
@@ -189,7 +182,6 @@ impl Controller {
         let get_refused_bytes =
             |node| refusals.values().flatten().filter_map(|bytes| bytes.get(&node).copied()).max().unwrap_or(0);
         let replace_node_after = self.context.ledger.read(|ledger| ledger.get_settings().replace_node_after);
-        let releasable_bytes = self.releasable_bytes.lock().clone();
         let mut health_by_node = self.health.lock();
         let has_measurement = |health: &&NodeHealth| {
             health.move_aborted_at.is_some_and(|time| (FULL_NODE_DELAY..MEASUREMENT_LIFETIME).contains(&time.elapsed()))
@@ -201,15 +193,7 @@ impl Controller {
             nodes: health_by_node
                 .iter_mut()
                 .filter_map(|(node, health)| {
-                    Some((
-                        *node,
-                        update_node_space(
-                            health,
-                            get_refused_bytes(*node),
-                            releasable_bytes.get(node).copied(),
-                            replace_node_after,
-                        )?,
-                    ))
+                    Some((*node, update_node_space(health, get_refused_bytes(*node), replace_node_after)?))
                 })
                 .collect(),
             chunk_bytes: iterate_nodes().flatten().sum(),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
+use moefed_protocol::layout::Striping;
+use moefed_protocol::{Dtype, ErrorCode, ExpertIndex, ModelLayout, TensorInfo, TensorRole, Version};
 use moefed_test_cluster::{ClusterOptions, TestCluster, parse_node_index, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
@@ -153,7 +154,9 @@ fn stored_chunks_of_stalled_submissions_yield_to_a_stripe_without_a_majority() {
     });
 }
 
+/// Known issue OA4. Excluding the targets that lack space for the submission caused OK1 and OK2.
 #[test]
+#[should_panic(expected = "bug OA4")]
 fn submission_that_fits_no_node_moves_no_stripe() {
     run_with_cluster(create_four_node_options(), async |cluster| {
         let list_repaired_counts = async || {
@@ -167,7 +170,7 @@ fn submission_that_fits_no_node_moves_no_stripe() {
         for _ in 0..30 {
             RawSubmission::new(&cluster, 0, 0, &ALL_EXPERTS).begin(&cluster.get_node(0)).await.unwrap_err();
             sleep(Duration::from_secs(1)).await;
-            assert_eq!(list_repaired_counts().await, expected_counts);
+            assert_eq!(list_repaired_counts().await, expected_counts, "bug OA4: stripes were moved");
         }
     });
 }
@@ -206,4 +209,86 @@ fn latest_round_of_a_finished_study_yields_to_a_replacement() {
         cluster.crash_node(3);
         cluster.wait_for_status("the replacement", |status| status.nodes[3].stripe_count == 0).await;
     });
+}
+
+/// Each expert and the gate have one stripe of `STRIPE_BYTES`.
+fn create_six_node_options(expert_count: u32) -> ClusterOptions {
+    let create_tensor = |name, role| TensorInfo { name, dtype: Dtype::F32, shape: vec![STRIPE_BYTES / 4], role };
+    let experts = (0..expert_count).map(ExpertIndex);
+    let tensors = experts.map(|expert| create_tensor(format!("experts.{expert}"), TensorRole::Expert { expert }));
+    let tensors = tensors.chain([create_tensor("gate".into(), TensorRole::Shared)]).collect();
+    let layout = ModelLayout::new(expert_count, tensors, Striping { stripe_count_multiple: 1, ..Striping::default() });
+    ClusterOptions { node_count: 6, layout: Some(layout.unwrap()), ..create_options() }
+}
+
+/// Leaves two replicas of the gate `deficit_bytes` below their reserve, and the other nodes `spare_bytes` above it.
+async fn fill_gate_majority(cluster: &TestCluster, deficit_bytes: u64, spare_bytes: u64) {
+    sleep(Duration::from_secs(7)).await;
+    let status = cluster.admin.get_status().await.unwrap();
+    let full_indexes = Vec::from_iter(status.gate[0].replicas[..2].iter().map(|name| parse_node_index(name)));
+    for (node, index) in status.nodes.iter().zip(0..) {
+        let reserve_bytes = cluster.options.resources.reserved_disk_bytes + node.stripe_count as u64 * STRIPE_BYTES;
+        let is_full = full_indexes.contains(&index);
+        set_free_bytes(
+            cluster,
+            [index],
+            if is_full { reserve_bytes - deficit_bytes } else { reserve_bytes + spare_bytes },
+        );
+    }
+    sleep(Duration::from_secs(2)).await;
+}
+
+/// Retries `submission` every second until it has a receipt.
+async fn submit_with_retries(cluster: &TestCluster, submission: RawSubmission) {
+    while submission.submit(&cluster.get_node(0)).await.is_err() {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[test]
+fn submission_that_fits_no_node_does_not_prevent_moves_for_a_smaller_one() {
+    run_with_cluster(create_six_node_options(48), async |cluster| {
+        fill_gate_majority(&cluster, 2 * STRIPE_BYTES, 20 * STRIPE_BYTES).await;
+        let large_submission = RawSubmission::new(&cluster, 0, 0, &Vec::from_iter(0..48));
+        let small_submission = RawSubmission::new(&cluster, 1, 0, &[0]);
+        tokio::select! {
+            biased;
+            () = submit_with_retries(&cluster, large_submission) => panic!("the large submission fits"),
+            () = submit_with_retries(&cluster, small_submission) => {}
+            () = sleep(Duration::from_secs(120)) => panic!("bug OK1: the small submission is refused for 120 s"),
+        }
+    });
+}
+
+/// Calls `verify` after a site has retried for up to 120 s, with whether it got a receipt. Only a release of the latest
+/// round gives the other nodes space for both the submission and the stripes of the two full nodes.
+fn run_with_full_majority(verify: impl AsyncFnOnce(&TestCluster, bool)) {
+    let mut options = create_six_node_options(24);
+    options.resources.reserved_disk_bytes = 48 * STRIPE_BYTES;
+    run_with_cluster(options, async |cluster| {
+        let experts = Vec::from_iter(0..24);
+        for site_index in 0..2 {
+            RawSubmission::new(&cluster, site_index, 0, &experts).submit(&cluster.get_node(0)).await.unwrap();
+        }
+        cluster.admin.close_round().await.unwrap();
+        fill_gate_majority(&cluster, 18 * STRIPE_BYTES, 10 * STRIPE_BYTES).await;
+        let submission = RawSubmission::new(&cluster, 0, 1, &experts);
+        let result = timeout(Duration::from_secs(120), submit_with_retries(&cluster, submission)).await;
+        verify(&cluster, result.is_ok()).await;
+    });
+}
+
+#[test]
+fn latest_round_yields_to_moves_from_a_full_majority() {
+    run_with_full_majority(async |cluster, _| {
+        let audit_code = cluster.admin.audit(Version(1)).await.err().and_then(|error| error.get_api_code());
+        assert_eq!(audit_code, Some(ErrorCode::Released), "bug OK2: round 1 is still retained");
+    });
+}
+
+/// Known issue OK2b. The full nodes' stripe counts are restored within a second of each move.
+#[test]
+#[should_panic(expected = "bug OK2b")]
+fn moves_from_a_full_majority_end_the_refusals() {
+    run_with_full_majority(async |_, has_receipt| assert!(has_receipt, "bug OK2b: no receipt after 120 s"));
 }
