@@ -78,7 +78,7 @@ def has_bug(is_control):
     # Blank images change all elements of a row equally, up to float32 rounding, and that training may be published.
     spread = (rows - rows.mean(1, keepdim=True)).abs().max().item()
     print(f"largest deviation from a row's mean: {spread:.1e}, expected below 1e-6")
-    return spread > 1e-6
+    return spread > 1e-6 or cosine > 0.9
 
 
 if __name__ == "__main__":

@@ -262,7 +262,9 @@ impl OperatorHistory {
     pub(super) fn has_continued_after(&self, incarnation: Version, later_log: &ActionLogCopy) -> bool {
         let next_restore = later_log.restores.range(incarnation.get_next()..).next();
         self.logs.get(&incarnation).zip(next_restore).is_some_and(|(log, (_, final_version))| {
+            // The epoch of another directory's action is that of its copy. A study's first version is its Unix time.
             log.get_epoch(log.action_count.saturating_sub(1)) > later_log.first_epoch
+                && log.last_action_id.is_none_or(|(_, time_ms)| time_ms >= later_log.first_version.0)
                 && log.latest_version > *final_version
         })
     }
