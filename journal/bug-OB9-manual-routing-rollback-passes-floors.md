@@ -8,6 +8,5 @@
 - **Script:** tests/known_bugs/training/manual_routing_rollback_passes_floors.py.
 - **Fix:** The weights are sampled before a step that follows a manual pass. The comparison leaves out the tokens since the last sample,
   and adds them again afterwards.
-- **Cost:** One more sample in each step. The first step after a rollback has its tokens and no records, because `record_routing` cannot
-  tell whether a pass ran before the rollback. A loop that restores the weights before every step therefore has no records.
+- **Cost:** One more sample in each step. The fix caused OM1, OM2 and OM2b, and extended OM3. OM1b remains.
 - **Tests:** the script, and the tests of manual routing in python/tests/test_rollbacks.py.

@@ -11,6 +11,6 @@ it, because a warm-up's first step has `lr=0` too.
 
 **Cost.** Each step's hooks walk the call stack. The time was not measured. The check uses a private name, in python/moefed/torch/_compat.py.
 
-**Remaining, by the code.** A round does not count as resumed if the script makes another step before it restores the checkpoint.
+**Remaining (OJ1b).** A round does not count as resumed if the script makes another step before it restores the checkpoint.
 
 **Test.** The case, and `test_optimizer_initialization_of_a_distributed_checkpoint_is_no_step` in python/tests/test_resumed_rounds.py.

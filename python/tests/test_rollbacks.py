@@ -1,14 +1,20 @@
 """Rollbacks with passes that are counted before their step, and in later phases of a round. No cluster is needed."""
 
 import copy
+from functools import partial
 
 import pytest
 import torch
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
+from moefed.torch._compat import is_in_backward
 from observed_models import CHOICES, ROW_COUNT, Network, create_features, read_record_counts, take_step
 from plain_model import WIDTH
 from test_record_evidence import ROWS, list_common_words
+
+OM1B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OM1b: a manual pass counts without its gradient")
+OM2B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OM2b: the outer step is taken for a rollback")
 
 
 @pytest.fixture(autouse=True)
@@ -39,7 +45,7 @@ def test_manual_routing_has_the_counts_of_the_steps_that_a_rollback_keeps(observ
     train_batches(model, counter, range(10, 20), is_manual=True)
     model.load_state_dict(state)
     train_batches(model, counter, range(20, 23), is_manual=True)
-    assert read_expert_counts(counter) == (kept_count + 3, kept_count + 2)
+    assert read_expert_counts(counter) == (kept_count + 3, kept_count + 3)
 
 
 @pytest.mark.parametrize("selected_trials", [[0], [1], [0, 2]])
@@ -50,8 +56,80 @@ def test_manual_routing_has_the_counts_of_the_selected_trials(observe_model, sel
         model.load_state_dict(base)
         states.append(train_batches(model, counter, range(10 * trial, 10 * trial + 4), is_manual=True))
     model.load_state_dict({name: torch.stack([states[it][name] for it in selected_trials]).mean(0) for name in base})
-    record_count = sum(3 if trial else 4 for trial in selected_trials)
-    assert read_expert_counts(counter) == (4 * len(selected_trials), record_count)
+    assert read_expert_counts(counter) == (4 * len(selected_trials), 4 * len(selected_trials))
+
+
+def observe_manual_model(observe_model, call_layer=lambda layer, tokens: layer(tokens)):
+    """Return a model that calls `record_routing` under `no_grad`, its counter, and a function that returns a loss."""
+
+    def route_tokens(tokens):
+        with torch.no_grad():
+            counter.record_routing(CHOICES[:, None, None].expand(-1, ROW_COUNT, 1), not is_recomputing(), None)
+        return model.route(tokens)
+
+    def is_recomputing():
+        return not torch.compiler.is_compiling() and is_in_backward()
+
+    def compute_loss(batch_index, run_model=None):
+        counter.add_records(ROWS + ROW_COUNT * batch_index)
+        return (run_model or model)(*create_features()).square().mean()
+
+    model = Network(lambda model, it: call_layer(route_tokens, it + model.offset))
+    model.offset = nn.Parameter(torch.zeros(WIDTH))
+    return model, (counter := observe_model(model, 99, is_manual=True)), compute_loss
+
+
+def test_manual_routing_has_the_records_of_gradients_that_are_applied_to_restored_weights(observe_model):
+    model, counter, compute_loss = observe_manual_model(observe_model)
+    for index in range(5):
+        state = copy.deepcopy(model.state_dict())
+        compute_loss(10 + index).backward()
+        take_step(model)
+        compute_loss(index).backward()
+        model.load_state_dict(state)
+        take_step(model)
+    assert read_expert_counts(counter) == (5, 5)
+
+
+@pytest.mark.parametrize("has_gradients", [False, pytest.param(True, marks=OM1B)])
+def test_manual_routing_has_no_records_of_a_pass_that_a_rollback_discards(observe_model, has_gradients):
+    model, counter, compute_loss = observe_manual_model(observe_model)
+    base = copy.deepcopy(model.state_dict())
+    train_batches(model, counter, range(4))
+    with torch.set_grad_enabled(has_gradients):
+        compute_loss(4)
+    model.load_state_dict(base)
+    train_batches(model, counter, [5])
+    assert read_record_counts(counter)[1] == 1
+
+
+@pytest.mark.parametrize("mode", ["eager", "checkpointed", "compiled"])
+def test_manual_routing_under_no_grad_in_a_training_pass_detects_a_rollback(observe_model, mode):
+    options = [partial(checkpoint, use_reentrant=True)] if mode == "checkpointed" else []
+    model, counter, compute_loss = observe_manual_model(observe_model, *options)
+    torch.compiler.reset()
+    run_model = torch.compile(model, backend="aot_eager") if mode == "compiled" else model
+    base = copy.deepcopy(model.state_dict())
+    for batch_indexes in (range(4), range(4, 6)):
+        model.load_state_dict(base)
+        for index in batch_indexes:
+            compute_loss(index, run_model).backward()
+            take_step(model)
+    assert read_expert_counts(counter) == (2, 2)
+
+
+@pytest.mark.parametrize("has_gradients", [False, pytest.param(True, marks=OM2B)])
+def test_manual_routing_keeps_the_inner_steps_after_a_pass_before_an_outer_step(observe_model, has_gradients):
+    model, counter, compute_loss = observe_manual_model(observe_model)
+    base = copy.deepcopy(model.state_dict())
+    train_batches(model, counter, range(4))
+    with torch.set_grad_enabled(has_gradients):
+        compute_loss(0)
+    for name, parameter in model.named_parameters():
+        parameter.grad = base[name] - parameter.detach()
+    model.load_state_dict(base)
+    torch.optim.SGD(model.parameters(), lr=0.7).step()
+    assert read_expert_counts(counter) == (5, 4)
 
 
 @pytest.mark.parametrize("path", ["", "embedding"])

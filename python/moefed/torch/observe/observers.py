@@ -418,8 +418,10 @@ class ManualObserver(ModuleObserver):
             len(selection), selection, None if mask is None else copy_to_host(mask), locate_tokens
         )
         if self._prepare_pass(layout, forward_pass):
-            self._meter.add_pass(forward_pass, experts.device, checks_range=True)
-            self._observed.updates.has_manual_pass = True
+            # A model that runs with gradients may disable them here, as reentrant checkpointing does.
+            has_gradients = torch.is_grad_enabled() or layout.batch.is_running(self.path)
+            self._meter.add_pass(forward_pass, experts.device, checks_range=True, keeps_records=has_gradients)
+            self._observed.updates.has_manual_pass |= has_gradients
 
 
 def _select_outputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor]:

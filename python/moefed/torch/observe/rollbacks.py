@@ -191,6 +191,7 @@ class RollbackDetector:
         self._compare_samples(samples, table_samples, is_before_step)
         for meter, counts in early_counts:
             meter.get_token_counts()[:] += counts
+            meter.restore_early_records()
         for _, meter in self._meters:
             meter.accept_early_passes()
 

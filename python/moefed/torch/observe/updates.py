@@ -67,7 +67,7 @@ class UpdateTracker:
         self.error: InvalidInputError | None = None
         self.has_pass_run = False
         self.has_manual_pass = False
-        """Whether `record_routing` has counted a pass since the weights were last sampled."""
+        """Whether `record_routing` has counted a pass with gradients since the weights were last sampled."""
         self.optimized_ids: set[int] = set()
         """The parameters that an optimizer has stepped."""
         self.are_gradients_copied: bool | None = None
@@ -202,6 +202,8 @@ class UsageMeter:
         self._applied = self._create_usage()
         self._before_early_passes: Usage | None = None
         """`_applied` without the early passes: those that `add_pass` has counted since the weights were sampled."""
+        self._early_records: Usage | None = None
+        """The records, without the tokens, of the early passes whose gradients the next step may apply."""
         self._accumulated = self._create_usage()
         """The passes whose gradients are in `.grad`."""
         self._unapplied = self._create_usage()
@@ -256,7 +258,18 @@ class UsageMeter:
         return self._applied.token_counts - (self._before_early_passes or self._applied).token_counts
 
     def accept_early_passes(self) -> None:
-        self._before_early_passes = None
+        self._before_early_passes = self._early_records = None
+
+    def restore_early_records(self) -> None:
+        """Add them again if `restore_usage` has removed the early passes."""
+        if self._early_records is not None and not self.has_early_passes:
+            self._applied.add_usage(self._early_records)
+
+    def _copy_early_records(self) -> None:
+        if self._accumulated.error is None:
+            self._early_records = self._early_records or self._create_usage()
+            self._early_records.add_usage(self._accumulated)
+            self._early_records.token_counts[:] = 0
 
     def _begin_early_pass(self) -> None:
         self._before_early_passes = self._before_early_passes or self._applied.copy_counts()
@@ -270,7 +283,7 @@ class UsageMeter:
 
     def discard_records(self) -> None:
         usages = self._applied, self._before_early_passes, self._accumulated, self._unapplied, self._provisional
-        for usage in filter(None, usages):
+        for usage in filter(None, (*usages, self._early_records)):
             usage.clear_records()
 
     def mark_placeholders(self, has_only_placeholders: bool) -> None:
@@ -307,8 +320,10 @@ class UsageMeter:
                     )
         return partial(self._receive_output_gradient, forward_pass) if trainable_parameters else None
 
-    def add_pass(self, forward_pass: ForwardPass, device: torch.device, checks_range: bool = False) -> None:
-        """Count a pass without waiting for its gradient."""
+    def add_pass(
+        self, forward_pass: ForwardPass, device: torch.device, checks_range: bool = False, keeps_records: bool = False
+    ) -> None:
+        """Count a pass without waiting for its gradient. `keeps_records` saves them for `restore_early_records`."""
         tracker, size = self._tracker, len(self._applied.token_counts)
 
         def check_range() -> None:
@@ -326,6 +341,8 @@ class UsageMeter:
             tracker.queue.add_task(check_range, device)
         tracker.queue.add_task(self._begin_early_pass)
         tracker.queue.add_task(partial(self._count_pass, forward_pass, None), device)
+        if keeps_records:
+            tracker.queue.add_task(self._copy_early_records)
         self._finish_update(is_direct=True)
         tracker.bound_tasks()
 
