@@ -148,12 +148,12 @@ def test_selected_trial_has_no_words_of_the_next_trial(observe_model, path):
     assert list_common_words(counter, "embedding.weight") == [0]
 
 
-def begin_second_phase(observe_model, is_stem_frozen=True):
+def begin_second_phase(observe_model, is_stem_frozen=True, step_count=3):
     """Train a stem alone, and then make the experts trainable."""
     model = Network(lambda model, it: model.route(model.stem(it)), stem=nn.Linear(WIDTH, WIDTH))
     counter = observe_model(model, 999)
     model.moe.requires_grad_(False)
-    states = [train_batches(model, counter, [index]) for index in range(90, 93)]
+    states = [train_batches(model, counter, [index]) for index in range(90, 90 + step_count)]
     model.requires_grad_(True).stem.requires_grad_(not is_stem_frozen)
     return model, counter, states
 
@@ -168,6 +168,16 @@ def test_rollback_in_a_second_phase_restores_its_counts(observe_model, is_stem_f
     model.load_state_dict(states[state_index])
     train_batches(model, counter, [20])
     assert read_expert_counts(counter) == (kept_count + 1, kept_count + 1)
+
+
+@pytest.mark.parametrize("is_stem_frozen", [False, True])
+@pytest.mark.parametrize("kept_count", [1, 4, 8])
+def test_early_step_of_a_second_phase_has_its_records_after_a_long_first(observe_model, is_stem_frozen, kept_count):
+    model, counter, _ = begin_second_phase(observe_model, is_stem_frozen, step_count=110)
+    state = train_batches(model, counter, range(kept_count))
+    train_batches(model, counter, range(10, 20))
+    model.load_state_dict(state)
+    assert read_expert_counts(counter) == (kept_count, kept_count)
 
 
 def test_average_of_trials_in_a_second_phase_has_their_counts(observe_model):

@@ -32,6 +32,8 @@ from moefed.torch.observe.updates import UpdateTracker, UsageMeter
 from moefed.usage import ExpertGroup, Indexes, Subject, Usage, Vocabulary
 
 SNAPSHOT_STEP_RATIO = 9 / 8
+MAX_SNAPSHOT_PHASE_COUNT = 64
+"""The later phases of a round at which the intervals between snapshots begin again at one step."""
 MAX_TRIAL_COUNT = 64
 """The trials of a round that can have their own weight in an average. Later ones are combined into one."""
 MAX_LATE_SNAPSHOT_BYTES = 2**28
@@ -199,6 +201,8 @@ class RollbackDetector:
         self, tensors: list[Tensor], table_samples: dict[int, list[Tensor]], is_before_step: bool
     ) -> None:
         """`tensors` has one sample for each phase."""
+        if self._phase_count < len(tensors) - 1 <= MAX_SNAPSHOT_PHASE_COUNT:
+            self._snapshot_step = self._step_count = 0
         self._pad_samples(tensors[1:])
         sample, token_counts = np.concatenate([it.numpy() for it in tensors]), self._read_token_counts()
         first_hash, last_counts = hash_sample(tensors[0]), self._counts_by_hash.get(self._last_hash)
