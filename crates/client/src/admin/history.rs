@@ -328,7 +328,7 @@ impl OperatorHistory {
         self.logs.is_empty() && self.entries.iter().all(|entry| matches!(entry, HistoryEntry::Empty))
     }
 
-    fn iterate_restores(&self) -> impl Iterator<Item = (usize, Version)> {
+    pub(super) fn iterate_restores(&self) -> impl Iterator<Item = (usize, Version)> {
         self.entries.iter().enumerate().filter_map(|(entry_index, entry)| match entry {
             HistoryEntry::Restore(version) => Some((entry_index, *version)),
             _ => None,

@@ -46,8 +46,10 @@ fn find_returned_incarnation_of(backup: &Backup, history: &OperatorHistory) -> O
 /// Returns whether `incarnation` has continued after the start of every later study. Reading its disks discards none.
 fn has_replaced_later_studies(history: &OperatorHistory, incarnation: Version) -> bool {
     let first_version = history.logs[&incarnation].first_version;
-    (history.logs.range(incarnation.get_next()..))
-        .all(|(_, log)| log.first_version == first_version || history.has_continued_after(incarnation, log))
+    // An entry without a log, as from release 0.3.0, may be the start of a study.
+    history.iterate_restores().all(|(_, version)| version <= incarnation || history.logs.contains_key(&version))
+        && (history.logs.range(incarnation.get_next()..))
+            .all(|(_, log)| log.first_version == first_version || history.has_continued_after(incarnation, log))
 }
 
 /// Returns whether the incarnation before `first_version` has continued after that start. The entry of `first_version`
