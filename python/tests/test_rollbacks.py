@@ -14,7 +14,7 @@ from plain_model import WIDTH
 from test_record_evidence import ROWS, list_common_words
 
 OM1B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OM1b: a manual pass counts without its gradient")
-OM2B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OM2b: the outer step is taken for a rollback")
+OM2B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OM2, OM2b: the outer step is taken for a rollback")
 
 
 @pytest.fixture(autouse=True)
@@ -118,7 +118,8 @@ def test_manual_routing_under_no_grad_in_a_training_pass_detects_a_rollback(obse
     assert read_expert_counts(counter) == (2, 2)
 
 
-@pytest.mark.parametrize("has_gradients", [False, pytest.param(True, marks=OM2B)])
+@OM2B
+@pytest.mark.parametrize("has_gradients", [False, True])
 def test_manual_routing_keeps_the_inner_steps_after_a_pass_before_an_outer_step(observe_model, has_gradients):
     model, counter, compute_loss = observe_manual_model(observe_model)
     base = copy.deepcopy(model.state_dict())

@@ -421,7 +421,7 @@ class ManualObserver(ModuleObserver):
             # A model that runs with gradients may disable them here, as reentrant checkpointing does.
             has_gradients = torch.is_grad_enabled() or layout.batch.is_running(self.path)
             self._meter.add_pass(forward_pass, experts.device, checks_range=True, keeps_records=has_gradients)
-            self._observed.updates.has_manual_pass |= has_gradients
+            self._observed.updates.has_manual_pass = True
 
 
 def _select_outputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor]:

@@ -67,7 +67,7 @@ class UpdateTracker:
         self.error: InvalidInputError | None = None
         self.has_pass_run = False
         self.has_manual_pass = False
-        """Whether `record_routing` has counted a pass with gradients since the weights were last sampled."""
+        """Whether `record_routing` has counted a pass since the weights were last sampled."""
         self.optimized_ids: set[int] = set()
         """The parameters that an optimizer has stepped."""
         self.are_gradients_copied: bool | None = None
