@@ -62,3 +62,8 @@ fn logs_of_release_0_2_0_replay_to_the_same_bytes() {
 fn logs_of_release_0_3_0_replay_to_the_same_bytes() {
     replay_logs(include_bytes!("../data/logs-0.3.0.msgpack"));
 }
+
+#[test]
+fn logs_of_release_0_3_1_replay_to_the_same_bytes() {
+    replay_logs(include_bytes!("../data/logs-0.3.1.msgpack"));
+}
