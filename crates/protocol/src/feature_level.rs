@@ -14,10 +14,12 @@ pub enum FeatureLevel {
     V3 = 3,
     /// Release 0.3.1.
     V4 = 4,
+    /// Release 0.4.0.
+    V5 = 5,
 }
 
 impl FeatureLevel {
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// Returns the highest level that this release shares with a node or client that supports `reported_level`.
     pub fn negotiate_level(reported_level: u32) -> Self {
@@ -46,6 +48,7 @@ impl TryFrom<u32> for FeatureLevel {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(format!(
                 "the cluster has feature level {number}, but this release supports 1 to {}: upgrade moefed",
                 Self::LATEST
