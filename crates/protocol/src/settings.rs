@@ -107,7 +107,7 @@ impl Settings {
     pub fn get_defaults(level: FeatureLevel) -> Self {
         match level {
             FeatureLevel::V1 | FeatureLevel::V2 => Self { outlier_rms_factor: Some(300.0), ..Self::default() },
-            FeatureLevel::V3 | FeatureLevel::V4 => Self::default(),
+            FeatureLevel::V3 | FeatureLevel::V4 | FeatureLevel::V5 => Self::default(),
         }
     }
 
