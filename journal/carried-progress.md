@@ -34,7 +34,7 @@ The wrong guess was that carrying would beat discarding in the table. It does no
 otherwise send nothing: the loss above would stay at 1.40. The cost is that short rounds, whose sum would have been right, now advance
 an expert by one round for each release.
 
-Weights that no version has changed since the earlier rounds are an exception: see [S20](bug-S20-carried-progress-vanishes.md).
+Weights that no version has changed since the earlier rounds are an exception: see [S20](bugs/bug-S20-carried-progress-vanishes.md).
 
 ## Data that can never meet the floors
 

@@ -40,7 +40,7 @@ the only voter would resume alone.
 
 One liveness gap remained. The most recent voter's log ends in a joint
 membership whose new side is mostly learners, and those learners hold an unflushed entry of a later leader that never had
-that membership. They refuse the only candidate at the floor. [V3](bug-V3-no-leader-after-power-loss.md) has the fix.
+that membership. They refuse the only candidate at the floor. [V3](bugs/bug-V3-no-leader-after-power-loss.md) has the fix.
 
 ## Model checking
 

@@ -1,4 +1,4 @@
-"""examples/rare_expert with the rule of rule.py. See journal/bug-C17-hospitals-drown-clinics.md.
+"""examples/rare_expert with the rule of rule.py. See journal/bugs/bug-C17-hospitals-drown-clinics.md.
 
 Usage: python -m experiments.incidental_experts.run MAX_RELATIVE_COUNT [options of examples.rare_expert.run]
 """

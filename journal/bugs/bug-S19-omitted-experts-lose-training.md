@@ -5,7 +5,7 @@
   lists them.
 - **Cause.** Only progress below the floors was carried.
 - **Fix.** The training of an expert without a turn is carried too, and is sent by the rule of [carried
-  progress](carried-progress.md). It is stored after the spool, so it delays no upload. With 2 turns for 8 experts, one site and
+  progress](../carried-progress.md). It is stored after the spool, so it delays no upload. With 2 turns for 8 experts, one site and
   12 rounds on synthetic data, the mean held-out loss of five seeds fell from 0.52 to 0.48; one seed was unchanged.
 - **Costs and limits.** Each such expert takes its f32 size on disk, twice during an upload, and 0.15 to 0.3 s for 40 MB before
   `submit` returns. Its router gets the protection of a layer with a carried expert. That round's training is still discarded if

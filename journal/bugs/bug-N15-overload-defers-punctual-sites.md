@@ -2,7 +2,7 @@
 
 - **Found by** a model, in the review of documented limits.
 - **Symptom.** A site that began on time is deferred if a saturation outlasts `max_close_delay`. See
-  [overload-pytorch-sites.md](overload-pytorch-sites.md).
+  [overload-pytorch-sites.md](../overload-pytorch-sites.md).
 - **Cause.** The close's delay is bounded, and the load plan applies only from the next round.
 - **Why no fix is possible.** The site's chunks are not durable before the saturation ends, so it cannot be acknowledged (P1). To count
   it, the round must stay open until then, and load.md promises a close within `max_close_delay`. A saturation can outlast any

@@ -1,6 +1,6 @@
 # N12, N13: harmful deltas pass, and honest ones are refused
 
-- **Found by** models, while they designed the rule: see [outliers.md](outliers.md).
+- **Found by** models, while they designed the rule: see [outliers.md](../outliers.md).
 - **Fix.** Declared noise no longer lets deltas pass ([A15](bug-A15-declared-noise-disables-check.md),
   [C18](bug-C18-declared-noise-raises-limit.md)).
 - **Fix of N13 for a configured rate.** The ledger ignored the one piece of evidence that precedes the commits: `learning_rate` in

@@ -2,7 +2,7 @@
 
 - **Found by** a model, in the review of documented limits.
 - **Symptom.** In `consortium` mode, a converged model's published delta gives the features of a misclassified record. A model
-  also memorizes notes: see [differential-privacy.md](differential-privacy.md).
+  also memorizes notes: see [differential-privacy.md](../differential-privacy.md).
 - **Cause.** The floors count records, and do not bound a record's share of a delta.
 - **Given up.** The mode sends the exact delta of the site's own loop. Once the other records' gradients vanish, that delta is one
   record's gradient at any count, so no floor prevents it. Bounding a record's share needs clipping for each patient and noise,

@@ -1,7 +1,7 @@
 # N22: slow nodes go unrecognized
 
 - **Found by** a model, in the review of documented limits.
-- **Symptom.** With two slow replicas of three, the status names neither. See [slow-nodes.md](slow-nodes.md) for other triggers.
+- **Symptom.** With two slow replicas of three, the status names neither. See [slow-nodes.md](../slow-nodes.md) for other triggers.
 - **Cause.** A replica is slow only relative to a majority that takes under 100 ms.
 - **Fix.** If another node has stored a chunk within 100 ms, the sender is not the cause of a late majority. The replicas for which that
   majority still waits after 350 ms are then counted as blocking, and the status names those that two nodes report. Sites do not avoid

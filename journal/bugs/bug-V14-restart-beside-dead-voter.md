@@ -10,7 +10,7 @@
 the two acknowledge a submission. C then dies, B returns with its disk from before the election, and A is reachable again. A and B now
 have exactly the state of the first run, so any rule that resumes there resumes here, and loses that submission. The second run has one
 rolled-back disk, which the fault model covers. The model check finds it (`TrustRunningLeader`), and
-[stuck-states.md](stuck-states.md#a-restart-beside-a-dead-voter) rejects evidence from clocks and from files outside the data directory.
+[stuck-states.md](../stuck-states.md#a-restart-beside-a-dead-voter) rejects evidence from clocks and from files outside the data directory.
 Only the operator knows that no disk was restored.
 
 **Change.** The status named `moefed cluster resume` without its required flag. It now has the whole command,

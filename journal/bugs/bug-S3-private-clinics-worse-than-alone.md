@@ -1,7 +1,7 @@
 # S3: with private steps, clinics do worse than alone
 
 - **Found by** a model, in the review of documented limits.
-- **Symptom.** In [examples/clinical](../examples/clinical/README.md), the clinics' task scored 44 to 52% at the default rates,
+- **Symptom.** In [examples/clinical](../../examples/clinical/README.md), the clinics' task scored 44 to 52% at the default rates,
   against 70 to 90% alone. With the fixes of 0.3.1, it scores 78%, 77% and 74% on seeds 101 to 103.
 - **Cause.** A few hundred patients do not outweigh the noise of epsilon 8.
 - **Given up.** On the script's task, one run each with a `noise_step` of 0.003, 0.007 (the default) and 0.02 gave 87%, 80% and 68%,
