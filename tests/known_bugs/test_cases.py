@@ -14,6 +14,8 @@ CASES_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = CASES_DIRECTORY.parents[1]
 TIMEOUT_SECONDS = 420
 BUG_EXIT_STATUS = 1
+TRAINING_DIRECTORIES = ("clinics", "privacy", "review", "training")
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces, mounts and packet filters")
 
 
 class ReproducedBugError(AssertionError):
@@ -36,9 +38,22 @@ def build_previous_releases():
     return Path(subprocess.check_output([PROJECT_DIRECTORY / "scripts/build-previous-releases"], text=True).strip())
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces, mounts and packet filters")
-@pytest.mark.parametrize("case", [create_parameter(case) for case in read_cases()])
+def list_parameters(is_training):
+    cases = read_cases()
+    return [create_parameter(case) for case in cases if case["script"].startswith(TRAINING_DIRECTORIES) == is_training]
+
+
+@pytest.mark.parametrize("case", list_parameters(is_training=False))
 def test_case(case):
+    run_case(case)
+
+
+@pytest.mark.parametrize("case", list_parameters(is_training=True))
+def test_training_case(case):
+    run_case(case)
+
+
+def run_case(case):
     environment = os.environ | {"OMP_NUM_THREADS": "1"}
     environment["PATH"] = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
     if case["previous_release"]:

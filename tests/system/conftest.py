@@ -1,5 +1,6 @@
 """The fixtures of the system tests, and the hook that runs each test in its own namespaces."""
 
+import importlib
 import os
 import sys
 from pathlib import Path
@@ -13,6 +14,8 @@ from system.harness import ApiCluster, Cluster, build_previous_binary, create_di
 from system.harness.isolation import run_isolated_test
 
 SYSTEM_DIRECTORY = Path(__file__).parent
+LAZY_MODULES = {"torch": "torch._dynamo", "transformers": "transformers.models.qwen3_moe.modeling_qwen3_moe"}
+"""What each package imports at its first use, for seconds. Importing it before the forks saves that in each test."""
 
 
 def pytest_collection_modifyitems(items):
@@ -20,6 +23,12 @@ def pytest_collection_modifyitems(items):
         if item.path.is_relative_to(SYSTEM_DIRECTORY):
             item.add_marker(pytest.mark.timeout(0))  # `run_isolated_test` has the timeout.
             item.add_marker(pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces and mounts"))
+
+
+def pytest_collection_finish():
+    for package, lazy_module in LAZY_MODULES.items():
+        if package in sys.modules:
+            importlib.import_module(lazy_module)
 
 
 @pytest.hookimpl(tryfirst=True)
