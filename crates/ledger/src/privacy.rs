@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use moefed_protocol::admin::Role;
 use moefed_protocol::instructions::{Reservation, partition_reserved_experts};
-use moefed_protocol::privacy::{MergedNoise, SitePrivacy};
+use moefed_protocol::privacy::{MergedNoise, NoisySum, SitePrivacy};
 use moefed_protocol::{ApiError, FeatureLevel, Manifest, TokenCounts, Version};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{Ledger, Outcome, Response};
 const ABSENCE_TOLERANCE: f64 = 3.0;
 /// A client of feature level 4 limits its own noise to this multiple of the planned one: `MAX_OWN_NOISE_STEPS` in Python.
 const MAX_OWN_NOISE_FACTOR: f32 = 2.5;
+/// Winsorizing replaces the least and the greatest value, so it needs a third.
+const MIN_POOLED_SITE_COUNT: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PrivacyState {
@@ -31,6 +33,8 @@ struct PrivateStep {
     remaining_steps: u32,
     tokens: TokenCounts,
     gradient_deviation: f32,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    statistics: BTreeMap<String, NoisySum>,
 }
 
 struct Contributor {
@@ -56,13 +60,14 @@ fn round_to_bits(value: f32, bit_count: u32) -> f32 {
 
 impl PrivacyState {
     pub fn record_acknowledgement(&mut self, round: Version, manifest: &Manifest) {
-        let Some(mode) = manifest.privacy.map(|privacy| privacy.mode) else { return };
+        let Some(mode) = manifest.privacy.as_ref().map(|privacy| privacy.mode) else { return };
         let uncharged = SitePrivacy { mode, charge_count: 0, charge_id: None, max_epsilon: 0.0 };
         self.sites.entry(manifest.site.clone()).or_insert(uncharged).mode = mode;
         self.last_steps.remove(&manifest.site);
         if let Some(noise) = manifest.get_noise().filter(|noise| noise.remaining_steps > 0) {
             let (remaining_steps, gradient_deviation) = (noise.remaining_steps, noise.gradient_deviation);
-            let step = PrivateStep { round, remaining_steps, tokens: manifest.tokens.clone(), gradient_deviation };
+            let (tokens, statistics) = (manifest.tokens.clone(), noise.statistics.clone());
+            let step = PrivateStep { round, remaining_steps, tokens, gradient_deviation, statistics };
             self.last_steps.insert(manifest.site.clone(), step);
         }
     }
@@ -128,8 +133,49 @@ impl Ledger {
         }
         let experts =
             experts.into_iter().filter_map(|(expert, sites)| Some((expert, estimate_deviation(sites, max_deviation)?)));
-        MergedNoise { experts: experts.collect(), shared: estimate_deviation(shared, max_deviation) }
+        let statistics = self.pool_statistics(caller, reservations);
+        MergedNoise { experts: experts.collect(), shared: estimate_deviation(shared, max_deviation), statistics }
     }
+
+    /// A step that precedes a revert or a restore measured another model, and is left out.
+    fn pool_statistics(&self, caller: &str, reservations: &[Reservation]) -> BTreeMap<String, NoisySum> {
+        let Some(own_step) = self.privacy.last_steps.get(caller) else { return BTreeMap::new() };
+        let first_round = self.latest_version.max(Version(self.get_republished_version().0 + 1));
+        let peer_steps = Vec::from_iter(self.privacy.last_steps.iter().filter(|(site, step)| {
+            step.round >= first_round
+                && self.accounts.check_role(site, Role::Site).is_ok()
+                && reservations
+                    .iter()
+                    .all(|reservation| reservation.sites.contains(*site) == reservation.sites.contains(caller))
+        }));
+        let pooled_sums = own_step.statistics.iter().filter_map(|(name, own_sum)| {
+            let sums = peer_steps.iter().filter_map(|(_, step)| step.statistics.get(name));
+            Some((
+                name.clone(),
+                pool_sums(Vec::from_iter(sums.filter(|sum| sum.values.len() == own_sum.values.len())))?,
+            ))
+        });
+        pooled_sums.collect()
+    }
+}
+
+/// Adds `sums` of one length. Each element is winsorized, so that no single site decides it, whether by a loss of another
+/// scale or by its noise.
+fn pool_sums(sums: Vec<&NoisySum>) -> Option<NoisySum> {
+    if sums.len() < MIN_POOLED_SITE_COUNT {
+        return None;
+    }
+    let sum_winsorized = |get_value: &dyn Fn(&NoisySum) -> f64| {
+        let mut values = Vec::from_iter(sums.iter().map(|sum| get_value(sum)));
+        values.sort_unstable_by(f64::total_cmp);
+        let inner_values = &values[1..values.len() - 1];
+        inner_values[0] + inner_values.iter().sum::<f64>() + inner_values[inner_values.len() - 1]
+    };
+    let convert_to_f32 = |value: f64| (value as f32).clamp(f32::MIN, f32::MAX);
+    let values = (0..sums[0].values.len()).map(|index| sum_winsorized(&|sum| sum.values[index].into()));
+    // The winsorized sum of n equal Gaussians has the variance of about n + 1.
+    let variance = sum_winsorized(&|sum| f64::from(sum.deviation).powi(2)) * (1.0 + 1.0 / sums.len() as f64);
+    Some(NoisySum { values: values.map(convert_to_f32).collect(), deviation: convert_to_f32(variance.sqrt()) })
 }
 
 /// A small site's noise is safe only while larger sites outweigh it. The estimate therefore allows for the absence of

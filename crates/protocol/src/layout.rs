@@ -317,7 +317,9 @@ impl ModelLayout {
 
     /// Returns an upper bound of the JSON manifest of a submission with every expert.
     pub fn estimate_manifest_bytes(&self) -> usize {
-        4096 + 120 * self.get_stripe_count() + 24 * self.get_expert_count() as usize + 8 * self.spec.tensors.len()
+        let list_bytes =
+            120 * self.get_stripe_count() + 24 * self.get_expert_count() as usize + 8 * self.spec.tensors.len();
+        4096 + crate::privacy::MAX_STATISTICS_JSON_BYTES + list_bytes
     }
 
     pub fn iterate_stripes(&self) -> impl ExactSizeIterator<Item = StripeIndex> + Clone + use<> {

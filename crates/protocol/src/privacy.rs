@@ -15,6 +15,11 @@ use crate::{ApiError, ExpertIndex};
 
 /// At this epsilon the noise is negligible. The limit keeps budgets and fixed-point sums within 64 bits.
 const MAX_EPSILON: f64 = 1e8;
+/// The limits of a step's statistics. The values suffice for the mean of an input of width 4,096 and some histograms.
+const MAX_STATISTIC_COUNT: usize = 32;
+const MAX_STATISTIC_NAME_BYTES: usize = 32;
+const MAX_STATISTIC_VALUE_COUNT: usize = 4608;
+pub(crate) const MAX_STATISTICS_JSON_BYTES: usize = 256 * MAX_STATISTIC_COUNT + 20 * MAX_STATISTIC_VALUE_COUNT;
 
 /// The least protection that a hospital accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -120,7 +125,7 @@ impl PrivacyConfig {
 }
 
 /// What a submission says of itself. The cluster cannot verify it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PrivacyDeclaration {
     pub mode: PrivacyMode,
     /// Present for a private step, which a site of any mode may take.
@@ -128,8 +133,16 @@ pub struct PrivacyDeclaration {
     pub noise: Option<DeclaredNoise>,
 }
 
+/// A sum over patients, with independent Gaussian noise in each value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NoisySum {
+    pub values: Vec<f32>,
+    /// The standard deviation of the noise.
+    pub deviation: f32,
+}
+
 /// Every field is public or follows from noisy results.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeclaredNoise {
     /// The standard deviation of the noise in the site's mean gradient, before any rate.
     pub gradient_deviation: f32,
@@ -139,6 +152,9 @@ pub struct DeclaredNoise {
     pub max_epsilon: f64,
     /// The steps of the site's campaign after this one.
     pub remaining_steps: u32,
+    /// Charged sums that the cluster pools over the sites, by names that the sites choose. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub statistics: BTreeMap<String, NoisySum>,
 }
 
 /// No field of a valid declaration is NaN.
@@ -147,10 +163,33 @@ impl Eq for DeclaredNoise {}
 impl DeclaredNoise {
     pub(crate) fn validate(&self) -> Result<(), ApiError> {
         let values = [self.gradient_deviation.into(), self.delta_deviation.into(), self.max_epsilon];
-        if values.iter().all(|value| value.is_finite() && *value > 0.0) {
-            return Ok(());
+        if !values.iter().all(|value| value.is_finite() && *value > 0.0) {
+            return Err(ApiError::invalid_input(format!(
+                "the manifest's gradient_deviation, delta_deviation and max_epsilon are {values:?}, expected positive, \
+                 finite values"
+            )));
         }
-        Err(ApiError::invalid_input(format!("the manifest has {self:?}, expected positive, finite values")))
+        let statistic_count = self.statistics.len();
+        let value_count: usize = self.statistics.values().map(|sum| sum.values.len()).sum();
+        let name_bytes = self.statistics.keys().map(String::len).max().unwrap_or(0);
+        if statistic_count > MAX_STATISTIC_COUNT
+            || value_count > MAX_STATISTIC_VALUE_COUNT
+            || name_bytes > MAX_STATISTIC_NAME_BYTES
+        {
+            return Err(ApiError::invalid_input(format!(
+                "the manifest has {statistic_count} statistics with {value_count} values and names of up to \
+                 {name_bytes} bytes, expected at most {MAX_STATISTIC_COUNT}, {MAX_STATISTIC_VALUE_COUNT} and \
+                 {MAX_STATISTIC_NAME_BYTES}"
+            )));
+        }
+        for (name, NoisySum { values, deviation }) in &self.statistics {
+            if !(*deviation > 0.0 && values.iter().chain([deviation]).all(|value| value.is_finite())) {
+                return Err(ApiError::invalid_input(format!(
+                    "statistic {name:?} of the manifest needs finite values and a positive, finite deviation"
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -172,4 +211,8 @@ pub struct MergedNoise {
     /// The standard deviation of the noise in each expert's merged gradient, from which sites derive their rates.
     pub experts: BTreeMap<ExpertIndex, f32>,
     pub shared: Option<f32>,
+    /// For each statistic of the caller's last step, the winsorized sum over the sites that have the caller's reserved
+    /// experts, if at least three have declared it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub statistics: BTreeMap<String, NoisySum>,
 }

@@ -16,7 +16,7 @@ use crate::layout::{LayoutSpec, Striping};
 use crate::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
 use crate::model_files::ModelFiles;
 use crate::placement::ReplicaMove;
-use crate::privacy::{DeclaredNoise, PrivacyDeclaration, PrivacyMode, SitePrivacy};
+use crate::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use crate::schedule::MaxCloseDelay;
 use crate::*;
 
@@ -85,7 +85,12 @@ declare_field_levels!(PrivacyDeclaration { V3: [mode, noise] });
 
 declare_variant_levels!(PrivacyMode { V3: [Differential, Consortium, Public] });
 
-declare_field_levels!(DeclaredNoise { V3: [gradient_deviation, delta_deviation, max_epsilon, remaining_steps] });
+declare_field_levels!(DeclaredNoise {
+    V3: [gradient_deviation, delta_deviation, max_epsilon, remaining_steps],
+    V5: [statistics],
+});
+
+declare_field_levels!(NoisySum { V5: [values, deviation] });
 
 declare_field_levels!(SitePrivacy { V3: [mode, charge_count, charge_id, max_epsilon] });
 

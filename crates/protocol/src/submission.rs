@@ -93,8 +93,8 @@ pub struct Manifest {
 
 impl Manifest {
     /// Returns `None` unless the deltas are those of a private step.
-    pub fn get_noise(&self) -> Option<DeclaredNoise> {
-        self.privacy?.noise
+    pub fn get_noise(&self) -> Option<&DeclaredNoise> {
+        self.privacy.as_ref()?.noise.as_ref()
     }
 
     /// Hashes the fields up to `nonce` in order, with little-endian integers and a u64 length before each sequence, and
@@ -131,7 +131,7 @@ impl Manifest {
     /// Checks the counts, and that the chunks are exactly those that the counts require.
     pub fn validate(&self, layout: &ModelLayout, max_token_count: u32) -> Result<(), ApiError> {
         self.tokens.validate(layout, max_token_count)?;
-        self.get_noise().iter().try_for_each(DeclaredNoise::validate)?;
+        self.get_noise().into_iter().try_for_each(DeclaredNoise::validate)?;
         self.unused_tensors.validate(layout)?;
         let expected_stripes = layout.list_submission_stripes(self.tokens.iterate_experts());
         if self.chunks.len() != expected_stripes.len() {

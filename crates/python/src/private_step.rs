@@ -22,7 +22,14 @@ impl BoundedSum {
         Self(Some(moefed_client::BoundedSum::new(length, cost_share, min_norm)))
     }
 
-    fn add_patient(&mut self, py: Python<'_>, cost: u64, segments: Vec<(usize, PyBuffer<f32>)>) -> PyResult<()> {
+    #[pyo3(signature = (cost, segments, weight = 1.0))]
+    fn add_patient(
+        &mut self,
+        py: Python<'_>,
+        cost: u64,
+        segments: Vec<(usize, PyBuffer<f32>)>,
+        weight: f64,
+    ) -> PyResult<()> {
         let sum = self.0.as_mut().ok_or_else(create_consumed_error)?;
         let slices = Vec::from_iter(segments.iter().map(|(offset, buffer)| {
             assert!(buffer.is_c_contiguous(), "a segment is not contiguous");
@@ -30,7 +37,7 @@ impl BoundedSum {
             // patient's results, which nothing else holds.
             (*offset, unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast::<f32>(), buffer.item_count()) })
         }));
-        py.detach(|| sum.add_patient(cost, &slices));
+        py.detach(|| sum.add_patient(cost, &slices, weight));
         Ok(())
     }
 
@@ -91,6 +98,12 @@ impl Charge {
         self.access_charge(|charge| charge.costs.clone())
     }
 
+    /// The campaign has 42.
+    #[getter]
+    fn get_units(&self) -> PyResult<f64> {
+        self.access_charge(|charge| charge.units)
+    }
+
     /// Returns the least and the greatest cost that a patient can have. Neither depends on the patients.
     fn get_cost_range(&self) -> PyResult<(u64, u64)> {
         self.access_charge(|charge| (charge.min_cost, charge.max_cost))
@@ -105,9 +118,14 @@ impl Charge {
         self.access_charge(|charge| charge.campaign.estimates = estimates)
     }
 
+    /// The commit counts `count` further steps as taken, and leaves their units to the remaining ones.
+    fn skip_steps(&self, count: u32) -> PyResult<()> {
+        self.access_charge(|charge| charge.campaign.skip_steps(count))
+    }
+
     /// The commit ends the campaign's steps.
     fn end_campaign(&self) -> PyResult<()> {
-        self.access_charge(|charge| charge.campaign.end_steps())
+        self.access_charge(|charge| charge.campaign.skip_steps(u32::MAX))
     }
 
     /// Returns float32 values and the deviation of their noise.

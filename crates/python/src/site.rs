@@ -315,6 +315,7 @@ impl Site {
         Ok(self.get_client()?.find_held_step(Version(base_version)).map(Submission::from))
     }
 
+    #[pyo3(signature = (input, charge, gradient_deviation, delta_deviation, statistics = "{}"))]
     fn prepare_private_step(
         &self,
         py: Python<'_>,
@@ -322,11 +323,14 @@ impl Site {
         charge: &Charge,
         gradient_deviation: f32,
         delta_deviation: f32,
+        statistics: &str,
     ) -> PyResult<Submission> {
+        let statistics =
+            serde_json::from_str(statistics).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
         let (scope, charge) = (ReadScope::new(py), charge.take_charge()?);
         let input = Input::new(self.get_client()?, self.fetch_layout(py)?, input, &scope)?.convert_to_submission();
         let call = self.start_call(|site| async move {
-            site.prepare_private_step(input, charge, gradient_deviation, delta_deviation).await
+            site.prepare_private_step(input, charge, gradient_deviation, delta_deviation, statistics).await
         });
         call?.wait(py).map(Submission::from)
     }

@@ -31,16 +31,18 @@ impl BoundedSum {
         Self { values: vec![0; length], cost_share, min_norm }
     }
 
-    /// Adds one patient's vector, which is zero outside `segments`. They are offsets with their values, in order. A
-    /// vector that is not finite counts as zero.
-    pub fn add_patient(&mut self, cost: Cost, segments: &[(usize, &[f32])]) {
+    /// Adds one patient's vector, which is zero outside `segments`. They are offsets with their values, in order.
+    /// `weight` is clamped to [0, 1], and multiplies the bounded vector. A vector that is not finite, or whose weight is
+    /// NaN, counts as zero.
+    pub fn add_patient(&mut self, cost: Cost, segments: &[(usize, &[f32])], weight: f64) {
         let get_range = |(offset, values): &(usize, &[f32])| -> Range<usize> { *offset..offset + values.len() };
         assert!(segments.is_sorted_by(|left, right| get_range(left).end <= right.0), "the segments overlap");
         let norm = segments.iter().map(|(_, values)| sum_squares(values)).sum::<f64>().sqrt();
         let max_norm = self.get_max_norm(cost) * (1.0 - NORM_TOLERANCE);
         // Rounding moves each element by at most a half.
-        let scale = (max_norm - (self.values.len() as f64).sqrt() / 2.0) / norm.max(self.min_norm);
-        if !norm.is_finite() || scale <= 0.0 {
+        let target_norm = (max_norm - (self.values.len() as f64).sqrt() / 2.0) * weight.clamp(0.0, 1.0);
+        let scale = target_norm / norm.max(self.min_norm);
+        if !(norm.is_finite() && scale.is_finite() && scale > 0.0) {
             return;
         }
         for segment in segments {
@@ -84,7 +86,7 @@ mod tests {
     #[test]
     fn no_vector_moves_the_sum_beyond_the_bound() {
         let mut generator = StdRng::seed_from_u64(0);
-        for _ in 0..3000 {
+        for _ in 0..9000 {
             let (length, cost) =
                 (generator.random_range(1..400), 1 + (generator.random::<u64>() >> generator.random_range(4..64)));
             let constant = f32::from_bits(generator.random());
@@ -92,15 +94,18 @@ mod tests {
                 true => vec![constant; length],
                 false => (0..length).map(|_| f32::from_bits(generator.random())).collect(),
             };
-            let mut sum = BoundedSum::new(length, 1.0, 0.01);
-            sum.add_patient(cost, &[(0, &values[..length / 2]), (length / 2, &values[length / 2..])]);
+            let weights = [1.0, 0.5, -2.0, f64::NAN, f64::INFINITY, f64::from_bits(generator.random())];
+            let weight = weights[generator.random_range(..weights.len())];
+            let mut sum = BoundedSum::new(length, 1.0, 1e-30);
+            sum.add_patient(cost, &[(0, &values[..length / 2]), (length / 2, &values[length / 2..])], weight);
             let squared_norm: u128 = sum.values.iter().map(|value| u128::from(value.unsigned_abs()).pow(2)).sum();
             let squared_bound = u128::from(cost) << 28;
             assert!(squared_norm <= squared_bound, "{squared_norm} exceeds {squared_bound}");
-            if !values.iter().all(|value| value.is_finite()) {
+            if !values.iter().all(|value| value.is_finite()) || weight.is_nan() || weight <= 0.0 {
                 assert_eq!(squared_norm, 0);
-            } else if values.iter().any(|value| value.abs() > 0.01) {
-                assert!(squared_norm > squared_bound / 100 * 99, "{squared_norm} is far below {squared_bound}");
+            } else if values.iter().any(|value| value.abs() > 1e-30) {
+                let relative_norm = (squared_norm as f64 / squared_bound as f64).sqrt();
+                assert!((relative_norm - weight.min(1.0)).abs() < 0.005, "norm {relative_norm} for weight {weight}");
             }
         }
     }

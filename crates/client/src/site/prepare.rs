@@ -77,7 +77,7 @@ impl PreparedSubmission {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) enum SpoolMode {
     /// Writes each chunk as it is encoded.
     SinglePass,
@@ -135,17 +135,17 @@ impl Submitter {
     /// An interrupted download may have filled the disk, and its stripes can be downloaded again.
     async fn prepare_screened(&self, input: &ScreenedInput, mode: SpoolMode) -> Result<PreparedSubmission> {
         loop {
-            match Box::pin(self.find_or_spool_input(input, mode)).await {
+            match Box::pin(self.find_or_spool_input(input, &mode)).await {
                 Err(error) if self.cache.evict_if_disk_full(&error, Vec::new()).await => {}
                 result => return result,
             }
         }
     }
 
-    async fn find_or_spool_input(&self, screened: &ScreenedInput, mode: SpoolMode) -> Result<PreparedSubmission> {
+    async fn find_or_spool_input(&self, screened: &ScreenedInput, mode: &SpoolMode) -> Result<PreparedSubmission> {
         let input = &screened.input;
         let noise = match mode {
-            SpoolMode::PrivateStep(noise) => Some(noise),
+            SpoolMode::PrivateStep(noise) => Some(noise.clone()),
             _ => check_exact_release(&self.config.privacy, "deltas without noise").map(|()| None)?,
         };
         let layout = self.rounds.get_layout().await?;
@@ -169,7 +169,7 @@ impl Submitter {
         let draft =
             Draft { encoder, stripes, writer, fresh_nonce, noise, log_entry: screened.log_entry.clone(), previous };
         let is_large = delta_bytes > self.connection.options.max_single_pass_bytes;
-        let prepared = if mode == SpoolMode::BackfillIfLarge && is_large && input.deltas.is_reproducible() {
+        let prepared = if *mode == SpoolMode::BackfillIfLarge && is_large && input.deltas.is_reproducible() {
             self.spool_with_backfill(draft).await?
         } else {
             self.spool_in_single_pass(draft).await?
@@ -326,7 +326,7 @@ impl Submitter {
             chunks: summaries.iter().map(|summary| summary.chunk).collect(),
             nonce: draft.get_nonce(),
             encoding: Some(input.encoding),
-            privacy: Some(PrivacyDeclaration { mode: self.config.privacy.get_mode(), noise: draft.noise }),
+            privacy: Some(PrivacyDeclaration { mode: self.config.privacy.get_mode(), noise: draft.noise.clone() }),
             unused_tensors: self.select_unused_tensors(summaries).await?,
         };
         let submission_id = manifest.compute_id();

@@ -4,13 +4,13 @@
 //! crash after it leaves one whose same bytes are sent again. So no charge is refunded, repeated or wasted.
 //! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
-use moefed_protocol::privacy::{DeclaredNoise, PrivacyConfig};
-use moefed_protocol::{ErrorCode, TokenCounts, Version};
+use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyConfig};
+use moefed_protocol::{ErrorCode, FeatureLevel, TokenCounts, Version};
 
 use super::prepare::{Prepared, SpoolMode};
 use super::submitter::WitnessScope;
@@ -71,18 +71,22 @@ impl Site {
         run_blocking(move || budgets.lock().commit_charge(charge, release)).await
     }
 
-    /// Spools `input`, which must follow from the noisy sums of `charge`, and commits the charge. It does not use the
-    /// network, which would show when the pass ended.
+    /// Spools `input` and `statistics`, which must follow from charged noisy sums, and commits `charge`. It does not use
+    /// the network, which would show when the pass ended.
     pub async fn prepare_private_step(
         &self,
         input: SubmissionInput,
         charge: Charge,
         gradient_deviation: f32,
         delta_deviation: f32,
+        mut statistics: BTreeMap<String, NoisySum>,
     ) -> Result<PreparedSubmission> {
         let (max_epsilon, remaining_steps) =
             (charge.compute_max_epsilon(), CAMPAIGN_STEP_COUNT - charge.campaign.step_count);
-        let noise = DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon, remaining_steps };
+        if self.rounds.get_last_round().is_none_or(|round| round.get_feature_level() < FeatureLevel::V5) {
+            statistics.clear();
+        }
+        let noise = DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon, remaining_steps, statistics };
         let prepared = self.submitter.prepare_input(&input, SpoolMode::PrivateStep(noise)).await?;
         if let Prepared::Spooled(submission) = &prepared.0 {
             let (spool, submission) = (self.submitter.spool.clone(), submission.clone());

@@ -70,7 +70,7 @@ pub(super) struct SpoolEntry {
 impl SpoolEntry {
     /// Returns whether the deltas are exact, and were screened with a lower floor than one of `floors`.
     pub fn has_lower_floors(&self, floors: PrivacyFloors) -> bool {
-        let is_public = self.manifest.privacy.is_some_and(|privacy| privacy.mode == PrivacyMode::Public);
+        let is_public = self.manifest.privacy.as_ref().is_some_and(|privacy| privacy.mode == PrivacyMode::Public);
         let applied = self.floors.or(is_public.then_some(PrivacyFloors::OFF));
         applied.filter(|_| self.manifest.get_noise().is_none()).is_some_and(|applied| {
             applied.min_records < floors.min_records || applied.min_positions_per_width < floors.min_positions_per_width

@@ -20,8 +20,14 @@ fn create_site(cluster: &TestCluster) -> TestSite {
 
 async fn plan_step(site: &Site, campaign_number: u32, patients: &[&str]) -> Result<Option<Charge>> {
     let (base_version, campaign_id) = (site.get_round().await?.version, (Version(0), campaign_number));
-    let terms =
-        ChargeTerms { kind: ChargeKind::Step, base_version, campaign_id, budget_share: 0.5, period_ms: 900_000 };
+    let terms = ChargeTerms {
+        kind: ChargeKind::Step,
+        base_version,
+        campaign_id,
+        budget_share: 0.5,
+        period_ms: 900_000,
+        extra_units: 0,
+    };
     site.witness_charges().await?;
     site.plan_charge(terms, patients.iter().map(|patient| patient.as_bytes().to_vec()).collect()).await
 }
@@ -31,7 +37,7 @@ async fn run_round(site: &Site, noise_seed: u64) -> Result<()> {
     site.resume_submissions().await?;
     if let Some(charge) = plan_step(site, 0, &["ada", "bob"]).await? {
         let input = create_input(site.get_round().await?.version.0, [3], noise_seed);
-        site.upload_and_commit(site.prepare_private_step(input, charge, 0.1, 0.1).await?).await?;
+        site.upload_and_commit(site.prepare_private_step(input, charge, 0.1, 0.1, [].into()).await?).await?;
     }
     Ok(())
 }
@@ -83,7 +89,8 @@ fn crash_at_any_step_neither_refunds_nor_repeats_a_charge() {
 async fn evaluate_version(site: &Site, noisy_loss: f64) -> Result<()> {
     if site.list_charged_reports().is_empty() {
         let (kind, base_version, campaign_id) = (ChargeKind::Evaluation, Version(0), (Version(0), 0));
-        let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 900_000 };
+        let terms =
+            ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 900_000, extra_units: 0 };
         site.witness_charges().await?;
         let charge = site.plan_charge(terms, vec![b"ada".to_vec()]).await?.unwrap();
         let reports = ["loss", "error"].map(|name| MetricReport {
@@ -185,12 +192,13 @@ fn enlarged_first_step_pays_for_its_noise_and_the_campaign_keeps_its_total() {
         site.witness_charges().await.unwrap();
         for version in 0.. {
             let (kind, base_version, campaign_id) = (ChargeKind::Step, Version(version), (Version(0), 0));
-            let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 1 };
+            let terms =
+                ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 1, extra_units: 0 };
             let Some(mut charge) = site.plan_charge(terms, vec![b"ada".to_vec()]).await.unwrap() else {
                 assert_eq!(version, 40);
                 break;
             };
-            let factor = if version == 0 { 5 } else { 1 };
+            let factor = if version == 0 { 3 } else { 1 };
             precision += charge.add_noise(BoundedSum::new(1, 0.5, 1.0)).1.powi(-2);
             if version == 0 {
                 charge.multiply_costs(factor);

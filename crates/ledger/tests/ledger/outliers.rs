@@ -61,7 +61,7 @@ fn begin_sized_for_base(harness: &mut Harness, site: usize, size: Size, base_ver
             delta_deviation: deviation,
             gradient_deviation: deviation,
             max_epsilon: 1.0,
-            remaining_steps: 0,
+            ..DeclaredNoise::default()
         }),
     });
     let manifest = Arc::new(manifest);

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use moefed_ledger::Operation;
-use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration, PrivacyMode, SitePrivacy};
-use moefed_protocol::{ErrorCode, ExpertIndex, Hash, Manifest, TokenCounts};
+use moefed_protocol::admin::{AdminAction, Role};
+use moefed_protocol::instructions::Reservation;
+use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
+use moefed_protocol::{ErrorCode, ExpertIndex, FeatureLevel, Hash, Manifest, TokenCounts, Version};
 
-use crate::harness::{Harness, assert_error};
+use crate::harness::{Harness, assert_error, create_account};
 
 #[test]
 fn lost_rolled_back_and_copied_records_of_charges_are_refused() {
@@ -31,7 +33,13 @@ fn estimate_deviation(patient_counts: &[u32], remaining_steps: u32) -> f32 {
     let mut harness = Harness::new();
     for (site, patient_count) in patient_counts.iter().enumerate().rev() {
         let gradient_deviation = 1.0 / *patient_count as f32;
-        let noise = DeclaredNoise { gradient_deviation, delta_deviation: 1.0, max_epsilon: 2.5, remaining_steps };
+        let noise = DeclaredNoise {
+            gradient_deviation,
+            delta_deviation: 1.0,
+            max_epsilon: 2.5,
+            remaining_steps,
+            statistics: [].into(),
+        };
         let manifest = Arc::new(Manifest {
             tokens: TokenCounts([(ExpertIndex(0), *patient_count)].into()),
             privacy: Some(PrivacyDeclaration { mode: PrivacyMode::Differential, noise: Some(noise) }),
@@ -62,5 +70,68 @@ fn merged_noise_is_the_same_for_peers_whose_counts_are_close() {
     for own_count in [1, 100, 100_000] {
         let [first, second] = [1234, 1301].map(|other_count| estimate_deviation(&[own_count, other_count], 10));
         assert_eq!(first, second);
+    }
+}
+
+fn create_step(harness: &mut Harness, site: usize, values: &[f32], deviation: f32) -> Arc<Manifest> {
+    let statistics = [("errors".into(), NoisySum { values: values.into(), deviation })].into();
+    let noise = DeclaredNoise {
+        gradient_deviation: 1.0,
+        delta_deviation: 1.0,
+        max_epsilon: 1.0,
+        remaining_steps: 5,
+        statistics,
+    };
+    let privacy = Some(PrivacyDeclaration { mode: PrivacyMode::Differential, noise: Some(noise) });
+    Arc::new(Manifest { privacy, ..Manifest::clone(&harness.create_manifest(site, 0)) })
+}
+
+/// Publishes version 1 from one step of each site, which declares the statistic "errors".
+fn publish_steps(harness: &mut Harness, sums: &[(&[f32], f32)]) {
+    harness.execute(AdminAction::AddAccounts { accounts: vec![create_account("site-4", Role::Site)] }).unwrap();
+    for (site, (values, deviation)) in sums.iter().enumerate() {
+        let manifest = create_step(harness, site, values, *deviation);
+        harness.begin(&manifest).unwrap();
+        harness.commit(&manifest).unwrap();
+    }
+    harness.close_round().unwrap();
+    harness.apply(harness.create_publication(Version(1))).unwrap();
+}
+
+fn get_pooled_errors(harness: &Harness, site: usize) -> Option<NoisySum> {
+    harness.ledger.estimate_merged_noise(&format!("site-{site}"), FeatureLevel::LATEST).statistics.remove("errors")
+}
+
+#[test]
+fn no_single_site_decides_a_pooled_statistic() {
+    let mut harness = Harness::new();
+    let sums: [(&[f32], f32); 5] =
+        [(&[10.0, 0.0], 1.0), (&[20.0, 1.0], 1.0), (&[30.0, -1.0], 1.0), (&[0.0, f32::MAX], 1e9), (&[7.0], 1.0)];
+    publish_steps(&mut harness, &sums);
+    assert_eq!(get_pooled_errors(&harness, 0), Some(NoisySum { values: vec![60.0, 2.0], deviation: 5f32.sqrt() }));
+    assert_eq!(get_pooled_errors(&harness, 4), None);
+}
+
+#[test]
+fn reserved_sites_are_pooled_separately_and_two_sites_are_not_pooled() {
+    let mut harness = Harness::new();
+    publish_steps(&mut harness, &[(&[1.0], 1.0), (&[1.0], 1.0), (&[1.0], 1.0), (&[9.0], 1.0), (&[9.0], 1.0)]);
+    assert_eq!(get_pooled_errors(&harness, 4).unwrap().values, [21.0]);
+    let reservation =
+        Reservation { experts: [ExpertIndex(1)].into(), sites: ["site-3".into(), "site-4".into()].into() };
+    harness.update_settings(|settings| settings.reservations = Some(vec![reservation]));
+    harness.close_round().unwrap();
+    assert_eq!(get_pooled_errors(&harness, 0).unwrap().values, [3.0]);
+    assert_eq!(get_pooled_errors(&harness, 4), None);
+}
+
+#[test]
+fn invalid_statistics_are_refused() {
+    let mut harness = Harness::new();
+    for (values, deviation, cause) in
+        [(&[f32::NAN][..], 1.0, "finite values"), (&[1.0], 0.0, "positive"), (&[0.0; 4609], 1.0, "4609 values")]
+    {
+        let manifest = create_step(&mut harness, 0, values, deviation);
+        assert_error(harness.begin(&manifest), ErrorCode::InvalidInput, cause);
     }
 }

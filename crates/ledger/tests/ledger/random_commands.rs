@@ -11,7 +11,7 @@ use moefed_ledger::{Ledger, Operation};
 use moefed_protocol::admin::{AccountState, ActionRecord, AdminAction, Genesis, PreviousStudy, Role};
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::instructions::Reservation;
-use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration, PrivacyMode, SitePrivacy};
+use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use moefed_protocol::*;
 use moefed_record::{decode_exact, encode_message};
 
@@ -106,7 +106,16 @@ impl Generator {
         if self.harness.ledger.get_feature_level() >= FeatureLevel::V3 && self.draw_below(3) == 0 {
             let [gradient_deviation, delta_deviation] = [(); 2].map(|()| self.choose_item(&[1e-45, 0.01, f32::MAX]));
             let remaining_steps = self.choose_item(&[0, 5, u32::MAX]);
-            let noise = Some(DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon: 1.0, remaining_steps });
+            let sum = NoisySum { values: vec![gradient_deviation, -delta_deviation], deviation: delta_deviation };
+            let has_statistics = self.harness.ledger.get_feature_level() >= FeatureLevel::V5;
+            let statistics = has_statistics.then(|| ("errors".into(), sum)).into_iter().collect();
+            let noise = Some(DeclaredNoise {
+                gradient_deviation,
+                delta_deviation,
+                max_epsilon: 1.0,
+                remaining_steps,
+                statistics,
+            });
             manifest.privacy = Some(PrivacyDeclaration { mode: PrivacyMode::Differential, noise });
         }
         let rms = self.choose_item(&[0.0, 1e-45, 0.01, 0.01, 0.01, 0.01, 0.01, 1000.0]);
