@@ -40,10 +40,27 @@ def remove_noise(cluster, site_index=0):
     return cluster.get_site_config(site_index)
 
 
-def take_step(site, patients, compute_loss):
+def take_step(site, patients, compute_loss=ClinicModel.compute_loss):
     training_round = next(site.iterate_rounds())
     training_round.train_patients(patients, compute_loss)
     return training_round.submit()
+
+
+def copy_metrics(model, metrics):
+    """A `compute_metrics` for patients whose records are their metrics."""
+    return metrics
+
+
+def name_metric(model, value, name="error"):
+    return {name: value}
+
+
+def compute_loss_metric(model, records):
+    return {"loss": model.compute_loss(records)}
+
+
+def scale_loss(model, records, factor):
+    return factor * model.compute_loss(records)
 
 
 def compute_expected_deltas(model, patients):

@@ -123,7 +123,7 @@ def test_site_that_sent_nothing_idles_until_the_pause_ends(monkeypatch):
 def test_submission_waits_for_a_cluster_that_is_down(start_cluster, model, monkeypatch):
     cluster = start_cluster(create_plain_model(seed=0))
     monkeypatch.setitem(moefed.Site.__init__.__kwdefaults__, "timeout_seconds", 0.5)
-    monkeypatch.setattr("moefed.torch.loop.site.RANK_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr("moefed.torch.loop.own_site.RANK_TIMEOUT_SECONDS", 0.5)
     with ThreadPoolExecutor() as executor, moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
         run_training_step(model, [0])

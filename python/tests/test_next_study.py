@@ -5,6 +5,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from safetensors.torch import load_file, save_model
 
 import moefed
 import moefed.torch
+from private_sites import name_metric
 
 
 class DenseMixture(torch.nn.Module):
@@ -162,7 +164,7 @@ def test_restore_without_action_records_repeats_only_later_actions(cluster, empt
 
 
 def test_backup_of_a_finished_study_ends_reports_and_charges(cluster, tmp_path):
-    model, kit_path = DenseMixture(4, 8), cluster.get_site_config(1)
+    kit_path = cluster.get_site_config(1)
     kit_path.write_text(kit_path.read_text().split("[privacy]")[0])
     for command in ("settings set --round-duration=2s", "round pause", "round resume"):
         cluster.run_command(*command.split())
@@ -171,12 +173,9 @@ def test_backup_of_a_finished_study_ends_reports_and_charges(cluster, tmp_path):
         assert site.report_metrics({"loss": 1.0}, version=0, record_count=100) == "accepted"
         cluster.run_command("backup", "create", tmp_path / "last")
         assert site.report_metrics({"accuracy": 0.5}, version=0, record_count=100) == "refused"
-    patients = {index: torch.randn(2, 8) for index in range(100)}
-    with moefed.torch.Site(kit_path, model) as site:
+    with moefed.torch.Site(kit_path, partial(DenseMixture, 4, 8)) as site:
         site.load_latest()
-        assert (
-            site.evaluate_patients(patients, lambda rows: pytest.fail("a patient was read"), {"loss": (0, 5)}) is None
-        )
+        assert site.evaluate_patients(dict.fromkeys(range(100), 1.0), name_metric, {"error": (0, 5)}) is None
 
 
 def start_next_study(cluster, empty_nodes, directory):

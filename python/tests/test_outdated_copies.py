@@ -12,7 +12,6 @@ import moefed
 import moefed.torch
 import training_techniques as techniques
 from moefed.torch.model.anchors import AnchorObserver
-from private_sites import ClinicModel, create_patients
 from training_techniques import create_batches, create_model, run_steps
 
 BATCHES = [(rows, targets, (16, 16, 16, 16)) for rows, targets, _ in create_batches(0, 0)]
@@ -183,24 +182,6 @@ def test_anchor_of_random_initial_weights_is_refused_without_an_observed_differe
         for weight, anchored in zip(model.parameters(), anchor.parameters(), strict=True):
             weight.grad.add_(weight.data, alpha=0.3).sub_(anchored.data, alpha=0.3)
         optimizer.step()
-
-
-def test_private_passes_run_without_the_anchor_observer(start_cluster):
-    model, mode_counts = ClinicModel(), []
-    cluster = start_cluster(ClinicModel(), "--backbone=shared")
-    outdated_model = copy.deepcopy(model)
-
-    def compute_loss(records):
-        modes = torch.overrides._get_current_function_mode_stack()
-        mode_counts.append(sum(isinstance(mode, AnchorObserver) for mode in modes))
-        return model.compute_loss(records)
-
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        training_round = next(site.iterate_rounds())
-        training_round.train_patients(create_patients(200), compute_loss)
-        assert set(mode_counts) == {0}
-        compute_loss(torch.randn(4, outdated_model.stem.in_features))
-        assert mode_counts[-1] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="S10c: compiled functions are not observed")

@@ -1,6 +1,7 @@
 """The means of a private evaluation."""
 
 import math
+from functools import partial
 
 import numpy as np
 import pytest
@@ -9,8 +10,16 @@ import torch
 import moefed.torch
 from moefed.torch.loop.private.estimates import NoisySum
 from moefed.torch.loop.private.evaluation import compute_means
-from moefed.torch.loop.private.passes import MetricMeasurement
-from private_sites import create_patients, remove_noise
+from moefed.torch.loop.private.measurements import MetricMeasurement
+from moefed.torch.loop.private.update import StepSettings
+from private_sites import (
+    ClinicModel,
+    compute_loss_metric,
+    copy_metrics,
+    create_patients,
+    name_metric,
+    remove_noise,
+)
 from seeded_noise import SeededCharge, seed_noise  # noqa: F401
 from test_private_step import cluster, model, set_training_config  # noqa: F401
 
@@ -19,13 +28,13 @@ from test_private_step import cluster, model, set_training_config  # noqa: F401
 
 @pytest.fixture
 def site(cluster, model):
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         site.load_latest()
         yield site
 
 
 def evaluate_values(site, patients, name="error", bounds=(0, 1)):
-    means = site.evaluate_patients(patients, lambda value: {name: value}, {name: bounds})
+    means = site.evaluate_patients(patients, partial(name_metric, name=name), {name: bounds})
     return means and means[name]
 
 
@@ -36,11 +45,9 @@ def create_values(prefix, value, count=2000):
 def spend_campaign(cluster, site, patients, budget_share):
     """Charge a campaign's 42 evaluations to `patients`, and start the next campaign."""
     set_training_config(cluster, budget_share=budget_share)
-    private_round = next(site.iterate_rounds())._private
-    settings = moefed.torch.loop.private.update.StepSettings(budget_share=budget_share)
-    with site._patient_passes.provide_patients(patients, None):
-        ranks = site._patient_passes.assign_ranks()
-    while charge := private_round._plan_charge("evaluation", ranks, settings):
+    charges, settings = next(site.iterate_rounds()).charges, StepSettings(budget_share=budget_share)
+    passes = site._create_passes(patients, "compute_metrics", copy_metrics, 900)
+    while charge := charges.plan_charge("evaluation", passes, settings):
         site.client._native_site.charge_absence(charge)
     set_training_config(cluster, budget_share=budget_share, campaign=1)
 
@@ -76,13 +83,10 @@ def test_other_patients_or_bounds_do_not_get_an_earlier_result(site, caplog):
 
 
 def test_mean_leaves_out_the_patients_whose_value_is_nan(site):
-    patients = create_values("labelled", 0.5, 3600) | create_values("unlabelled", math.nan, 400)
-
-    def compute_metrics(loss):
-        return {"loss": loss, "is_labelled": loss == 0.5, "undefined": math.nan}
-
+    patients = create_values("labelled", {"loss": 0.5, "is_labelled": True, "undefined": math.nan}, 3600)
+    patients |= create_values("unlabelled", {"loss": math.nan, "is_labelled": False, "undefined": math.nan}, 400)
     means = site.evaluate_patients(
-        patients, compute_metrics, {"loss": (0, 20), "is_labelled": (0, 1), "undefined": (0, 1)}
+        patients, copy_metrics, {"loss": (0, 20), "is_labelled": (0, 1), "undefined": (0, 1)}
     )
     assert means["loss"] == pytest.approx(0.5, abs=0.3) and means["is_labelled"] == pytest.approx(0.9, abs=0.02)
     assert math.isnan(means["undefined"]) and site.client.list_metrics()[0].values.keys() == {"loss", "is_labelled"}
@@ -90,14 +94,14 @@ def test_mean_leaves_out_the_patients_whose_value_is_nan(site):
 
 def test_report_without_a_withheld_metric_is_not_the_result_of_another_evaluation(site):
     patients = create_values("validation", {"error": 0.1, "undefined": math.nan})
-    site.evaluate_patients(patients, dict, {"error": (0, 1), "undefined": (0, 1)})
+    site.evaluate_patients(patients, copy_metrics, {"error": (0, 1), "undefined": (0, 1)})
     assert evaluate_values(site, create_values("test", 0.9)) == pytest.approx(0.9, abs=0.02)
 
 
 def test_clinic_reports_many_metrics_of_new_patients_in_a_later_campaign(cluster, site):
     spend_campaign(cluster, site, {"returning": 0}, 1)
     metrics = {f"metric_{index}": 0.7 for index in range(6)}
-    means = site.evaluate_patients(create_values("new", metrics, 100), dict, dict.fromkeys(metrics, (0, 1)))
+    means = site.evaluate_patients(create_values("new", metrics, 100), copy_metrics, dict.fromkeys(metrics, (0, 1)))
     assert means == pytest.approx(metrics, abs=0.31)
 
 
@@ -109,19 +113,18 @@ def test_evaluation_in_training_mode_is_not_routed_to_reserved_experts(start_clu
     patients = create_patients(50)
     expected = model.compute_loss(torch.cat(list(patients.values()))).item()
     cluster = start_cluster(model, "--backbone=shared", "--reserve=2,3=site-000")
-    with moefed.torch.Site(remove_noise(cluster), model) as site:
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
-        means = training_round.evaluate_patients(
-            patients, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 5)}
-        )
+        means = training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 5)})
     assert means["loss"] == pytest.approx(expected, abs=0.01) and expected > 0.5
-    assert all(module.training for module in model.modules())
 
 
 def test_sparse_metric_is_reported_once_with_its_own_count(cluster, site):
     patients = create_values("positive", {"loss": 0.9, "recall": 0.1}, 300)
     patients |= create_values("negative", {"loss": 0.9, "recall": math.nan}, 2700)
-    means, repeated = (site.evaluate_patients(patients, dict, {"loss": (0, 1), "recall": (0, 1)}) for _ in range(2))
+    means, repeated = (
+        site.evaluate_patients(patients, copy_metrics, {"loss": (0, 1), "recall": (0, 1)}) for _ in range(2)
+    )
     [version] = cluster.run_command("metrics")["versions"]
     counts = {name: it["record_count"] for name, it in version["means"].items()}
     assert counts == pytest.approx({"loss": 3000, "recall": 300}, abs=80)
@@ -130,7 +133,7 @@ def test_sparse_metric_is_reported_once_with_its_own_count(cluster, site):
 
 def test_clinic_withholds_the_metric_that_none_of_its_patients_has(site):
     metrics = {"loss": 0.3, "accuracy": 0.8, "specificity": 0.8, "recall": math.nan}
-    site.evaluate_patients(create_values("clinic", metrics, 60), dict, dict.fromkeys(metrics, (0, 1)))
+    site.evaluate_patients(create_values("clinic", metrics, 60), copy_metrics, dict.fromkeys(metrics, (0, 1)))
     assert site.client.list_metrics()[0].values.keys() == {"loss", "accuracy", "specificity"}
 
 
@@ -146,7 +149,7 @@ def test_noise_of_over_four_deviations_does_not_report_a_metric_without_values(s
         return 4.3 * (not hides_marks) * direction
 
     monkeypatch.setattr(SeededCharge, "draw_noise", draw_noise)
-    means = site.evaluate_patients(create_values("clinic", metrics, 60), dict, dict.fromkeys(metrics, (0, 1)))
+    means = site.evaluate_patients(create_values("clinic", metrics, 60), copy_metrics, dict.fromkeys(metrics, (0, 1)))
     assert [name for name, mean in means.items() if math.isnan(mean)] == ["recall"]
 
 
@@ -155,7 +158,7 @@ def test_clinic_reports_the_metrics_that_most_of_its_patients_have(site, absent_
     values = {f"metric_{index}": 0.6 for index in range(16)} | dict.fromkeys(absent_names, math.nan)
     patients = create_values("labelled", values, 90)
     patients |= create_values("unlabelled", values | dict.fromkeys(list(values)[:4], math.nan), 60)
-    means = site.evaluate_patients(patients, dict, dict.fromkeys(values, (0, 1)))
+    means = site.evaluate_patients(patients, copy_metrics, dict.fromkeys(values, (0, 1)))
     assert [name for name, mean in means.items() if math.isnan(mean)] == absent_names
 
 

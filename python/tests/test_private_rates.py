@@ -2,14 +2,21 @@
 
 import json
 import subprocess
+from functools import partial
 
-import peft
 import pytest
 import torch
 
 import moefed.torch
 from plain_model import WIDTH, export_tensors
-from private_sites import ClinicModel, create_patients, remove_noise, take_step
+from private_sites import (
+    ClinicModel,
+    compute_loss_metric,
+    create_patients,
+    remove_noise,
+    scale_loss,
+    take_step,
+)
 from seeded_noise import seed_noise  # noqa: F401
 
 MAX_PUBLISHED_NOISE = 5.3 * 0.007
@@ -18,29 +25,33 @@ MAX_PUBLISHED_NOISE = 5.3 * 0.007
 def test_default_step_lowers_the_loss_when_the_noise_is_that_of_a_million_patients(start_cluster):
     cluster, patients = start_cluster(model := ClinicModel(), "--backbone=shared"), create_patients(100)
     losses = []
-    with moefed.torch.Site(remove_noise(cluster), model) as site:
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
         for _ in range(15):
-            take_step(site, patients, model.compute_loss)
+            take_step(site, patients)
+            site.copy_weights(model)
             losses.append(model.compute_loss(torch.cat(list(patients.values()))).item())
             cluster.close_round()
     assert max(losses[1:]) < losses[0] and losses[-1] < losses[0] / 4, losses
 
 
+def create_offset_model():
+    (model := ClinicModel()).offset = torch.nn.Parameter(torch.zeros(1))
+    return model
+
+
+def compute_offset_loss(model, target):
+    return (model.offset + 1e-3 * model(torch.ones(1, WIDTH)).mean() - target).abs().sum()
+
+
 def test_rate_does_not_rise_near_the_optimum_of_the_larger_site(start_cluster):
     """The sites' patients have targets around -1 and 1, and the median of all is -0.25."""
-    model = ClinicModel()
-    model.offset = torch.nn.Parameter(torch.zeros(1))
-    cluster, offsets = start_cluster(model, "--backbone=shared"), []
-
-    def compute_loss(target):
-        return (model.offset + 1e-3 * model(torch.ones(1, WIDTH)).mean() - target).abs().sum()
-
+    cluster, offsets = start_cluster(create_offset_model(), "--backbone=shared"), []
     for _ in range(14):
         for index, (count, mean) in enumerate([(60, -1), (40, 1)]):
             targets = mean + 1.5 * torch.special.ndtri((torch.arange(count) + 0.5) / count)
             kit = cluster.get_site_config(index) if offsets else remove_noise(cluster, index)
-            with moefed.torch.Site(kit, model) as site:
-                take_step(site, dict(enumerate(targets)), compute_loss)
+            with moefed.torch.Site(kit, create_offset_model) as site:
+                take_step(site, dict(enumerate(targets)), compute_offset_loss)
         offsets.append(export_tensors(cluster, cluster.close_round())["offset"].item())
     assert offsets[-1] == pytest.approx(-0.25, abs=0.3), offsets
 
@@ -57,12 +68,12 @@ def test_published_noise_stays_within_its_multiple_of_noise_step(start_cluster, 
     """`patient_counts` has each round's sites. Half of the inputs are zero, so their weights change by noise alone."""
     model, mask = ClinicModel(width=8 * WIDTH), torch.arange(8 * WIDTH) < 4 * WIDTH
     cluster = start_cluster(model, "--backbone=shared", '--training-config={"max_rate": 40}', site_count=4)
-    models = [ClinicModel(width=8 * WIDTH) for _ in patient_counts[0]]
-    sites = [moefed.torch.Site(cluster.get_site_config(index), model) for index, model in enumerate(models)]
+    create_model = partial(ClinicModel, width=8 * WIDTH)
+    sites = [moefed.torch.Site(cluster.get_site_config(index), create_model) for index in range(len(patient_counts[0]))]
     for counts in patient_counts:
-        for site, model, count in zip(sites, models, counts, strict=False):
+        for site, count in zip(sites, counts, strict=False):
             patients = dict(enumerate(torch.randn(count, 2, 8 * WIDTH) * mask))
-            assert take_step(site, patients, model.compute_loss).is_acknowledged
+            assert take_step(site, patients).is_acknowledged
         version = cluster.close_round()
     for site in sites:
         site.close()
@@ -72,16 +83,16 @@ def test_published_noise_stays_within_its_multiple_of_noise_step(start_cluster, 
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_site_neither_spends_nor_sends_after_epsilon_is_lowered_below_its_spending(start_cluster, restarts):
-    cluster, patients = start_cluster(model := ClinicModel(), "--backbone=shared"), create_patients(300)
-    site = moefed.torch.Site(kit := cluster.get_site_config(0), model)
-    assert take_step(site, patients, model.compute_loss).max_epsilon == 1.2426
+    cluster, patients = start_cluster(ClinicModel(), "--backbone=shared"), create_patients(300)
+    site = moefed.torch.Site(kit := cluster.get_site_config(0), ClinicModel)
+    assert take_step(site, patients).max_epsilon == 1.2426
     cluster.close_round()
     kit.write_text(kit.read_text() + "epsilon = 1.0\n")
     if restarts:
         site.close()
-        site = moefed.torch.Site(kit, model)
+        site = moefed.torch.Site(kit, ClinicModel)
     with site:
-        receipt = take_step(site, patients, model.compute_loss)
+        receipt = take_step(site, patients)
     assert receipt.status == "withheld" and "too few patients with any budget" in receipt.next_step
     assert read_logged_epsilon(cluster) == 1.2426
 
@@ -92,19 +103,19 @@ def read_logged_epsilon(cluster):
 
 
 def test_log_keeps_its_epsilon_when_the_budgets_are_lost(start_cluster):
-    cluster = start_cluster(model := ClinicModel(), "--backbone=shared")
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        take_step(site, create_patients(5), model.compute_loss)
+    cluster = start_cluster(ClinicModel(), "--backbone=shared")
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        take_step(site, create_patients(5))
         (site.client.state_directory / "patient-budgets").unlink()
     assert read_logged_epsilon(cluster) == 1.2426
 
 
-def measure_steps(start_cluster, models, loss_factors):
+def measure_steps(start_cluster, factories, loss_factors):
     """Return the norm of the experts' step from version 0, for each model at a site of its own."""
     cluster, norms = start_cluster(ClinicModel(), "--backbone=shared", '--training-config={"max_rate": 1}'), []
-    for index, (model, factor) in enumerate(zip(models, loss_factors, strict=True)):
-        with moefed.torch.Site(remove_noise(cluster, index), model) as site:
-            take_step(site, create_patients(50), lambda it, model=model, factor=factor: factor * model.compute_loss(it))
+    for index, (create_model, factor) in enumerate(zip(factories, loss_factors, strict=True)):
+        with moefed.torch.Site(remove_noise(cluster, index), create_model) as site:
+            take_step(site, create_patients(50), partial(scale_loss, factor=factor))
         published, base = export_tensors(cluster, cluster.close_round()), export_tensors(cluster, 0)
         norms.append(torch.cat([(published[it] - base[it]).flatten() for it in base if "experts" in it]).norm().item())
         cluster.run_command("model", "revert", "--version=0")
@@ -112,24 +123,29 @@ def measure_steps(start_cluster, models, loss_factors):
 
 
 def test_step_does_not_depend_on_the_scale_of_the_loss(start_cluster):
-    norms = measure_steps(start_cluster, [ClinicModel(), ClinicModel()], [1e-6, 1])
+    norms = measure_steps(start_cluster, [ClinicModel, ClinicModel], [1e-6, 1])
     assert norms[0] == pytest.approx(norms[1], rel=0.01)
+
+
+def create_adapted_model(alpha):
+    import peft
+
+    options = {"r": 4, "target_modules": r"experts\.\d\.[02]", "modules_to_save": ["stem"]}
+    return peft.get_peft_model(ClinicModel(), peft.LoraConfig(lora_alpha=alpha, **options))
 
 
 def test_step_does_not_depend_on_lora_alpha(start_cluster, monkeypatch):
     monkeypatch.setattr("secrets.randbits", lambda bit_count: 0)
-    options = {"r": 4, "target_modules": r"experts\.\d\.[02]", "modules_to_save": ["stem"]}
-    models = [peft.get_peft_model(ClinicModel(), peft.LoraConfig(lora_alpha=alpha, **options)) for alpha in (1, 64)]
-    norms = measure_steps(start_cluster, models, [1, 1])
+    norms = measure_steps(start_cluster, [partial(create_adapted_model, alpha) for alpha in (1, 64)], [1, 1])
     assert norms[0] == pytest.approx(norms[1], rel=0.01)
 
 
 def test_receipt_includes_an_evaluation_that_follows_the_step(start_cluster, monkeypatch):
-    monkeypatch.setattr("moefed.torch.loop.private.round.PrivateRound._wait_for_release", lambda _: None)
-    cluster = start_cluster(model := ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    monkeypatch.setattr("moefed.torch.loop.private.charges.RoundCharges._wait_for_release", lambda _: None)
+    cluster = start_cluster(ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
-        training_round.train_patients(patients := create_patients(150), model.compute_loss)
-        training_round.evaluate_patients(patients, lambda _: {"loss": 0.5}, {"loss": (0, 1)})
+        training_round.train_patients(patients := create_patients(150), ClinicModel.compute_loss)
+        training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
         receipt = training_round.submit()
     assert receipt.max_epsilon == read_logged_epsilon(cluster)

@@ -12,10 +12,18 @@ import pytest
 import moefed
 import moefed.torch
 from moefed.torch.loop import deadline, session
-from moefed.torch.loop.private import round as private_round
-from private_sites import ClinicModel, create_patients, remove_noise, take_step
+from moefed.torch.loop.private import charges, release
+from private_sites import (
+    ClinicModel,
+    compute_loss_metric,
+    copy_metrics,
+    create_patients,
+    name_metric,
+    remove_noise,
+    take_step,
+)
 
-EVALUATION = dict.fromkeys(range(300), 0.5), lambda value: {"error": value}, {"error": (0, 1)}
+EVALUATION = dict.fromkeys(range(300), 0.5), name_metric, {"error": (0, 1)}
 
 
 @pytest.fixture
@@ -33,13 +41,15 @@ def clock(monkeypatch):
     def advance_clock(seconds):
         clock.monotonic.return_value += seconds
 
-    monkeypatch.setattr(private_round, "time", clock := Mock(monotonic=Mock(return_value=0.0), sleep=advance_clock))
+    clock = Mock(monotonic=Mock(return_value=0.0), sleep=advance_clock)
+    for module in charges, release:
+        monkeypatch.setattr(module, "time", clock)
     return clock
 
 
 def publish_round(cluster):
-    with moefed.torch.Site(cluster.get_site_config(1), model := ClinicModel()) as site:
-        take_step(site, create_patients(5), model.compute_loss)
+    with moefed.torch.Site(cluster.get_site_config(1), ClinicModel) as site:
+        take_step(site, create_patients(5))
     cluster.close_round()
 
 
@@ -50,31 +60,46 @@ def wait_for_queries(site, monkeypatch):
     return queries.acquire(timeout=30) and queries.acquire(timeout=30)
 
 
-def test_close_sends_the_charged_report_at_its_release_time(cluster, model, clock):
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_close_sends_the_charged_report_at_its_release_time(cluster, clock):
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
     assert 450 < clock.monotonic() < 900
     with moefed.Site(cluster.get_site_config(0)) as client:
         assert any(evaluation.values for evaluation in client.list_metrics())
 
 
-def test_restart_sends_the_report_that_was_charged(cluster, model):
-    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_restart_sends_the_report_that_was_charged(cluster):
+    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
         raise KeyboardInterrupt
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         for _ in site.iterate_rounds(1):
             assert not any(evaluation.values for evaluation in site.client.list_metrics())
         assert any(evaluation.values for evaluation in site.client.list_metrics())
 
 
-def interrupt_round(cluster, model, site_index=0, completed_call_count=2):
+class ObservedPatients(dict):
+    def __init__(self, patients, observe_read):
+        super().__init__(patients)
+        self.observe_read = observe_read
+
+    def __getitem__(self, identifier):
+        self.observe_read()
+        return super().__getitem__(identifier)
+
+
+def interrupt_passes(patients, is_interrupted):
+    return ObservedPatients(patients, Mock(side_effect=KeyboardInterrupt if is_interrupted else None))
+
+
+def interrupt_round(cluster, site_index=0, completed_call_count=2):
     """End the site in the passes of the evaluation (0) or of the step (1), or before their release (2)."""
-    callbacks = [EVALUATION[1], model.compute_loss][:completed_call_count] + [Mock(side_effect=KeyboardInterrupt)] * 2
-    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
+    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(site_index), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
-        training_round.evaluate_patients(EVALUATION[0], callbacks[0], EVALUATION[2])
-        training_round.train_patients(create_patients(5), callbacks[1])
+        training_round.evaluate_patients(interrupt_passes(EVALUATION[0], completed_call_count == 0), *EVALUATION[1:])
+        training_round.train_patients(
+            interrupt_passes(create_patients(5), completed_call_count == 1), ClinicModel.compute_loss
+        )
         raise KeyboardInterrupt
     return site.client.state_directory
 
@@ -83,15 +108,15 @@ def get_site_privacy(cluster, site_index=0):
     return cluster.run_command("status")["site_privacy"][f"site-{site_index:03}"]
 
 
-def test_restart_does_not_show_which_passes_had_ended(cluster, model, clock):
+def test_restart_does_not_show_which_passes_had_ended(cluster, clock):
     epsilons = set()
     for index in range(3):
-        interrupt_round(cluster, model, index, completed_call_count=index)
+        interrupt_round(cluster, index, completed_call_count=index)
         clock.monotonic.return_value = 0.0
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
             training_round = next(site.iterate_rounds())
             training_round.evaluate_patients(*EVALUATION)
-            training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
             assert (site.resumed_receipts, get_site_privacy(cluster, index)["charge_count"]) == ([], 0)
             assert not any(evaluation.values for evaluation in site.client.list_metrics())
             receipt = training_round.submit()
@@ -103,16 +128,16 @@ def test_restart_does_not_show_which_passes_had_ended(cluster, model, clock):
     assert len(epsilons) == 1
 
 
-def test_overrun_after_a_restart_hides_which_passes_had_ended(cluster, model, clock, caplog, monkeypatch):
-    monkeypatch.setattr(private_round.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
+def test_overrun_after_a_restart_hides_which_passes_had_ended(cluster, clock, caplog, monkeypatch):
+    monkeypatch.setattr(release.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
     for index in 0, 2:
-        interrupt_round(cluster, model, index, completed_call_count=index)
+        interrupt_round(cluster, index, completed_call_count=index)
         clock.monotonic.return_value = 0.0
         caplog.clear()
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
             training_round = next(site.iterate_rounds())
             clock.sleep(1000)
-            training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
             training_round.submit()
         assert "now waits for a later period" in caplog.text
         assert clock.monotonic() > 1350
@@ -127,17 +152,17 @@ def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeyp
 
     model, get_round = ClinicModel(), moefed.Site.get_round
     cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
-    encoded_bits = 32 * private_round.LOSSLESS_NOISE_FRACTION * sum(it.numel() for it in model.parameters())
+    encoded_bits = 32 * release.LOSSLESS_NOISE_FRACTION * sum(it.numel() for it in model.parameters())
     monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: encoded_bits / 1e6 / (0.48 * 900))
     monkeypatch.setattr(moefed.Site, "get_round", get_simulated_round)
-    monkeypatch.setattr(private_round.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
+    monkeypatch.setattr(release.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
     for module in deadline, session:
         monkeypatch.setattr(module, "time", clock)
-    arguments = remove_noise(cluster), model, moefed.torch.UploadPolicy(encoding="lossless")
+    arguments = remove_noise(cluster), ClinicModel, moefed.torch.UploadPolicy(encoding="lossless")
     with pytest.raises(KeyboardInterrupt), moefed.torch.Site(*arguments) as site:
         training_round = next(site.iterate_rounds())
-        compute_loss = model.compute_loss if has_charged_step else Mock(side_effect=KeyboardInterrupt)
-        training_round.train_patients(create_patients(20), compute_loss)
+        patients = interrupt_passes(create_patients(20), not has_charged_step)
+        training_round.train_patients(patients, ClinicModel.compute_loss)
         assert (link_seconds := training_round.get_selection().link_seconds) == pytest.approx(0.48 * 900)
         raise KeyboardInterrupt
     clock.sleep(450)
@@ -147,7 +172,7 @@ def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeyp
             monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", cluster.close_round)
             next(site.iterate_rounds())
         else:
-            link_seconds = take_step(site, create_patients(20), model.compute_loss).selection.link_seconds
+            link_seconds = take_step(site, create_patients(20)).selection.link_seconds
         assert [it.status for it in site.client.list_receipts()] == ["accepted"]
     assert clock.monotonic() + link_seconds < 900
 
@@ -157,12 +182,12 @@ class DistinguishableSitesError(Exception):
 
 
 @pytest.mark.xfail(raises=DistinguishableSitesError, strict=True, reason="XB14b: a closed round cannot be repeated")
-def test_late_restart_does_not_show_which_passes_had_ended(cluster, model):
+def test_late_restart_does_not_show_which_passes_had_ended(cluster):
     receipt_counts = set()
     for index in 0, 2:
-        interrupt_round(cluster, model, index, completed_call_count=index)
+        interrupt_round(cluster, index, completed_call_count=index)
         publish_round(cluster)
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
             next(site.iterate_rounds())
         receipt_counts.add(len(site.resumed_receipts))
     if len(receipt_counts) > 1:
@@ -178,46 +203,46 @@ def test_late_restart_does_not_show_which_passes_had_ended(cluster, model):
     ],
     ids=["no-round", "empty-round", "break"],
 )
-def test_restarted_script_that_does_not_train_sends_the_held_results(cluster, model, run_loop):
-    interrupt_round(cluster, model)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_restarted_script_that_does_not_train_sends_the_held_results(cluster, run_loop):
+    interrupt_round(cluster)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         run_loop(site)
     assert [it["status"] for it in cluster.run_command("receipts", "site-000")["receipts"]] == ["accepted"]
     assert cluster.run_command("metrics")["versions"]
 
 
 @pytest.mark.parametrize("closes_during_download", [False, True])
-def test_held_results_of_a_closed_round_are_sent_before_the_next(cluster, model, monkeypatch, closes_during_download):
-    interrupt_round(cluster, model)
+def test_held_results_of_a_closed_round_are_sent_before_the_next(cluster, monkeypatch, closes_during_download):
+    interrupt_round(cluster)
     publish_once = functools.cache(functools.partial(publish_round, cluster))
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", publish_once)
         if not closes_during_download:
             publish_once()
-        take_step(site, create_patients(5), model.compute_loss)
+        take_step(site, create_patients(5))
         assert [it.status for it in site.client.list_receipts()] == ["deferred", "accepted"]
         assert any(evaluation.values for evaluation in site.client.list_metrics())
 
 
-def test_restored_hold_does_not_hide_a_rollback(cluster, model, tmp_path):
-    shutil.copytree(state_directory := interrupt_round(cluster, model, completed_call_count=1), tmp_path / "backup")
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        assert take_step(site, create_patients(5), model.compute_loss).status == "accepted"
+def test_restored_hold_does_not_hide_a_rollback(cluster, tmp_path):
+    shutil.copytree(state_directory := interrupt_round(cluster, completed_call_count=1), tmp_path / "backup")
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        assert take_step(site, create_patients(5)).status == "accepted"
     shutil.rmtree(state_directory)
     shutil.copytree(tmp_path / "backup", state_directory)
     next(cluster.directory.rglob("*.charges")).unlink()
     with (
-        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+        moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site,
         pytest.raises(moefed.StorageError, match="rolled back"),
     ):
         next(site.iterate_rounds())
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_evaluation_of_a_newer_version_first_sends_the_earlier_report(cluster, model, restarts):
+def test_evaluation_of_a_newer_version_first_sends_the_earlier_report(cluster, restarts):
     if restarts:
-        interrupt_round(cluster, model, completed_call_count=1)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        interrupt_round(cluster, completed_call_count=1)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         if not restarts:
             next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
         publish_round(cluster)
@@ -226,10 +251,10 @@ def test_evaluation_of_a_newer_version_first_sends_the_earlier_report(cluster, m
     assert [it["version"] for it in cluster.run_command("metrics")["versions"]] == [0, 1]
 
 
-def test_evaluation_after_submit_leaves_most_of_the_next_round(cluster, model, clock):
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_evaluation_after_submit_leaves_most_of_the_next_round(cluster, clock):
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         for training_round in site.iterate_rounds(1):
-            training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
             training_round.submit()
             clock.sleep(5)
             training_round.evaluate_patients(*EVALUATION)
@@ -237,55 +262,53 @@ def test_evaluation_after_submit_leaves_most_of_the_next_round(cluster, model, c
     assert 900 < clock.monotonic() < 900 * 1.4
 
 
-def test_script_time_before_an_evaluation_after_submit_moves_no_request(cluster, model, clock, monkeypatch):
+def test_script_time_before_an_evaluation_after_submit_moves_no_request(cluster, clock, monkeypatch):
     delays = []
     for index, loading_seconds in enumerate((0, 200, 400)):
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
             for training_round in site.iterate_rounds(1):
-                training_round.train_patients(create_patients(5), model.compute_loss)
+                training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
                 training_round.submit()
                 submitted_at = clock.monotonic()
                 clock.sleep(loading_seconds)
-                monkeypatch.setattr(training_round._private, "_client", client := Mock(wraps=site.client._native_site))
+                monkeypatch.setattr(training_round.charges, "_client", client := Mock(wraps=site.client._native_site))
                 assert training_round.evaluate_patients(*EVALUATION)
                 client.witness_charges.assert_not_called()
         delays.append(clock.monotonic() - submitted_at)
     assert delays == pytest.approx([delays[0], delays[0], delays[0] + 300])
 
 
-def test_step_that_is_too_late_for_a_deferral_is_not_charged(cluster, model, clock, monkeypatch):
-    def compute_loss(records):
-        wait_for_queries(site, monkeypatch)
-        return model.compute_loss(records)
-
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        take_step(site, create_patients(1), model.compute_loss)
+def test_step_that_is_too_late_for_a_deferral_is_not_charged(cluster, clock, monkeypatch):
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        take_step(site, create_patients(1))
         cluster.close_round()
         training_round = next(site.iterate_rounds())
         publish_round(cluster)
         publish_round(cluster)
-        training_round.train_patients(create_patients(1), compute_loss)
-        monkeypatch.setattr(private_round.PrivateRound, "_wait_for_release", Mock())
+        training_round.train_patients(
+            ObservedPatients(create_patients(1), lambda: wait_for_queries(site, monkeypatch)), ClinicModel.compute_loss
+        )
+        monkeypatch.setattr(release.ReleaseSchedule, "wait_for_release", Mock())
         receipt = training_round.submit()
         assert receipt.status == "withheld" and "too late" in receipt.next_step
-        assert take_step(site, create_patients(1), model.compute_loss).max_epsilon == 1.4522
+        assert take_step(site, create_patients(1)).max_epsilon == 1.4522
 
 
 def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
     cluster = start_cluster(model, "--backbone=shared", "--privacy=consortium", has_floors=True)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        take_step(site, create_patients(1), model.compute_loss)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        take_step(site, create_patients(1))
         cluster.close_round()
         training_round = next(site.iterate_rounds())
         publish_round(cluster)
         publish_round(cluster)
-        training_round.train_patients(create_patients(1), model.compute_loss)
+        training_round.train_patients(create_patients(1), ClinicModel.compute_loss)
         assert training_round.submit().status == "withheld"
-        assert take_step(site, create_patients(1), model.compute_loss).max_epsilon == 1.4522
+        assert take_step(site, create_patients(1)).max_epsilon == 1.4522
 
 
-def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, model, clock, monkeypatch):
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, clock, monkeypatch):
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         plan_upload = site._session.planner.plan_upload
         monkeypatch.setattr(
             site._session.planner,
@@ -293,131 +316,123 @@ def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster
             lambda *it: dataclasses.replace(plan_upload(*it), link_seconds=1200, reserved_seconds=1300),
         )
         training_round = next(site.iterate_rounds())
-        training_round.train_patients(create_patients(5), model.compute_loss)
+        training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
         clock.sleep(501)
         assert training_round.submit().status == "accepted"
     assert clock.monotonic() == 501
 
 
-def test_late_step_is_released_before_the_deadline_of_a_shortened_round(cluster, model, clock, monkeypatch):
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_late_step_is_released_before_the_deadline_of_a_shortened_round(cluster, clock, monkeypatch):
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
         cluster.run_command("settings", "set", "--round-duration=7s")
         publish_round(cluster)
         clock.monotonic.return_value = 1000.0
-        training_round.train_patients(create_patients(5), model.compute_loss)
+        training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
         wait_for_queries(site, monkeypatch)
         assert training_round.submit().status == "deferred"
     assert clock.monotonic() == 1000, "the site slept for the period of the earlier round"
 
 
-def test_downloads_do_not_follow_the_experts_that_the_caller_names(cluster, model, tmp_path):
+def test_downloads_do_not_follow_the_experts_that_the_caller_names(cluster, tmp_path):
     with moefed.Site(cluster.get_site_config(0)) as client:
         assert client.sync([1]).downloaded_experts == [0, 1, 2, 3]
     options = f"--config={cluster.get_site_config(2)}", f"--output={tmp_path}/model.safetensors", "--experts=1"
     assert "changes to 4 experts" in subprocess.check_output([cluster.binary, "site", "sync", *options], text=True)
-    with moefed.torch.Site(cluster.get_site_config(1), model, working_set=[1]) as site:
+    with moefed.torch.Site(cluster.get_site_config(1), ClinicModel, working_set=[1]) as site:
         assert next(site.iterate_rounds()).working_set == {0, 1, 2, 3}
 
 
 @pytest.mark.parametrize("patient_count", [2, 100])
-def test_error_of_every_pass_is_raised_without_a_charge_at_each_restart(cluster, model, patient_count):
+def test_consortium_site_raises_the_error_of_every_pass_without_a_charge(start_cluster, model, patient_count):
+    cluster = start_cluster(model, "--backbone=shared", "--privacy=consortium", has_floors=True)
     patients = dict.fromkeys(range(patient_count))
-    for _ in range(5):
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-            training_round = next(site.iterate_rounds())
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        training_round = next(site.iterate_rounds())
+        for _ in range(5):
             with pytest.raises(TypeError):
-                training_round.train_patients(patients, model.compute_loss)
+                training_round.train_patients(patients, ClinicModel.compute_loss)
             with pytest.raises(TypeError):
-                training_round.evaluate_patients(patients, lambda it: {"loss": it + 1}, {"loss": (0, 1)})
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        assert take_step(site, create_patients(5), model.compute_loss).max_epsilon == 1.2426
+                training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
+        assert take_step(site, create_patients(5)).max_epsilon == 1.2426
 
 
-def test_third_failure_blocks_the_site_until_its_record_is_deleted(cluster, model):
-    for failure_count in range(1, 4):
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-            training_round = next(site.iterate_rounds())
-            with pytest.raises(TypeError):
-                training_round.train_patients(dict.fromkeys(range(5)), model.compute_loss)
-            if failure_count == 3:
-                with pytest.raises(moefed.InvalidInputError, match=r"delete .*failed-passes\.json"):
-                    training_round.train_patients(create_patients(5), lambda _: pytest.fail("a patient was read"))
-                (site.client.state_directory / "failed-passes.json").unlink()
-            training_round.train_patients(create_patients(5), model.compute_loss)
-            assert training_round.submit().status == "accepted"
-        cluster.close_round()
+def test_third_failure_blocks_the_site_until_its_record_is_deleted(cluster):
+    for _ in range(3):
+        with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site, pytest.raises(TypeError):
+            take_step(site, dict.fromkeys(range(100)))
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        with pytest.raises(moefed.InvalidInputError, match=r"delete .*failed-passes\.json"):
+            take_step(site, interrupt_passes(create_patients(5), is_interrupted=True))
+        (site.client.state_directory / "failed-passes.json").unlink()
+        assert take_step(site, create_patients(5)).status == "accepted"
 
 
-def test_restarts_repeat_a_charged_error_at_most_three_times(cluster, model):
-    for error_type in TypeError, TypeError, TypeError, moefed.InvalidInputError:
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site, pytest.raises(error_type):
-            take_step(site, dict.fromkeys(range(100)) | create_patients(1), model.compute_loss)
-
-
-def test_error_of_all_passes_but_one_is_raised_and_charged(cluster, model):
-    patients = dict.fromkeys(range(100)) | create_patients(1)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+@pytest.mark.parametrize("valid_count", [0, 1])
+def test_error_of_nearly_all_passes_is_raised_and_charged(cluster, valid_count):
+    patients = dict.fromkeys(range(100)) | create_patients(valid_count)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
         with pytest.raises(TypeError):
-            training_round.train_patients(patients, model.compute_loss)
+            training_round.train_patients(patients, ClinicModel.compute_loss)
         with pytest.raises(TypeError):
-            training_round.evaluate_patients(patients, lambda it: {"loss": model.compute_loss(it)}, {"loss": (0, 1)})
-        training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
+        training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
         # Each error costs 1/84 of the budget, and the campaign's first step 3/84 of the remainder.
         assert training_round.submit().max_epsilon == 1.6266
 
 
-@pytest.mark.xfail(raises=TypeError, strict=True, reason="one successful pass decides whether a small site takes part")
-def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, model):
+def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, caplog):
     for valid_count in 1, 0:
         patients = dict.fromkeys(range(2)) | create_patients(valid_count)
-        with moefed.torch.Site(cluster.get_site_config(valid_count), model) as site:
-            assert take_step(site, patients, model.compute_loss).status == "accepted"
+        with moefed.torch.Site(cluster.get_site_config(valid_count), ClinicModel) as site:
+            assert take_step(site, patients).status == "accepted"
+        assert ("failed for all 2 patients" in caplog.text) == (valid_count == 0)
 
 
-def test_step_whose_base_became_stale_during_its_download_is_not_charged(cluster, model, monkeypatch):
-    def load_slowly(*arguments):
-        load_snapshot(*arguments)
+def test_step_whose_base_became_stale_during_its_download_is_not_charged(cluster, monkeypatch):
+    def load_slowly(*arguments, **keywords):
+        load_snapshot(*arguments, **keywords)
         publish_round(cluster)
         publish_round(cluster)
 
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         load_snapshot = site._session._load_snapshot
         monkeypatch.setattr(site._session, "_load_snapshot", load_slowly)
-        assert "became too old" in take_step(site, create_patients(5), model.compute_loss).next_step
+        assert "became too old" in take_step(site, create_patients(5)).next_step
         assert not (site.client.state_directory / "patient-budgets").exists()
 
 
-def test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged(cluster, model):
+def test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged(cluster):
     bounds = {f"class-{index}": (0, 1) for index in range(64)}
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         (training_round := next(site.iterate_rounds())).evaluate_patients(*EVALUATION)
         budgets = (path := site.client.state_directory / "patient-budgets").read_bytes()
         with pytest.raises(moefed.InvalidInputError, match="has 65 metrics"):
-            training_round.evaluate_patients(dict.fromkeys(range(1000)), lambda _: dict.fromkeys(bounds, 0.5), bounds)
+            training_round.evaluate_patients(
+                dict.fromkeys(range(1000), dict.fromkeys(bounds, 0.5)), copy_metrics, bounds
+            )
         assert path.read_bytes() == budgets
 
 
 @pytest.mark.parametrize("name", ["mean error", "_error", "e" * 65, ""])
-def test_invalid_metric_name_is_refused_before_any_pass(cluster, model, name):
-    compute_metrics = Mock(return_value={name: 0.5})
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+def test_invalid_metric_name_is_refused_before_any_pass(cluster, name):
+    patients = interrupt_passes(dict.fromkeys(range(50)), is_interrupted=True)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
         with pytest.raises(moefed.InvalidInputError, match="must have 1 to 64 characters"):
-            training_round.evaluate_patients(dict.fromkeys(range(50)), compute_metrics, {name: (0, 1)})
-    compute_metrics.assert_not_called()
+            training_round.evaluate_patients(patients, copy_metrics, {name: (0, 1)})
 
 
 def test_charged_report_that_the_cluster_refuses_does_not_end_the_loop(start_cluster, model, caplog):
-    with moefed.torch.Site(start_cluster(model, "--backbone=shared").get_site_config(0), model) as site:
+    with moefed.torch.Site(start_cluster(model, "--backbone=shared").get_site_config(0), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
-        training_round.report_metrics({f"class-{index}": 0 for index in range(64)}, record_count=100)
+        site.report_metrics({f"class-{index}": 0 for index in range(64)}, version=0, record_count=100)
         training_round.evaluate_patients(*EVALUATION)
     assert "has 65 metrics" in caplog.text and "too old" not in caplog.text
 
 
-def test_damaged_momentum_file_is_ignored(cluster, model, caplog):
+def test_damaged_momentum_file_is_ignored(cluster, caplog):
     publish_round(cluster)
     (path,) = cluster.directory.rglob("momentum-1.npz")
     path.write_bytes(path.read_bytes()[:1000])
@@ -425,12 +440,12 @@ def test_damaged_momentum_file_is_ignored(cluster, model, caplog):
     assert "this step has no momentum" in caplog.text
 
 
-def test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish(cluster, model, monkeypatch):
+def test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish(cluster, monkeypatch):
     refusal = moefed.Receipt(moefed.Status.REFUSED, "", "site-000", 0, None, moefed.RefusalReason.EXPIRED, None)
     monkeypatch.setattr(moefed.Site, "list_receipts", lambda _: [refusal])
     monkeypatch.setattr(moefed.Site, "measure_uplink", measure_uplink := Mock())
     monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: 20 if measure_uplink.call_count > 1 else 1e-9)
     for expected in ("withheld", None), ("accepted", 1.2426):
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-            receipt = take_step(site, create_patients(5), model.compute_loss)
+        with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+            receipt = take_step(site, create_patients(5))
         assert (receipt.status, receipt.max_epsilon) == expected

@@ -13,16 +13,16 @@ from private_sites import ClinicModel
 SCRIPT = """
 import os, time, types
 import moefed.torch
-from moefed.torch.loop.private import round as private_round
-from private_sites import ClinicModel, create_patients, take_step
+from moefed.torch.loop.private import release
+from private_sites import ClinicModel, copy_metrics, create_patients, take_step
 
 # Each wait for a release time takes 2 s instead of minutes.
-private_round.time = types.SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: time.sleep(2))
-with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], model := ClinicModel()) as site:
-    take_step(site, create_patients(3), model.compute_loss)
+release.time = types.SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: time.sleep(2))
+with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], ClinicModel) as site:
+    take_step(site, create_patients(3))
     site.load_latest(1)
     for name in ("validation", "test"):
-        site.evaluate_patients(dict.fromkeys(range(300), {name: 0.5}), dict, {name: (0, 1)})
+        site.evaluate_patients(dict.fromkeys(range(300), {name: 0.5}), copy_metrics, {name: (0, 1)})
 """
 
 

@@ -1,25 +1,31 @@
 """The private step and evaluation through a cluster: their values, sensitivity, schedule and timing."""
 
-import copy
 import json
 import subprocess
+from functools import partial
 from unittest.mock import Mock
 
 import numpy as np
-import peft
 import pytest
 import torch
-import transformers
 from safetensors.torch import save_model
 from torch import nn
-from torch.nn.parallel import DistributedDataParallel
 
 import moefed
 import moefed.torch
-from moefed.torch.loop.private import round as private_round
+from moefed.torch.loop.private import release
+from moefed.torch.loop.private.passes import PatientPasses
+from moefed.torch.loop.private.step import PrivateStep
 from plain_model import WIDTH, export_tensors
-from private_sites import ClinicModel, compute_expected_deltas, create_patients, remove_noise, take_step
-from test_distributed import run_ranks
+from private_sites import (
+    ClinicModel,
+    compute_expected_deltas,
+    create_patients,
+    name_metric,
+    remove_noise,
+    scale_loss,
+    take_step,
+)
 from test_next_study import empty_nodes  # noqa: F401
 
 
@@ -49,22 +55,25 @@ def set_training_config(cluster, **config):
 def test_step_without_noise_is_the_mean_of_the_charged_gradients(cluster, model, monkeypatch):
     patients = create_patients(60)
     set_training_config(cluster, max_rate=1)
-    with moefed.torch.Site(remove_noise(cluster), model) as site:
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(private_round.PrivateRound, "_spool_step", Mock(side_effect=KeyboardInterrupt))
-            take_step(site, {"uncharged": torch.ones(2, WIDTH)}, model.compute_loss)
-        receipt = take_step(site, patients, model.compute_loss)
+            patch.setattr(PrivateStep, "_spool_step", Mock(side_effect=KeyboardInterrupt))
+            take_step(site, {"uncharged": torch.ones(2, WIDTH)})
+        receipt = take_step(site, patients)
     choices = model.gate(model.stem(torch.cat(list(patients.values())))).topk(2).indices
     assert sum(receipt.selection.tokens.values()) == pytest.approx(choices.numel(), abs=3)
     torch.testing.assert_close(publish_deltas(cluster), compute_expected_deltas(model, patients), rtol=0, atol=2e-4)
 
 
+def create_wide_model():
+    (model := ClinicModel(hidden_width=1024)).stem.requires_grad_(False)
+    return model
+
+
 def test_published_noise_is_what_the_charge_pays_for(start_cluster):
-    model = ClinicModel(hidden_width=1024)
-    cluster = start_cluster(model, "--backbone=shared", '--training-config={"max_rate": 0.01}')
-    model.stem.requires_grad_(False)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        receipt = take_step(site, create_patients(1000, 1), lambda records: 1e-9 * model.compute_loss(records))
+    cluster = start_cluster(create_wide_model(), "--backbone=shared", '--training-config={"max_rate": 0.01}')
+    with moefed.torch.Site(cluster.get_site_config(0), create_wide_model) as site:
+        receipt = take_step(site, create_patients(1000, 1), partial(scale_loss, factor=1e-9))
     deltas = publish_deltas(cluster)
     noise = torch.cat([deltas[f"experts.{expert}.0.weight"] for expert in receipt.selection.tokens])
     # mu^2 is 2.345 at epsilon 8. The first step has 3 of its 84 units, and its gradient 0.34 x 0.95 of that.
@@ -92,42 +101,47 @@ class StatefulModel(ClinicModel):
 
 
 def test_one_patient_moves_the_sums_by_at_most_the_bound(start_cluster, monkeypatch):
-    cluster, exact_sums = start_cluster(model := StatefulModel(), "--backbone=shared"), []
-    compute_noisy_sums = private_round.PatientPasses.compute_noisy_sums
+    cluster, exact_sums = start_cluster(StatefulModel(), "--backbone=shared"), []
+    compute_noisy_sums = PatientPasses.compute_noisy_sums
 
-    def record_sums(passes, charge, ranks, measurement, specs):
+    def record_sums(passes, charge, measurement, specs):
         """Record the gradient's pass in units of the noise's deviation times mu, and end the step uncharged."""
         if "gradient" not in specs:
-            return compute_noisy_sums(passes, charge, ranks, measurement, specs)
+            return compute_noisy_sums(passes, charge, measurement, specs)
         spy = Mock(costs=charge.costs, add_noise=Mock(return_value=(b"", 1)))
-        compute_noisy_sums(passes, spy, ranks, measurement, specs)
+        compute_noisy_sums(passes, spy, measurement, specs)
         values = b"".join(call.args[0].export_values() for call in spy.add_noise.mock_calls)
         exact_sums.append(np.frombuffer(values, np.int64) / 2**30 / (0.34 * charge.costs[0] / 2**32) ** 0.5)
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(private_round.PatientPasses, "compute_noisy_sums", record_sums)
+    monkeypatch.setattr(PatientPasses, "compute_noisy_sums", record_sums)
     cohort, records = create_patients(40, 6), torch.randn(500, WIDTH)
-    with moefed.torch.Site(remove_noise(cluster), model) as site:
+    with moefed.torch.Site(remove_noise(cluster), StatefulModel) as site:
         for added in ({}, *({"added": it} for it in (records[:2], records, 1e6 * records, torch.nan * records))):
             with pytest.raises(KeyboardInterrupt):
-                take_step(site, added | cohort, model.compute_loss)
+                take_step(site, added | cohort)
     distances = [np.linalg.norm(values - exact_sums[0]) for values in exact_sums[1:]]
     assert 0.99 < max(distances) <= 1
 
 
+def create_planted_model():
+    (model := ClinicModel()).stem.planted = nn.Parameter(torch.zeros(5000))
+    return model
+
+
+def compute_planted_loss(model, index):
+    return 1e-9 * model.experts[0](torch.ones(1, WIDTH)).sum() - model.stem.planted[index]
+
+
 @pytest.mark.parametrize("has_noise", [True, False])
-def test_membership_of_planted_records_shows_only_as_far_as_epsilon_allows(start_cluster, model, has_noise):
+def test_membership_of_planted_records_shows_only_as_far_as_epsilon_allows(start_cluster, has_noise):
     """Each planted record puts its whole gradient on its own weight, which is the best case for the test."""
-    model.stem.planted = nn.Parameter(torch.zeros(5000))
-    cluster = start_cluster(model, "--backbone=shared", '--training-config={"budget_share": 1}')
-    member_count = 150
-
-    def compute_loss(index):
-        return 1e-9 * model.experts[0](torch.ones(1, WIDTH)).sum() - model.stem.planted[index]
-
-    with moefed.torch.Site(cluster.get_site_config(0) if has_noise else remove_noise(cluster), model) as site:
+    torch.manual_seed(0)
+    cluster = start_cluster(create_planted_model(), "--backbone=shared", '--training-config={"budget_share": 1}')
+    member_count, kit = 150, cluster.get_site_config(0) if has_noise else remove_noise(cluster)
+    with moefed.torch.Site(kit, create_planted_model) as site:
         for _ in range(40 if has_noise else 1):
-            receipt = take_step(site, {index: index for index in range(member_count)}, compute_loss)
+            receipt = take_step(site, {index: index for index in range(member_count)}, compute_planted_loss)
             version = cluster.close_round()
     members, others = export_tensors(cluster, version)["stem.planted"].tensor_split([member_count])
     power, mu = (members > others.quantile(0.99)).float().mean(), members.mean() / others.std()
@@ -138,34 +152,38 @@ def test_membership_of_planted_records_shows_only_as_far_as_epsilon_allows(start
         assert power == 1
 
 
-def test_model_that_the_cohort_has_changed_is_refused_without_a_charge(start_cluster):
-    cluster, patients = start_cluster(model := StatefulModel(), "--backbone=shared"), create_patients(5, 4)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        training_round = next(site.iterate_rounds())
-        model.norm(patients["patient-0"])
-        with pytest.raises(moefed.ModelMismatchError, match=r"norm\.running_\w+ differs from version 0"):
-            training_round.train_patients(patients, model.compute_loss)
+def compute_outputs(model, records):
+    return model(records)
+
+
+def compute_detached_loss(model, records):
+    return model.compute_loss(records).detach()
+
+
+def test_invalid_arguments_are_refused_without_a_charge(cluster):
+    patients = create_patients(5, 4)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         for invalid_patients, compute_loss, expected in (
-            (list(patients.values()), model.compute_loss, "expected a mapping"),
-            ({7: None, "7": None}, model.compute_loss, "two keys for one identifier"),
-            (patients, model, "expected a tensor with one element"),
-            (patients, lambda records: model.compute_loss(records).detach(), "compute_loss has no gradient"),
+            (list(patients.values()), ClinicModel.compute_loss, "expected a mapping"),
+            ({7: None, "7": None}, ClinicModel.compute_loss, "two keys for one identifier"),
+            (patients, compute_outputs, "expected a tensor with one element"),
+            (patients, compute_detached_loss, "compute_loss has no gradient"),
         ):
             with pytest.raises(moefed.InvalidInputError, match=expected):
                 take_step(site, invalid_patients, compute_loss)
-        assert take_step(site, patients, model.compute_loss).max_epsilon == 1.2426
+        assert take_step(site, patients).max_epsilon == 1.2426
 
 
 def test_campaigns_spend_their_shares_through_restarts_and_reverts_and_then_idle(cluster, model, monkeypatch):
     # Pure noise would pass for a cohort in one of 160 runs.
     monkeypatch.setattr("moefed.torch.loop.private.estimates.MIN_COUNT_DEVIATIONS", 5)
     # The noisy count must decide the second campaign, for which half of each budget is left.
-    monkeypatch.setattr("moefed.torch.loop.private.round.AMPLE_BUDGET_SHARE", 0.6)
+    monkeypatch.setattr("moefed.torch.loop.private.step.AMPLE_BUDGET_SHARE", 0.6)
 
     def run_steps(step_count, patients):
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
             for _ in range(step_count):
-                if (receipt := take_step(site, patients, model.compute_loss)).is_acknowledged:
+                if (receipt := take_step(site, patients)).is_acknowledged:
                     cluster.close_round()
         return receipt.max_epsilon or receipt.next_step
 
@@ -186,60 +204,62 @@ def test_campaign_is_skipped_after_one_that_spent_the_whole_budget(cluster, mode
     monkeypatch.setattr("moefed.torch.loop.private.estimates.MIN_COUNT_DEVIATIONS", 5)
     patients = create_patients(3)
     set_training_config(cluster, budget_share=1)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        while (receipt := take_step(site, patients, model.compute_loss)).is_acknowledged:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        while (receipt := take_step(site, patients)).is_acknowledged:
             cluster.close_round()
     assert "campaign has no step" in receipt.next_step
     set_training_config(cluster, campaign=1)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        assert "Too few patients have any budget left" in take_step(site, patients, model.compute_loss).next_step
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        assert "Too few patients have any budget left" in take_step(site, patients).next_step
 
 
 def test_revert_discards_the_momentum_and_a_late_quantized_step_is_deferred(cluster, model):
     patients, policy = create_patients(60), moefed.torch.UploadPolicy(encoding="quantized", max_experts=2)
     set_training_config(cluster, max_rate=1)
-    expected, late_model = compute_expected_deltas(model, patients), copy.deepcopy(model)
+    expected = compute_expected_deltas(model, patients)
     with (
-        moefed.torch.Site(remove_noise(cluster), model) as site,
-        moefed.torch.Site(cluster.get_site_config(1), late_model, policy, weights_format="quantized") as late_site,
+        moefed.torch.Site(remove_noise(cluster), ClinicModel) as site,
+        moefed.torch.Site(cluster.get_site_config(1), ClinicModel, policy, weights_format="quantized") as late_site,
     ):
-        take_step(site, patients, model.compute_loss)
+        take_step(site, patients)
         cluster.close_round()
         cluster.run_command("model", "revert", "--version=0")
         late_round = next(late_site.iterate_rounds())
-        take_step(site, patients, model.compute_loss)
+        take_step(site, patients)
         torch.testing.assert_close(publish_deltas(cluster), expected, rtol=0, atol=2e-4)
-        late_round.train_patients(create_patients(400), late_model.compute_loss)
+        late_round.train_patients(create_patients(400), ClinicModel.compute_loss)
         receipt = late_round.submit()
     assert (receipt.status, receipt.encoding, len(receipt.selection.tokens)) == ("deferred", "quantized", 2)
 
 
 def test_restore_and_next_study_refund_nothing(cluster, model, empty_nodes, tmp_path):  # noqa: F811
-    def join_round(model):
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-            return take_step(site, create_patients(150), model.compute_loss).max_epsilon
+    def join_round(create_model):
+        with moefed.torch.Site(cluster.get_site_config(0), create_model) as site:
+            return take_step(site, create_patients(150)).max_epsilon
 
     cluster.run_command("backup", "create", tmp_path / "first")
-    assert join_round(model) == 1.2426
+    assert join_round(ClinicModel) == 1.2426
     empty_nodes()
     cluster.run_command("backup", "restore", tmp_path / "first")
-    assert join_round(model) == 1.4522
+    assert join_round(ClinicModel) == 1.4522
     cluster.run_command("study", "finish")
     cluster.run_command("backup", "create", tmp_path / "last")
-    save_model(next_model := ClinicModel(hidden_width=5), tmp_path / "next.safetensors")
+    save_model(ClinicModel(hidden_width=5), tmp_path / "next.safetensors")
     empty_nodes()
     cluster.run_command(
         "study", "start", f"--after={tmp_path}/last", f"--model={tmp_path}/next.safetensors", "--backbone=shared"
     )
     assert cluster.run_command("status")["site_privacy"]["site-000"]["charge_count"] == 2
-    assert join_round(next_model) > 1.9, "a new campaign's first step costs three times a later one"
+    assert join_round(partial(ClinicModel, hidden_width=5)) > 1.9, (
+        "a new campaign's first step costs three times a later one"
+    )
 
 
 def test_step_is_damped_along_the_mean_of_uncentered_inputs(cluster, model):
     patients = {name: records + 10 for name, records in create_patients(60).items()}
     set_training_config(cluster, max_rate=1)
-    with moefed.torch.Site(remove_noise(cluster), model) as site:
-        name = f"experts.{min(take_step(site, patients, model.compute_loss).selection.tokens)}.0.weight"
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
+        name = f"experts.{min(take_step(site, patients).selection.tokens)}.0.weight"
     deltas, undamped_deltas = publish_deltas(cluster)[name], compute_expected_deltas(model, patients)[name]
     mean_input = model.stem(torch.cat(list(patients.values()))).mean(0)
     assert 0.01 < (deltas @ mean_input).norm() / (undamped_deltas @ mean_input).norm() < 0.05
@@ -249,47 +269,53 @@ def test_reserved_experts_are_sent_by_their_site_alone(cluster, model):
     cluster.run_command("experts", "reserve", "2,3", "--sites=site-001")
     set_training_config(cluster)
     for index, expected in enumerate(({0, 1}, {2, 3})):
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
-            receipt = take_step(site, create_patients(400), model.compute_loss)
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
+            receipt = take_step(site, create_patients(400))
         assert (receipt.status, set(receipt.selection.tokens)) == ("accepted", expected)
 
 
-@pytest.mark.parametrize("has_adapters", [False, True])
-def test_step_lowers_the_loss_of_a_transformer_with_two_layers(start_cluster, tmp_path, has_adapters):
+def create_transformer(has_adapters):
+    import peft
+    import transformers
+
     sizes = {"hidden_size": 16, "intermediate_size": 24, "num_attention_heads": 2, "num_key_value_heads": 2}
     config = transformers.MixtralConfig(
         vocab_size=32, num_hidden_layers=2, num_local_experts=4, initializer_range=0.2, **sizes
     )
-    model = transformers.MixtralForCausalLM(config)
-    model.save_pretrained(tmp_path / "initial")
+    model, parameters = transformers.MixtralForCausalLM(config), ["experts.gate_up_proj", "experts.down_proj"]
+    if not has_adapters:
+        return model
+    return peft.get_peft_model(
+        model, peft.LoraConfig(r=4, lora_alpha=64, target_modules=[], target_parameters=parameters)
+    )
+
+
+def compute_language_loss(model, tokens):
+    return model(tokens, labels=tokens).loss
+
+
+@pytest.mark.parametrize("has_adapters", [False, True])
+def test_step_lowers_the_loss_of_a_transformer_with_two_layers(start_cluster, tmp_path, has_adapters):
+    (model := create_transformer(has_adapters=False)).save_pretrained(tmp_path / "initial")
     cluster = start_cluster(
         tmp_path / "initial", "--preset=mixtral", "--backbone=frozen", '--training-config={"max_rate": 0.2}'
     )
-    if has_adapters:
-        parameters = ["experts.gate_up_proj", "experts.down_proj"]
-        model = peft.get_peft_model(
-            model, peft.LoraConfig(r=4, lora_alpha=64, target_modules=[], target_parameters=parameters)
-        )
-    notes = torch.randint(8, (20, 1, 12))
-
-    def compute_loss(tokens):
-        return model(tokens, labels=tokens).loss
-
-    with moefed.torch.Site(remove_noise(cluster), model, moefed.torch.UploadPolicy(max_experts=6)) as site:
-        initial_loss = compute_loss(notes[:, 0]).item()
-        assert len(take_step(site, dict(enumerate(notes)), compute_loss).selection.tokens) == 6
-        assert compute_loss(notes[:, 0]).item() == initial_loss
+    notes, policy = torch.randint(8, (20, 1, 12)), moefed.torch.UploadPolicy(max_experts=6)
+    initial_loss = compute_language_loss(model, notes[:, 0]).item()
+    with moefed.torch.Site(remove_noise(cluster), partial(create_transformer, has_adapters), policy) as site:
+        assert len(take_step(site, dict(enumerate(notes)), compute_language_loss).selection.tokens) == 6
         site.load_latest(cluster.close_round())
-        assert compute_loss(notes[:, 0]).item() < initial_loss - 0.01
+        site.copy_weights(model := create_transformer(has_adapters))
+    assert compute_language_loss(model, notes[:, 0]).item() < initial_loss - 0.01
 
 
 def test_metrics_are_clamped_and_charged_once(cluster, model):
     patients, bounds = dict(enumerate([0.25] * 3000 + [1e9] * 999 + [torch.nan])), {"error": (0, 1)}
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        means = next(site.iterate_rounds()).evaluate_patients(patients, lambda value: {"error": value}, bounds)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+        means = next(site.iterate_rounds()).evaluate_patients(patients, name_metric, bounds)
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         site.load_latest()
-        assert site.evaluate_patients(patients, lambda value: {"error": value}, bounds) == means
+        assert site.evaluate_patients(patients, name_metric, bounds) == means
         assert site.client.list_metrics()[0].values == means
     assert 0 < abs(means["error"] - 0.437375) < 0.006
     assert cluster.run_command("status")["site_privacy"]["site-000"]["max_epsilon"] == 0.6878
@@ -298,7 +324,7 @@ def test_metrics_are_clamped_and_charged_once(cluster, model):
 def test_differential_site_sends_nothing_until_a_time_that_the_passes_do_not_affect(start_cluster, model, monkeypatch):
     cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True, site_count=3)
     clock, release_times = Mock(monotonic=Mock(return_value=0.0)), []
-    monkeypatch.setattr(private_round, "time", clock)
+    monkeypatch.setattr(release, "time", clock)
 
     def record_release(seconds):
         release_times.append(clock.monotonic() + seconds)
@@ -306,45 +332,18 @@ def test_differential_site_sends_nothing_until_a_time_that_the_passes_do_not_aff
         assert (status["site_privacy"][site.client.name]["charge_count"], status["pending_count"]) == (0, 0)
         assert not any(evaluation.values for evaluation in site.client.list_metrics())
 
-    def compute_metrics(seconds):
-        clock.monotonic.return_value += seconds
-        return {"error": 0}
+    class SlowPatients(dict):
+        def __getitem__(self, identifier):
+            clock.monotonic.return_value += pass_seconds
+            return 0
 
     clock.sleep = record_release
-    for index, pass_seconds in enumerate((1, 800, 1000)):
+    for index, pass_seconds in enumerate((1, 800, 1000)):  # noqa: B007
         clock.monotonic.return_value = 0.0
-        with moefed.torch.Site(cluster.get_site_config(index), model) as site:
+        with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
             training_round = next(site.iterate_rounds())
-            training_round.evaluate_patients({"held-out": pass_seconds}, compute_metrics, {"error": (0, 1)})
-            training_round.train_patients(create_patients(5), model.compute_loss)
+            training_round.evaluate_patients(SlowPatients(held_out=0), name_metric, {"error": (0, 1)})
+            training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
             assert training_round.submit().status == "accepted"
             assert site.client.list_metrics()[0].values
     assert release_times == pytest.approx([898, 898, 1798], abs=100)
-
-
-def test_batch_statistics_across_ranks_are_refused(cluster, model):
-    model.norm = nn.SyncBatchNorm(WIDTH, affine=False, track_running_stats=False)
-    with (
-        moefed.torch.Site(cluster.get_site_config(0), model) as site,
-        pytest.raises(moefed.ModelMismatchError, match="SyncBatchNorm"),
-    ):
-        take_step(site, create_patients(2), model.compute_loss)
-
-
-def train_on_ranks(job, are_patients_divided):
-    model, patients = DistributedDataParallel(ClinicModel()), list(create_patients(61).items())
-    with moefed.torch.Site(job.kits[0], model) as site:
-        for training_round in site.iterate_rounds(1):
-            own_patients = dict(patients[job.rank :: job.rank_count] if are_patients_divided else patients)
-            means = training_round.evaluate_patients(own_patients, lambda it: {"length": len(it)}, {"length": (0, 9)})
-            assert means["length"] == pytest.approx(4, abs=0.01)
-            training_round.train_patients(own_patients, lambda records: (model(records) - 1).square().mean())
-
-
-@pytest.mark.parametrize("are_patients_divided", [False, True])
-def test_ranks_count_each_patient_once(cluster, model, are_patients_divided):
-    set_training_config(cluster, max_rate=1)
-    remove_noise(cluster)
-    run_ranks(2, train_on_ranks, cluster, are_patients_divided)
-    expected = compute_expected_deltas(model, create_patients(61))
-    torch.testing.assert_close(publish_deltas(cluster), expected, rtol=0, atol=2e-4)

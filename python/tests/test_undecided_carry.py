@@ -44,18 +44,22 @@ def count_copies(cluster):
         return acknowledged_count, len(site._session.get_carried_tokens())
 
 
+def compute_first_expert_loss(model, records):
+    return model(records, torch.tensor([0])).square().mean()
+
+
 @pytest.mark.parametrize("takes_step", [False, True])
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_run_in_differential_mode_keeps_progress_pending(cluster, tmp_path, monkeypatch, is_committed, takes_step):
-    monkeypatch.setattr("moefed.torch.loop.private.round.PrivateRound._wait_for_release", lambda _: None)
+    monkeypatch.setattr("moefed.torch.loop.private.charges.RoundCharges._wait_for_release", lambda _: None)
     interrupt_submission(cluster, tmp_path, is_committed=is_committed)
     kit_text = (kit_path := cluster.get_site_config(0)).read_text()
     kit_path.write_text(kit_text.replace('"consortium"', '"differential"'))
-    with moefed.torch.Site(kit_path, model := SharedModel().eval()) as site:
+    with moefed.torch.Site(kit_path, SharedModel) as site:
         training_round = next(site.iterate_rounds())
         if takes_step:
             patients = dict(enumerate(torch.randn(5, 1, WIDTH)))
-            training_round.train_patients(patients, lambda it: model(it, torch.tensor([0])).square().mean())
+            training_round.train_patients(patients, compute_first_expert_loss)
             assert training_round.submit().status == ("refused" if is_committed else "accepted")
     kit_path.write_text(kit_text)
     assert count_copies(cluster) == ((0, 1) if takes_step and not is_committed else (1, 0))

@@ -41,15 +41,18 @@ impl BoundedSum {
         Ok(())
     }
 
-    /// Returns the exact sum, for `add_values` on the site's first rank.
+    /// Returns the exact sum, for `add_values` in the process that adds the noise.
     fn export_values<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
         Ok(PyBytes::new(py, bytemuck::cast_slice(&self.0.as_ref().ok_or_else(create_consumed_error)?.values)))
     }
 
-    fn add_values(&mut self, values: &[u8]) -> PyResult<()> {
+    fn add_values(&mut self, buffer: PyBuffer<u8>) -> PyResult<()> {
+        assert!(buffer.is_c_contiguous(), "the values are not contiguous");
+        // SAFETY: `PyBuffer` keeps the bytes alive. They are the worker's reply, which nothing writes any more.
+        let values = unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast::<u8>(), buffer.item_count()) };
         let sums = &mut self.0.as_mut().ok_or_else(create_consumed_error)?.values;
         if values.len() != size_of_val(&sums[..]) {
-            return Err(InvalidInputError::new_err("the ranks of the site train different parameters"));
+            return Err(InvalidInputError::new_err("the values have another length than the sum"));
         }
         let pairs = sums.iter_mut().zip(values.as_chunks().0);
         pairs.for_each(|(sum, bytes)| *sum = sum.wrapping_add(i64::from_ne_bytes(*bytes)));

@@ -1,8 +1,23 @@
-"""Trains a PyTorch model at one site. The caller keeps its own optimizer, data and training step."""
+"""Trains a PyTorch model at one site, in the private loop or in the site's own."""
 
+from moefed.torch.loop.own_site import OwnSite
+from moefed.torch.loop.private.round import PrivateRound
+from moefed.torch.loop.private.site import PrivateSite
+from moefed.torch.loop.private.worker_model import record_routing
 from moefed.torch.loop.site import Site
-from moefed.torch.loop.training_round import RoundReceipt, TrainingRound
-from moefed.torch.loop.upload_planner import Selection, UploadPolicy
+from moefed.torch.loop.training_round import TrainingRound
+from moefed.torch.loop.upload_planner import RoundReceipt, Selection, UploadPolicy
 from moefed.torch.observe.description import ModelDescription
 
-__all__ = ["ModelDescription", "RoundReceipt", "Selection", "Site", "TrainingRound", "UploadPolicy"]
+__all__ = [
+    "ModelDescription",
+    "OwnSite",
+    "PrivateRound",
+    "PrivateSite",
+    "RoundReceipt",
+    "Selection",
+    "Site",
+    "TrainingRound",
+    "UploadPolicy",
+    "record_routing",
+]

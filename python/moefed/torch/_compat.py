@@ -2,12 +2,11 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial, wraps
-from operator import attrgetter
 from types import FrameType
-from typing import Any, NoReturn
+from typing import Any
 
 import torch
 import torch.utils.checkpoint
@@ -376,49 +375,3 @@ def list_script_attributes(module: Any) -> list[tuple[Callable[[Any], None], Any
         for name, value in attributes
         if not isinstance(value, torch._C.ScriptObject)
     ]
-
-
-@contextmanager
-def disable_synchronization(wrapper: torch.nn.parallel.DistributedDataParallel) -> Iterator[None]:
-    """`no_sync` alone still broadcasts the buffers in its first pass, and all-reduces for a static graph."""
-    # The first pass after a backward pass would do this, with a broadcast.
-    wrapper.reducer._rebuild_buckets()
-    has_static_graph = wrapper.static_graph
-    with wrapper.no_sync():
-        wrapper.require_forward_param_sync = wrapper.static_graph = False
-        try:
-            yield
-        finally:
-            wrapper.static_graph = has_static_graph
-
-
-@contextmanager
-def intercept_collectives(raise_error: Callable[[str], NoReturn]) -> Iterator[None]:
-    """Replace each communication operator of torch.distributed by `raise_error(name)`, in all threads."""
-    with ExitStack() as stack:
-        if torch.distributed.is_available() and torch.distributed.is_initialized():
-            library = stack.enter_context(torch.library._scoped_library("c10d", "IMPL"))
-            for name in (it for it in torch._C._dispatch_get_all_op_names() if it.startswith("c10d::")):
-                library.impl(name, lambda *_, name=name, **__: raise_error(name), "BackendSelect")
-        yield
-
-
-def register_kernel_pre_hooks(hooks: Mapping[str, Callable[..., None]], is_enabled: Callable[[str], bool]) -> object:
-    """Call each hook with its ATen operator's positional arguments, for as long as the result is referenced.
-
-    `is_enabled` receives the name of the backend, such as "CUDA". Modes, subclasses and transforms have already run.
-    """
-    library: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    key = torch._C.DispatchKey.BackendSelect
-
-    def call_kernel(operator: Any, hook: Callable[..., None], keys: Any, *arguments: Any, **keywords: Any) -> Any:
-        keys &= torch._C._dispatch_keyset_full_after(key)
-        with disable_function_modes():
-            if is_enabled(keys.highestPriorityTypeId().name):
-                hook(*arguments)
-            return operator.redispatch(keys, *arguments, **keywords)
-
-    for name, hook in hooks.items():
-        operator = attrgetter(name)(torch.ops.aten)
-        library.impl(operator, partial(call_kernel, operator, hook), key.name, with_keyset=True)
-    return library

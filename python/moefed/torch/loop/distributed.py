@@ -13,9 +13,9 @@ from moefed.errors import InvalidInputError
 from moefed.receipts import Receipt, Status
 from moefed.torch.loop.batches import BatchSource, RankContext
 from moefed.torch.loop.data_pass import DataPass
-from moefed.torch.loop.private.passes import PatientPasses
-from moefed.torch.loop.training_round import RoundReceipt, TrainingRound
-from moefed.torch.loop.upload_planner import Selection
+from moefed.torch.loop.site import WithoutPrivateCalls
+from moefed.torch.loop.training_round import TrainingRound
+from moefed.torch.loop.upload_planner import RoundReceipt, Selection
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.model.tensors import ModelTensors
 from moefed.torch.observe.replicas import check_replicas
@@ -120,7 +120,7 @@ class DistributedUpload(_FirstRankProxy[Upload]):
         return self._run_call("wait", Upload.wait)
 
 
-class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource):
+class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource, WithoutPrivateCalls):
     """Has the interface of `TrainingRound`. Only the first rank runs `start_round`."""
 
     def __init__(
@@ -130,11 +130,9 @@ class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource):
         counter: TokenCounter,
         start_round: Callable[[], TrainingRound],
         rank: RankContext,
-        patient_passes: PatientPasses,
     ) -> None:
         super().__init__(ranks, None)
         self.rank = rank
-        self._patient_passes = patient_passes
         self._tensors = tensors
         self._counter = counter
         self.upload: DistributedUpload | None = None
@@ -145,16 +143,6 @@ class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource):
 
         attributes = ranks.run_call("iterate_rounds", create_target)
         self.base_version, self.working_set, self.training_config, self.reserved_experts = attributes
-
-    def train_patients(self, patients: Any, compute_loss: Any) -> None:
-        with self._patient_passes.provide_patients(patients, compute_loss):
-            self._run_call("train_patients", lambda it: it.train_patients(patients, compute_loss))
-
-    def evaluate_patients(self, patients: Any, compute_metrics: Any, bounds: Any) -> dict[str, float] | None:
-        with self._patient_passes.provide_patients(patients, compute_metrics):
-            return self._run_call(
-                "evaluate_patients", lambda it: it.evaluate_patients(patients, compute_metrics, bounds)
-            )
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
         return self._run_call("report_metrics", lambda it: it.report_metrics(metrics, record_count=record_count))

@@ -8,130 +8,101 @@ Invariants:
 
 import json
 import math
+import os
 import time
+from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import replace
 from datetime import timedelta
 from functools import partial
-from typing import Literal
+from typing import Any, Literal
 
-from torch.nn import Module
+from numpy.typing import NDArray
 
-from moefed._arguments import InputArgument, WeightsFormat
+from moefed._arguments import Encoding, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
-from moefed.errors import InvalidInputError, VersionReleasedError
+from moefed.errors import InvalidInputError, StudyFinishedError, VersionReleasedError
 from moefed.receipts import Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
-from moefed.torch.loop.data_pass import PassHistory
 from moefed.torch.loop.deadline import check_is_running, wait_for_deadline
-from moefed.torch.loop.private.release_plan import ReleasePlan, read_release_plan
-from moefed.torch.loop.private.update import UpdateRule
-from moefed.torch.loop.step_bases import StepBases
+from moefed.torch.loop.release_plan import read_release_plan
 from moefed.torch.loop.upload_planner import UploadPlanner
-from moefed.torch.loop.working_copy import Arrays, WorkingCopy
 from moefed.torch.loop.working_set import RoutingHistory, select_outside_experts
-from moefed.torch.model.adapter_copies import AdapterCopyDetector
-from moefed.torch.model.anchors import suspend_anchor_observers
-from moefed.torch.model.stale_copy import REMEDY, StaleCopyDetector
 from moefed.upload import Upload
+
+Arrays = Mapping[str, NDArray[Any]]
 
 UPLOAD_POLL_INTERVAL = timedelta(seconds=0.5)
 MIN_REMAINING_SHARE = 0.25
 """A site that is ready when less than this share of a round remains waits for the next round."""
 
 
-class ClusterSession:
+class ClusterSession(ABC):
+    """Each loop has a subclass, which writes the versions to its model."""
+
     def __init__(
         self,
         client: Site,
-        working_copy: WorkingCopy,
         planner: UploadPlanner,
         working_set: Iterable[int] | None,
         weights_format: WeightsFormat | Literal["auto"],
     ) -> None:
         self.client = client
-        self.working_copy = working_copy
         self.planner = planner
         self.weights_format = weights_format
         self.carry = CarryStore(client.state_directory, client._native_site.compute_keyed_hashes)
         self.history = RoutingHistory(client)
-        first_version = client._native_site.get_first_version()
-        adapter_copies = AdapterCopyDetector(
-            working_copy.binding.model, working_copy.binding.tensors.adapter_set, client.state_directory
-        )
-        self.detector = StaleCopyDetector(
-            working_copy.get_merged_parameters, client.state_directory, first_version, adapter_copies
-        )
-        self._step_bases = StepBases(client.state_directory, self.detector)
-        working_copy.counter.observe_samples(self._step_bases)
-        self._round_version, self._is_round_repeated = self.detector.last_version, False
-        """The version that was last loaded for training, and whether an earlier round or process had loaded it too."""
-        self.passes = PassHistory(client.state_directory)
-        self.update_rule = UpdateRule(client.layout)
-        self.trained_branches: set[str] = set()
-        self.trained_experts = set(self.history.recent_tokens)
-        """An optimizer may hold momentum for these branches and experts."""
         self.snapshot: Snapshot | None = None
         self.working_set: frozenset[int] = frozenset()
         self.due_at = 0.0
         """The monotonic time of the deadline that the current round began with."""
-        self.repeated_version: int | None = None
-        """The base of an interrupted private round, until its repetition takes over the held charges."""
         self._all_experts = range(len(client.layout.experts))
         self._fixed_working_set = None if working_set is None else set(map(client.layout.check_expert, working_set))
         if working_set is not None and client.privacy_mode == "differential":
             LOGGER.warning("working_set is ignored in differential mode, in which noisy counts choose the downloads")
             self._fixed_working_set = None
-        self._outdated_experts: set[int] = set()
-        """The experts of which the last load may have written an earlier version."""
-        self._has_earlier_change = False
-        """Whether a parameter that `extend_working_set` did not overwrite had changed before that call."""
         self._loaded_version = 0
         self._min_version = 0
         self._withheld_version: int | None = None
         self._upload: Upload | None = None
 
-    def resume_submissions(self, last_version: float = math.inf) -> list[Receipt]:
-        """Finish the interrupted submissions, and continue after the last version that the site contributed to.
+    def start_loop(self, round_count: int | None) -> list[Receipt]:
+        return self.resume_submissions(_get_last_version() if round_count is None or round_count > 0 else 0)
 
-        Held charges stay unsent if their round can be repeated, because they would show that its passes had ended.
-        """
-        plan, self.repeated_version = read_release_plan(self.client._native_site), None
-        receipts = self._resume_released_submissions()
-        if plan is not None and self._can_repeat_round(plan, last_version):
-            self.repeated_version = plan.version
-        elif plan is not None:
-            self.client._native_site.release_charges()
-            receipts += self._resume_released_submissions()
-        return receipts
+    def load_round(self) -> bool:
+        """Load the next round's version, or return False after loading the study's last one."""
+        last_version = _get_last_version()
+        try:
+            if (version := self.load_next_version(last_version).version) < last_version:
+                return True
+        except StudyFinishedError as error:
+            LOGGER.warning("the training loop ends: %s", error)
+            version = self.client.get_round().version
+        self.load_latest(version, None)
+        return False
 
-    def _can_repeat_round(self, plan: ReleasePlan, last_version: float) -> bool:
-        """The script may need all of the window's elapsed time again, and that must end before the release time."""
-        round_info, version = self.client.get_round(), plan.version
-        remaining_seconds = round_info.get_remaining_seconds(version + 1)
-        elapsed_seconds = max(0.0, plan.window_seconds - remaining_seconds)
-        return (
-            round_info.version == version < last_version
-            and round_info.final_version is None
-            and remaining_seconds >= MIN_REMAINING_SHARE * round_info.duration_seconds
-            and 2 * elapsed_seconds <= self.estimate_release_delay(round_info, plan.window_seconds)
-            and self._select_min_version(last_version) <= version
-        )
-
-    def estimate_release_delay(self, round_info: RoundInfo, window_seconds: float) -> float:
-        """Return the seconds from a window's start to the release of the largest upload, which no patient affects."""
-        plan = self.planner.plan_upload(dict.fromkeys(self._all_experts, 1), round_info, window_seconds)
-        return window_seconds - plan.limit_reserved_seconds(window_seconds)
-
-    def send_held_results(self) -> None:
-        """Send the charged step and metrics of an interrupted round that is not repeated."""
-        self.repeated_version = None
-        self.client._native_site.release_charges()
+    def finish_loop(self) -> None:
         self.finish_upload()
-        self._resume_released_submissions()
+        receipts = self.client.list_receipts()
+        refused_bases = {receipt.base_version for receipt in receipts if receipt.reason == "study_finished"}
+        if self.snapshot is not None and self.snapshot.version in refused_bases:
+            self.load_latest(0, None)
+
+    def set_encodings(
+        self, encoding: Encoding | Literal["auto"], weights_format: WeightsFormat | Literal["auto"]
+    ) -> None:
+        self.planner.policy = replace(self.planner.policy, encoding=encoding)
+        self.weights_format = weights_format
+
+    def resume_submissions(self, last_version: float = math.inf) -> list[Receipt]:
+        """Finish the interrupted submissions, and continue after the last version that the site contributed to."""
+        if read_release_plan(self.client._native_site) is not None:
+            self.client._native_site.release_charges()
+        return self._resume_released_submissions()
 
     def _resume_released_submissions(self) -> list[Receipt]:
         try:
@@ -178,16 +149,9 @@ class ClusterSession:
             return Counter()
         return Counter({key: count for key, count in self.carry.get_token_counts().items() if isinstance(key, int)})
 
-    @suspend_anchor_observers()
     def load_next_version(self, last_version: float) -> Snapshot:
         """Wait for a round that the site can take part in, or for `last_version`, and load its version."""
-        snapshot = _retry_released_version(partial(self._load_next_version, last_version))
-        if self.repeated_version is not None and (
-            snapshot.version != self.repeated_version or read_release_plan(self.client._native_site) is None
-        ):
-            self.send_held_results()  # The round has ended during the download.
-            return self.load_next_version(last_version)
-        return snapshot
+        return _retry_released_version(partial(self._load_next_version, last_version))
 
     def _load_next_version(self, last_version: float) -> Snapshot:
         # An upload that outlasts its round is deferred, and a second deferral decides which version is next.
@@ -210,11 +174,8 @@ class ClusterSession:
         if round_info.republished_version <= snapshot.version:
             self.carry.discard_stale_progress(round_info.republished_version)
             if round_info.republished_version > (self._loaded_version or max(0, self._min_version - 1)):
-                # The gradients of a harmful version would stay in Adam's averages for thousands of steps.
-                self.working_copy.local_state.reset_optimizers()
-        working_set = self._fixed_working_set
-        if working_set is None:
-            working_set = self._find_resumed_working_set(snapshot)
+                self._observe_revert()
+        working_set = self._find_fixed_working_set(snapshot)
         if working_set is None:
             priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())
             excluded_experts = self.planner.excluded_experts | round_info.excluded_experts
@@ -225,27 +186,21 @@ class ClusterSession:
             working_set = set(self._all_experts) - select_outside_experts(
                 self.planner, snapshot, priorities, round_info
             )
-        self._load_snapshot(snapshot, working_set, self._get_trained_model())
+        self._load_snapshot(snapshot, working_set, is_round=True)
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
 
-    def _has_earlier_steps(self, version: int) -> bool:
-        """Return whether this process has loaded nothing yet, and an earlier one has trained on `version`."""
-        is_first_load = self.detector.is_before_first_load and self._get_trained_model() is not None
-        return is_first_load and self.working_copy.counter.has_logged_steps(self.client.state_directory, version)
+    @abstractmethod
+    def _observe_revert(self) -> None:
+        """Called before the first load of a version that follows a revert or a restore."""
 
-    def _find_resumed_working_set(self, snapshot: Snapshot) -> set[int] | None:
-        """Return the working set of an earlier process that trained on this version, as in its checkpoints."""
-        # In another format, the experts of that working set may be outdated too.
-        has_same_format = self._step_bases.weights_format in (None, self.client.weights_format)
-        if not (has_same_format and self._has_earlier_steps(snapshot.version)):
-            return None
-        return set(self._all_experts).difference(snapshot.list_outdated_experts()) or None
+    def _find_fixed_working_set(self, snapshot: Snapshot) -> set[int] | None:
+        return self._fixed_working_set
 
     def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
         """Skip at most one closed round and one open one, so that a site that is always late still takes part."""
         round_info = self.client.get_round()
-        for _ in range(0 if snapshot.version == self.repeated_version else 2):
+        for _ in range(2):
             remaining_seconds = round_info.get_remaining_seconds(round_number := snapshot.version + 1)
             is_ending = remaining_seconds < MIN_REMAINING_SHARE * round_info.duration_seconds
             if not (is_ending or (snapshot.version == self._withheld_version and time.monotonic() < self.due_at)):
@@ -283,9 +238,6 @@ class ClusterSession:
         if self.weights_format != "auto":
             return self.weights_format
         round_info = self.client.get_round()
-        is_resumed = self._min_version <= round_info.version and self._has_earlier_steps(round_info.version)
-        if is_resumed and self._step_bases.weights_format is not None:
-            return self._step_bases.weights_format  # A checkpoint of this round has that format's rounding.
         experts = self._all_experts if self._fixed_working_set is None else self._fixed_working_set
         return self.planner.select_weights_format({*experts, *missing_experts}, round_info)
 
@@ -304,120 +256,30 @@ class ClusterSession:
         snapshot = _retry_released_version(
             partial(self.client.sync, min_version=min_version, weights_format=weights_format)
         )
-        self._load_snapshot(snapshot, self._all_experts)
+        self._load_snapshot(snapshot, self._all_experts, is_round=False)
         return snapshot.version
 
-    def _get_trained_model(self) -> Module | None:
-        """In differential mode, the site's own loop does not train the model."""
-        return None if self.client.privacy_mode == "differential" else self.working_copy.binding.model
-
-    def _load_snapshot(
-        self, snapshot: Snapshot, working_set: Collection[int], trained_model: Module | None = None
-    ) -> None:
-        def read_groups() -> Iterator[tuple[int | None, Arrays]]:
-            yield None, snapshot.read_gate()
-            for expert in self._all_experts:
-                yield expert, (snapshot.read_expert if expert in working_set else snapshot.read_cached_expert)(expert)
-
+    def _load_snapshot(self, snapshot: Snapshot, working_set: Collection[int], *, is_round: bool) -> None:
         self.snapshot = None
         snapshot.fetch_experts(working_set)
-        is_complete, self._has_earlier_change = len(working_set) == len(self._all_experts), False
-        self._outdated_experts = set() if is_complete else set(snapshot.list_outdated_experts())
-        replaces_checkpoint = self.detector.is_before_first_load and self._holds_logged_step(snapshot.version)
-        self.working_copy.reset_model(snapshot.read_frozen)
-        with self.detector.record_load(snapshot.version, trained_model, replaces_checkpoint):
-            self.working_copy.load_groups(self._step_bases.record_groups(read_groups()))
-        base_version = None if trained_model is None else snapshot.version
-        self.working_copy.counter.select_step_log(self.client.state_directory, base_version)
-        if base_version is not None:
-            self._step_bases.record_weights_format(self.client.weights_format)
-            self._round_version, self._is_round_repeated = base_version, base_version == self._round_version
+        self._write_model(snapshot, working_set, is_round=is_round)
         self.snapshot, self.working_set = snapshot, frozenset(working_set)
 
-    def may_have_resumed(self) -> bool:
-        """Return whether the model may hold an earlier run's training on this version, whose records are unknown."""
-        return self._step_bases.is_resumed or (
-            self._is_round_repeated and (self._has_earlier_change or self.detector.has_replaced_weights())
-        )
+    @abstractmethod
+    def _write_model(self, snapshot: Snapshot, working_set: Collection[int], *, is_round: bool) -> None: ...
 
-    def _check_step_base(self) -> None:
-        if self._step_bases.has_other_base:
-            raise InvalidInputError(
-                "the round began with a checkpoint that was trained from other weights than the loaded ones: another "
-                "version, working set or weights_format. Its delta would include their difference; nothing was sent. "
-                f"{REMEDY}"
-            )
+    def read_groups(self, snapshot: Snapshot, working_set: Collection[int]) -> Iterator[tuple[int | None, Arrays]]:
+        """Yield the gate and every expert."""
+        yield None, snapshot.read_gate()
+        for expert in self._all_experts:
+            yield expert, (snapshot.read_expert if expert in working_set else snapshot.read_cached_expert)(expert)
 
-    def _holds_logged_step(self, version: int) -> bool:
-        """Return whether the model holds a checkpoint that the site's own loop has trained on `version`."""
-        if self._get_trained_model() is None:
-            return False
-        with self.working_copy.binding.cache_reads():
-            return self.working_copy.counter.holds_logged_step(self.client.state_directory, version)
-
-    def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:
+    def list_new_experts(self, experts: Iterable[int] | None) -> list[int]:
+        """Return those of `experts`, by default of all, that are outside the working set."""
         requested_experts = map(self.client.layout.check_expert, self._all_experts if experts is None else experts)
-        new_experts = sorted(set(requested_experts) - self.working_set)
-        if not new_experts:
-            return
-        if self.working_copy.counter.has_forward_run():
-            raise InvalidInputError(
-                f"experts {new_experts} are outside the working set; call load_experts before the round's first "
-                "forward pass, or Site.load_latest between rounds"
-            )
-        self.working_copy.check_residual_weights(new_experts)
-        self.detector.check_weights()
-        snapshot.fetch_experts(new_experts)
-        changed_paths, written_experts = set(self.detector.list_changed_parameters()), new_experts
-        if changed_paths and self._holds_logged_step(snapshot.version):
-            # The checkpoint has trained the other experts from this version.
-            written_experts = sorted(self._outdated_experts.intersection(new_experts))
-        if written_experts:
-            if changed_paths:
-                self.working_copy.counter.report_start()
-                self._check_step_base()
-            binding = self.working_copy.binding
-            locations = (it for expert in written_experts for it in binding.list_expert_locations(expert))
-            self._has_earlier_change |= bool(changed_paths - {it.path for it in locations if it.row is None})
-            with self.detector.record_load(snapshot.version, self._get_trained_model()):
-                groups = ((expert, snapshot.read_expert(expert)) for expert in written_experts)
-                self.working_copy.load_groups(self._step_bases.record_groups(groups))
-        self.working_set = self.working_set.union(new_experts)
-
-    def check_is_untrained(self, version: int) -> None:
-        """Require that the model, if it was loaded with `version`, has not changed since."""
-        if self.snapshot is None or self.snapshot.version != version:
-            return
-        working_copy = self.working_copy
-        is_trained = working_copy.local_state.has_stepped or self._has_earlier_change
-        if is_trained or self.detector.find_changed_parameter() or working_copy.may_have_scored_adapter():
-            raise InvalidInputError(
-                f"the model has been trained since version {version} was loaded, so its scores are not that version's; "
-                "evaluate and call report_metrics before the round's first step"
-            )
-
-    def check_training(self, trained_experts: Iterable[int]) -> None:
-        """Require that the published model would be the trained one. Call it within `binding.cache_reads`."""
-        assert self.snapshot is not None
-        binding = self.working_copy.binding
-        binding.check_modules(counts_shared_records=self.client.privacy_mode == "consortium")
-        self.working_copy.unsent_tensors.check_tensors(self.snapshot.read_frozen)
-        has_initialized_weights = any(binding.tensors.check_adapters())
-        self.trained_experts.update(trained_experts)
-        locations = (
-            it for expert in self.working_set - self.trained_experts for it in binding.list_expert_locations(expert)
-        )
-        self.detector.check_weights(((it.path, it.row) for it in locations), checks_start=not has_initialized_weights)
-        self._check_step_base()
-
-    def start_upload(self, submission_input: InputArgument) -> Upload:
-        upload = self.client._start_upload(submission_input)
-        self.record_upload(upload if submission_input.tokens else None, submission_input.base_version)
-        return upload
+        return sorted(set(requested_experts) - self.working_set)
 
     def record_upload(self, upload: Upload | None, base_version: int) -> None:
-        self.detector.stop_observing()
-        self.working_copy.local_state.stop_observing()
         if upload is not None:
             self._upload = upload
         else:
@@ -443,6 +305,10 @@ class ClusterSession:
             min_version = self._min_version
             self.resume_submissions()
             self._min_version = min_version
+
+
+def _get_last_version() -> float:
+    return float(os.environ.get("MOEFED_LAST_VERSION", "inf"))
 
 
 def _retry_released_version(download: Callable[[], Snapshot]) -> Snapshot:

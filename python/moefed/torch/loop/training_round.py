@@ -6,13 +6,12 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import Any, SupportsFloat
 
 import numpy as np
-from torch import Tensor
 
-from moefed._arguments import Encoding, InputArgument, WeightsFormat, convert_delta
+from moefed._arguments import Encoding, InputArgument, convert_delta
 from moefed._state_files import LOGGER
 from moefed.errors import DivergenceError, InvalidInputError, StorageError, VersionReleasedError
 from moefed.receipts import Receipt, Status
@@ -22,44 +21,23 @@ from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.deadline import Deadline
 from moefed.torch.loop.floor_advice import describe_choices
 from moefed.torch.loop.lowered_limits import AppliedLimits
-from moefed.torch.loop.private.passes import PatientPasses
-from moefed.torch.loop.private.round import Bounds, PrivateRound
+from moefed.torch.loop.own_session import OwnSession
 from moefed.torch.loop.reservations import ReservedRouting
-from moefed.torch.loop.session import ClusterSession
+from moefed.torch.loop.site import WithoutPrivateCalls
 from moefed.torch.loop.submission import SubmissionBuilder
-from moefed.torch.loop.upload_planner import Selection, UploadPlan
+from moefed.torch.loop.upload_planner import RoundReceipt, Selection, UploadPlan
 from moefed.torch.loop.withholding import SHARED_KEY, Withholding, count_missing_tokens
-from moefed.torch.model.anchors import suspend_anchor_observers
 from moefed.upload import Upload
 
 STEP_TIME_DECAY = 0.9
 """A slow step raises the reserve for the next few dozen steps."""
 
 
-@dataclass(frozen=True, kw_only=True)
-class RoundReceipt(Receipt):
-    selection: Selection
-    """What was uploaded, and what was left out."""
-    weights_format: WeightsFormat
-    """How the round's version was downloaded."""
-    explanation: str | None = None
-    """Why nothing was sent, and what the site can do, if the usual `next_step` does not apply."""
-
-    @property
-    def next_step(self) -> str:
-        return self.explanation or super().next_step
-
-
-class TrainingRound(BatchSource):
+class TrainingRound(BatchSource, WithoutPrivateCalls):
     """Yielded by `Site.iterate_rounds`. It is valid until the site loads another version."""
 
     def __init__(
-        self,
-        session: ClusterSession,
-        snapshot: Snapshot,
-        reserved_routing: ReservedRouting,
-        rank: RankContext,
-        patient_passes: PatientPasses,
+        self, session: OwnSession, snapshot: Snapshot, reserved_routing: ReservedRouting, rank: RankContext
     ) -> None:
         self.rank = rank
         self.snapshot = snapshot
@@ -95,41 +73,6 @@ class TrainingRound(BatchSource):
         self.reserved_experts = round_info.reserved_experts
         """The experts that the operator has reserved for this site. Its training is routed to them."""
         self._extend_working_set(self.reserved_experts)
-        self._patient_passes = patient_passes
-        self._private = PrivateRound(session, patient_passes, snapshot, round_info, self._get_available_seconds())
-
-    def train_patients(self, patients: Mapping[Any, Any], compute_loss: Callable[[Any], Tensor]) -> None:
-        """Take the round's differentially private step, and charge it to `patients`. The model does not change.
-
-        Args:
-            patients: Maps each patient's identifier to all of that patient's records, which it may load lazily.
-            compute_loss: Takes one patient's records, and returns their scalar loss. It must keep no state.
-        """
-        self._check_is_current()
-        if self.upload is not None:
-            raise InvalidInputError(f"the training on version {self.base_version} is already submitted")
-        with suspend_anchor_observers(), self._patient_passes.provide_patients(patients, compute_loss):
-            self._private.take_step(self._skip_cause)
-        self._selection = selection = self._private.selection
-        assert selection is not None
-        self._submitted_counts = selection.tokens | selection.omitted_tokens | selection.outside_tokens
-        self._explanation = self._private.explanation
-
-    def evaluate_patients(
-        self, patients: Mapping[Any, Any], compute_metrics: Callable[[Any], Mapping[str, SupportsFloat]], bounds: Bounds
-    ) -> dict[str, float] | None:
-        """Report and return the noisy means of `base_version`, charged to `patients`. Between campaigns, return None.
-
-        Args:
-            patients: As in `train_patients`, and best held out from it, because the budget is each patient's.
-            compute_metrics: Takes one patient's records, and returns a value for each name in `bounds`.
-            bounds: The lowest and the highest value of each metric. Values are clamped, and the noise grows with it.
-        """
-        self._check_is_current()
-        if self._skip_cause is not None:
-            return None
-        with suspend_anchor_observers(), self._patient_passes.provide_patients(patients, compute_metrics):
-            return self._private.evaluate_version(bounds)
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
         """Report the scores of `base_version`, measured after `load_experts()` and before the first training step."""
@@ -150,10 +93,7 @@ class TrainingRound(BatchSource):
 
         In differential mode it adds all, because a choice of downloads could reveal the patients.
         """
-        previous_working_set = self.working_set
         self._extend_working_set(None if self._session.client.privacy_mode == "differential" else experts)
-        if self.working_set != previous_working_set:
-            self._private.update_window(self._window_seconds)
 
     def _extend_working_set(self, experts: Iterable[int] | None) -> None:
         self._check_is_current()
@@ -297,13 +237,10 @@ class TrainingRound(BatchSource):
 
     def submit(self) -> RoundReceipt:
         """Upload the selected experts and the gate, and return the receipt. A second call returns the same one."""
-        is_first_call = self.upload is None
         receipt = self._start_upload(bool(self._is_background)).wait()
-        if is_first_call:
-            self._private.start_next_window()
         if self._session.snapshot is self.snapshot:
             self._session.finish_upload()
-            if self._limits and self._limits.lowered_limit == "max_abs_delta" and self._private.selection is None:
+            if self._limits and self._limits.lowered_limit == "max_abs_delta":
                 self._session.working_copy.discard_local_training()
         return RoundReceipt(
             **vars(replace(receipt, withheld_tensors=self._withheld_tensors)),
@@ -324,11 +261,6 @@ class TrainingRound(BatchSource):
         if self.upload is not None:
             return self.upload
         self._check_is_current()
-        if self._private.selection is not None:
-            self._limits = self._record_limits(self._private.selection)
-            self.upload = self._private.start_upload()
-            self.upload._handle_invalid_input = self._limits.create_skipped_receipt
-            return self.upload
         # An interrupted call may have spooled its input, so the next call repeats that input.
         if self._input is None:
             session.finish_upload()

@@ -9,6 +9,7 @@ from moefed import _native
 from moefed._arguments import Encoding, WeightsFormat, check_integer, check_positive
 from moefed.errors import InvalidInputError
 from moefed.privacy import Privacy
+from moefed.receipts import Receipt
 from moefed.rounds import RoundInfo
 from moefed.site import BYTES_PER_MEGABIT, Site
 
@@ -63,6 +64,20 @@ class Selection:
     """The share of this round's tokens that went to experts outside the working set."""
     carry_scales: dict[int | str, float] = field(default_factory=dict)
     """For each expert or shared module that was sent with carried progress, the factor that scaled the sum."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundReceipt(Receipt):
+    selection: Selection
+    """What was uploaded, and what was left out."""
+    weights_format: WeightsFormat
+    """How the round's version was downloaded."""
+    explanation: str | None = None
+    """Why nothing was sent, and what the site can do, if the usual `next_step` does not apply."""
+
+    @property
+    def next_step(self) -> str:
+        return self.explanation or super().next_step
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
-"""The private step and the private evaluation. journal/differential-privacy.md has the argument for their guarantee.
+"""The private loop. journal/differential-privacy.md has the argument for its guarantee.
 
-Only `passes` sees patients, and its only outputs are the bounded sums of crates/client/src/privacy. Everything else
-here computes with public values and with those sums after their noise.
+The script's process has the budgets, the noise, the release time and the network. `passes` forwards each patient's
+records to a worker process, which has the only model (`worker_model`, `worker_passes`, `measurements`) and returns the
+bounded sums of crates/client/src/privacy. Everything else computes with public values and those sums after their noise.
 """

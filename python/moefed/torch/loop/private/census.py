@@ -8,7 +8,8 @@ from collections.abc import Collection, Mapping
 from moefed import _native
 from moefed.layout import TensorPart
 from moefed.torch.loop.private.estimates import LENGTH_BUCKETS, NORM_BUCKETS, SiteEstimates
-from moefed.torch.loop.private.passes import GradientMeasurement, PatientPasses, SumSpec
+from moefed.torch.loop.private.measurements import GradientMeasurement, SumSpec
+from moefed.torch.loop.private.passes import PatientPasses
 
 CENSUS_SHARES = {"patients": 0.05, "lengths": 0.16, "routing": 0.2, "inputs": 0.21, "norms": 0.04}
 """The shares of a campaign's first charge, which is three times the others. The step has the rest.
@@ -33,12 +34,11 @@ class Census:
         self,
         passes: PatientPasses,
         charge: _native.Charge,
-        ranks: dict[bytes, int],
         expert_count: int,
         sendable_experts: Collection[int],
         reserved_experts: Collection[int],
     ) -> None:
-        self._passes, self._charge, self._ranks = passes, charge, ranks
+        self._passes, self._charge = passes, charge
         self._candidate_experts = set(sendable_experts).difference(reserved_experts)
         """The site sends these only if it finds them used."""
         self._lengths = {"patients": 1, "lengths": len(LENGTH_BUCKETS), "routing": expert_count}
@@ -74,7 +74,7 @@ class Census:
     def _run_pass(self, specs: dict[str, SumSpec], measurement: GradientMeasurement | None = None) -> float:
         """Return the deviation of the routing sums."""
         measurement = measurement or GradientMeasurement(frozenset())
-        sums = self._passes.compute_noisy_sums(self._charge, self._ranks, measurement, specs)
+        sums = self._passes.compute_noisy_sums(self._charge, measurement, specs)
         self.estimates.add_measurements(sums)
         self.has_run = True
         return sums["routing"].deviation

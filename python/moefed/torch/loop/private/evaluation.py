@@ -5,16 +5,21 @@ import json
 import math
 import re
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import TypeAlias
 
 import numpy as np
 
 from moefed import _native
-from moefed._state_files import read_record, write_record
+from moefed._state_files import LOGGER, read_record, write_record
 from moefed.errors import InvalidInputError
 from moefed.site import Site
+from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.estimates import NoisySum
-from moefed.torch.loop.private.passes import MetricMeasurement, PatientPasses, SumSpec
+from moefed.torch.loop.private.measurements import MetricMeasurement, SumSpec
+from moefed.torch.loop.private.passes import PatientPasses
+from moefed.torch.loop.private.release import ReleaseSchedule
+from moefed.torch.loop.private.update import StepSettings
 
 Bounds: TypeAlias = Mapping[str, tuple[float, float]]
 
@@ -51,9 +56,49 @@ def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
     return ranges
 
 
-def measure_means(
-    passes: PatientPasses, charge: _native.Charge, ranks: dict[bytes, int], bounds: Bounds
-) -> dict[int, dict[str, float]]:
+def evaluate_version(
+    site: Site, schedule: ReleaseSchedule, charges: RoundCharges, passes: PatientPasses, bounds: Bounds
+) -> dict[str, float] | None:
+    bounds, version = check_bounds(bounds), schedule.version
+    inputs = EvaluationInputs(site, version, bounds, passes.keys)
+    if (means := inputs.find_charged_means()) is None:
+        inputs.check_metric_count()
+    if schedule.release_at is None:
+        schedule.plan_release({})
+    if means is None:
+        try:
+            settings = StepSettings.from_config(schedule.round_info.training_config)
+        except InvalidInputError as error:
+            LOGGER.warning("the metrics of version %d are not computed: %s", version, error)
+            return None
+        if (charge := charges.plan_charge("evaluation", passes, settings)) is None:
+            return None
+        charge_failure = partial(site._native_site.charge_absence, charge)
+        with charges.handle_failures(f"evaluate_patients for {sorted(bounds)}", charge_failure):
+            groups = measure_means(passes, charge, bounds)
+        means = {name: mean for group in groups.values() for name, mean in group.items()}
+        if means:
+            inputs.record_result(means)
+            reports = [{"version": version, "record_count": count, "metrics": it} for count, it in groups.items()]
+            site._native_site.charge_report(charge, json.dumps(reports))
+        else:
+            site._native_site.charge_absence(charge)
+            inputs.record_result(means)
+    charges.has_report |= bool(means)
+    if site.privacy_mode != "differential":
+        charges.send_reports()
+    # What is sent must not depend on a comparison of the patients, so only the result does.
+    if inputs.have_changed():
+        message = "version %d already has the metrics %s of other patients or bounds; give these other names"
+        LOGGER.warning(message, version, list(bounds))
+        return None
+    if omitted_names := [name for name in bounds if name not in means]:
+        message = "the metrics %s of version %d are withheld: too few patients have a value and any budget left"
+        LOGGER.warning(message, omitted_names, version)
+    return {name: means.get(name, math.nan) for name in bounds} if means else None
+
+
+def measure_means(passes: PatientPasses, charge: _native.Charge, bounds: Bounds) -> dict[int, dict[str, float]]:
     """Return the means by their number of patients, without those that would be only noise."""
     min_cost, max_cost = charge.get_cost_range()
     have_equal_costs = min_cost >= COST_LEVELS[0] * max_cost
@@ -62,7 +107,7 @@ def measure_means(
         "patients": SumSpec(len(bounds) + 1, share * COUNT_SHARE),
         "metrics": SumSpec(2 * len(bounds) + 1, share * (1 - COUNT_SHARE)),
     }
-    sums = passes.compute_noisy_sums(charge, ranks, MetricMeasurement(bounds), specs, common_cost)
+    sums = passes.compute_noisy_sums(charge, MetricMeasurement(bounds), specs, common_cost)
     have_budgets = charge.is_first_campaign and min_cost >= MIN_COST_SHARE * max_cost
     return compute_means(sums, bounds, math.sqrt(common_cost / max_cost), have_budgets=have_budgets)
 

@@ -1,97 +1,67 @@
-"""Gives every patient's pass the same model, so that no patient affects another's result."""
+"""What every patient's pass starts from, besides the state that `model_state` restores."""
 
-import hashlib
-import os
 import random
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
-from typing import NamedTuple, NoReturn
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
 
 import numpy as np
 import torch
-from torch import Tensor
 from torch.nn import Module
-from torch.nn.parallel import DistributedDataParallel
 
-from moefed.errors import ModelMismatchError
-from moefed.torch import _compat
-from moefed.torch.loop.private.bounds_checks import enable_bounds_checks
-from moefed.torch.loop.private.model_state import ModelState
 from moefed.torch.model.adapters import Adapter
-from moefed.torch.model.tensors import ModelTensors
-from moefed.torch.model.unsent_tensors import has_changed
+from moefed.torch.model.binding import ModelBinding
 
 
-class Isolation(NamedTuple):
-    begin_patient: Callable[[bytes], None]
-    """Prepares the model for the patient with an identifier."""
-    detect_untracked_writes: Callable[[], bool]
-    """Returns whether the passes so far must be discarded and repeated."""
-
-
-@contextmanager
-def isolate_patients(model: Module, callback: object) -> Iterator[Isolation]:
-    """The model is restored at the end."""
-    state, salt = ModelState(model, callback), os.urandom(16)
-    devices = {parameter.device.index for parameter in model.parameters() if parameter.is_cuda}
-    generators = [torch.default_generator, *(torch.cuda.default_generators[index] for index in devices)]
-
-    def begin_patient(identifier: bytes) -> None:
-        state.restore_model()
-        # One stream of random numbers would make a patient's dropout depend on the patients before.
-        seed = int.from_bytes(hashlib.blake2b(identifier, digest_size=8, key=salt).digest())
-        for generator in generators:
-            generator.manual_seed(seed)
-        random.seed(seed)
-        np.random.seed(seed >> 32)
-
-    with ExitStack() as stack:
-        stack.enter_context(torch.random.fork_rng(devices))
-        stack.callback(random.setstate, random.getstate())
-        stack.callback(np.random.set_state, np.random.get_state())
-        for module in model.modules():
-            if isinstance(module, DistributedDataParallel):
-                stack.enter_context(_compat.disable_synchronization(module))
-        stack.enter_context(_compat.intercept_collectives(_refuse_collective))
-        if devices:
-            stack.enter_context(enable_bounds_checks("CUDA"))
-        stack.callback(state.restore_model)
-        yield Isolation(begin_patient, state.detect_untracked_writes)
-
-
-def _refuse_collective(name: str) -> NoReturn:
-    raise ModelMismatchError(
-        f"a patient's pass called the collective operation {name}, which would mix the ranks' patients; "
-        "compute each patient's result on one rank"
-    )
+def seed_generators(seed: int) -> None:
+    """One stream of random numbers would make a patient's dropout depend on the patients before."""
+    for generator in (torch.default_generator, *torch.cuda.default_generators):
+        generator.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed >> 32)
 
 
 def initialize_adapters(adapters: Iterable[Adapter], seed: int) -> None:
     """A delta is a noisy B times A, which reveals A's row space without noise. So A must not come from data."""
     generator = torch.Generator().manual_seed(seed)
-    for adapter in (it for it in adapters if it.is_applied):
+    for adapter in (adapter for adapter in adapters if adapter.is_applied):
         a_matrix, b_matrix = (factor.weight.data for factor in adapter.list_factors())
         bound = a_matrix[0].numel() ** -0.5
         a_matrix.copy_(torch.empty(a_matrix.shape, device="cpu").uniform_(-bound, bound, generator=generator))
         b_matrix.zero_()
 
 
-class UnboundBuffers:
-    """The buffers that the layout lacks. No load overwrites what a pass outside `isolate_patients` writes to them."""
+def list_statistic_modules(model: Module, binding: ModelBinding) -> list[Module]:
+    """Return the modules that may compute with a batch's statistics in training mode, and with buffers otherwise."""
+    layout = binding.layout
+    parts = (part for group in (layout.gate, *layout.experts) for part in group.parts if part.is_statistic)
+    owners = {binding.locations[part.name].module for part in parts if part.name in binding.locations}
+    return [
+        module
+        for module in model.modules()
+        if module in owners
+        or hasattr(module, "track_running_stats")
+        or (not any(module.children()) and any(buffer.is_floating_point() for buffer in module.buffers()))
+    ]
 
-    def __init__(self, tensors: ModelTensors) -> None:
-        bound_ids = set(map(id, tensors.tensors.values())) - set(map(id, tensors.get_unbound_buffers().values()))
-        self._buffers = [
-            (module, name, buffer.detach().to("cpu", copy=True))
-            for module in tensors.model.modules()
-            for name, buffer in module.named_buffers(recurse=False)
-            if id(buffer) not in bound_ids and type(buffer) is Tensor and not (buffer.is_meta or buffer.is_sparse)
-        ]
 
-    def check_values(self) -> None:
-        for module, name, saved in self._buffers:
-            if (buffer := getattr(module, name, None)) is not None and has_changed(buffer.detach().cpu(), saved):
-                raise ModelMismatchError(
-                    f"buffer {name} of {type(module).__name__} changed since the Site was opened, so one patient could "
-                    "affect another's result; nothing was charged or sent. Run other passes on a copy of the model"
-                )
+@contextmanager
+def hold_evaluation_mode(roots: list[Module]) -> Iterator[None]:
+    """Put `roots` and their descendants into evaluation mode, which a callback's `train()` does not end."""
+    modes = {module: module.training for root in roots for module in root.modules()}
+    root_modes = [root.training for root in roots]
+    for root in roots:
+        root.eval()
+    for module in modes:
+        vars(module)["train"] = partial(_ignore_mode, module)
+    yield
+    for module in modes:
+        del vars(module)["train"]
+    for root, is_training in zip(roots, root_modes, strict=True):
+        root.train(is_training)
+    for module, is_training in modes.items():
+        module.training = is_training
+
+
+def _ignore_mode(module: Module, mode: bool = True) -> Module:
+    return module

@@ -23,7 +23,6 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import Module, Parameter
-from torch.nn.parallel import DistributedDataParallel
 
 from moefed.errors import ModelMismatchError
 from moefed.torch import _compat
@@ -63,9 +62,6 @@ class ModelGraph:
         self._model_packages = packages - FRAMEWORK_PACKAGES - sys.stdlib_module_names
         self._library_directories = (*site.getsitepackages(), site.getusersitepackages())
 
-    def find_modules(self, callback: object) -> list[Module]:
-        return [it for it in traverse_objects([callback], self._search_modules) if has_type(it, Module)]
-
     def is_site_code(self, module_name: object) -> bool:
         if (package := str(module_name).partition(".")[0]) in self._model_packages:
             return True
@@ -73,9 +69,6 @@ class ModelGraph:
             return False
         path = getattr(sys.modules.get(package), "__file__", None) or ""
         return "site-packages" not in path and not path.startswith(self._library_directories)
-
-    def _search_modules(self, value: Any) -> Iterable[Any]:
-        return () if has_type(value, Module | Tensor) or is_service(value) else self.list_references(value)
 
     def list_references(self, value: Any) -> Iterable[Any]:
         if has_type(value, FunctionType):
@@ -96,8 +89,6 @@ class ModelGraph:
             return _list_members(value) if self.is_site_code(value.__name__) else ()
         if has_type(value, type):
             return [*_list_members(value), *value.__bases__] if self.is_site_code(value.__module__) else ()
-        if has_type(value, DistributedDataParallel):
-            return [value.module]
         if has_type(value, Module):
             hooks = (hook for registry in list_hook_registries(value) for hook in registry.values())
             attributes = (it for name, it in vars(value).items() if name not in HOOK_REGISTRIES)
@@ -114,7 +105,7 @@ class ModelGraph:
 
 
 class ModelState:
-    """The state of `model`, and of the other modules that `callback` can reach, such as a loss with statistics."""
+    """The state of `model` and of `callback`, such as a loss with statistics in a global variable."""
 
     def __init__(self, model: Module, callback: object) -> None:
         self._values: list[SavedTensor | SavedArray] = []
@@ -130,7 +121,7 @@ class ModelState:
             long_containers.append(value)
             return ()
 
-        objects = traverse_objects([model, *self._graph.find_modules(callback)], save_short_object)
+        objects = traverse_objects([model, callback], save_short_object)
         eager_state, self._values, self._restorers = (self._values, self._restorers), [], []
         traverse_objects(long_containers, self._save_object, filterfalse(is_long_container, objects))
         self._deferred_values, self._deferred_restorers = self._values, self._restorers
@@ -173,7 +164,7 @@ class ModelState:
                 self._restorers.append(partial(restore_members, value, dict(vars(value))))
         elif has_type(value, CellType):
             self._save_slot(value, vars(CellType)["cell_contents"])
-        elif not has_type(value, DistributedDataParallel):
+        else:
             self._save_native_state(value)
             for descriptor in list_slots(value):
                 self._save_slot(value, descriptor)
@@ -200,8 +191,8 @@ class ModelState:
             self._setters.append(partial(value.setstate, value.getstate()))
         elif _is_native_iterator(value):
             raise ModelMismatchError(
-                f"the model refers to an iterator of type {type(value).__name__}, whose position cannot be restored, "
-                "so one patient could affect another's result; nothing was charged or sent. Keep it outside the model"
+                f"the model or the callback refers to an iterator of type {type(value).__name__}, whose position "
+                "cannot be restored, so one patient could affect another's result; nothing was charged. Remove it"
             )
 
     def _save_slot(self, owner: object, descriptor: Any) -> None:

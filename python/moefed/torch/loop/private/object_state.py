@@ -51,16 +51,10 @@ class SavedTensor:
         self._tensor.data, self._version = self._data, _get_version(self._tensor)
 
     def has_changed(self) -> bool:
-        return self._differs_from(self._target, self._tensor)
-
-    def has_same_values(self, other: "SavedTensor") -> bool:
-        return not self._differs_from(other._values, other._data)
-
-    def _differs_from(self, values: Tensor, data: Tensor) -> bool:
         if type(self._target) is not Tensor or self._target.layout != torch.strided:
             return False
-        has_same_values = torch.equal(_view_bytes(values.cpu()), _view_bytes(self._values.cpu()))
-        return not has_same_values or data.data_ptr() != self._data.data_ptr()
+        has_same_values = torch.equal(_view_bytes(self._target.cpu()), _view_bytes(self._values.cpu()))
+        return not has_same_values or self._tensor.data_ptr() != self._data.data_ptr()
 
 
 def _get_version(tensor: Tensor) -> int:

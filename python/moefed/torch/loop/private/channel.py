@@ -1,0 +1,97 @@
+"""Messages between a site and its worker. Large arrays travel in shared memory that has no name to outlive them."""
+
+import io
+import mmap
+import os
+import pickle
+import traceback
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from multiprocessing.reduction import recv_handle, send_handle
+from typing import Any, NamedTuple
+
+import torch
+
+from moefed.errors import MoefedError
+
+MIN_SHARED_BYTES = 1 << 16
+ALIGNMENT_BYTES = 64
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """PyTorch would pickle a view's whole storage, such as the cohort of which one patient is a row."""
+        if type(value) is torch.Tensor and not value.requires_grad:
+            with suppress(TypeError, RuntimeError):  # NumPy lacks its dtype, layout or device.
+                return torch.from_numpy, (value.numpy(),)
+        if isinstance(value, torch.Tensor) and not isinstance(value, torch.nn.Parameter):
+            copy: object = value.detach().clone().requires_grad_(value.requires_grad)
+            return copy.__reduce_ex__(5)
+        return NotImplemented
+
+
+class Encoded(NamedTuple):
+    """A pickled value whose large arrays are not copied."""
+
+    body: bytes
+    buffers: list[Any]
+
+    def decode(self) -> Any:
+        return pickle.loads(self.body, buffers=self.buffers)
+
+
+def encode_value(value: object) -> Encoded:
+    body, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
+
+    def keep_in_band(buffer: pickle.PickleBuffer) -> bool:
+        if not (is_small := buffer.raw().nbytes < MIN_SHARED_BYTES):
+            buffers.append(buffer)
+        return is_small
+
+    _Pickler(body, 5, buffer_callback=keep_in_band).dump(value)
+    return Encoded(body.getvalue(), buffers)
+
+
+def send_message(connection: Connection, value: object) -> None:
+    body, buffers = encode_value(value)
+    if not buffers:
+        return connection.send((body, []))
+    with os.fdopen(os.memfd_create("moefed"), "wb") as memory:
+        spans = []
+        for buffer in buffers:
+            start = memory.seek(-memory.tell() % ALIGNMENT_BYTES, os.SEEK_CUR)
+            spans.append(slice(start, start + memory.write(buffer.raw())))
+        memory.flush()
+        connection.send((body, spans))
+        send_handle(connection, memory.fileno(), None)
+
+
+def receive_message(connection: Connection) -> Any:
+    body, spans = connection.recv()
+    if not spans:
+        return pickle.loads(body)
+    with os.fdopen(recv_handle(connection), "r+b") as memory:
+        view = memoryview(mmap.mmap(memory.fileno(), 0))
+    return pickle.loads(body, buffers=[view[span] for span in spans])
+
+
+class EncodedError(NamedTuple):
+    """An exception without its frames, which would keep a patient's activations."""
+
+    summary: str
+    stack_trace: str
+    pickled_error: bytes
+
+    def decode(self) -> Exception:
+        error: Exception = MoefedError(self.summary)
+        with suppress(Exception):  # Its class may exist only in the worker, or need other arguments.
+            error = pickle.loads(self.pickled_error)
+        error.add_note(self.stack_trace)
+        return error
+
+
+def encode_error(error: Exception) -> EncodedError:
+    pickled_error = b""
+    with suppress(Exception):
+        pickled_error = pickle.dumps(error)
+    return EncodedError(repr(error), "".join(traceback.format_exception(error)), pickled_error)

@@ -1,0 +1,177 @@
+"""What the worker derives from one patient's callback: a vector for each sum. Exact tallies go only to the log."""
+
+import math
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, ClassVar, NamedTuple, Protocol, TypeAlias
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import Module
+
+from moefed._state_files import LOGGER
+from moefed.errors import InvalidInputError
+from moefed.metrics import convert_metrics
+from moefed.torch import _compat
+from moefed.torch.loop.private.estimates import build_length_vector, build_norm_vector
+from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
+from moefed.torch.loop.private.worker_model import WorkerModel
+
+Vectors: TypeAlias = dict[str, list[tuple[int, Floats]]]
+"""For each sum, one patient's values with their offsets."""
+MeasurePatient: TypeAlias = Callable[[Callable[[], Any]], Vectors]
+
+ONE = [(0, np.ones(1, np.float32))]
+MIN_GRADIENT = 1e-6
+"""A gradient without a larger element may be only the rounding error of zero."""
+
+
+class SumSpec(NamedTuple):
+    length: int
+    cost_share: float
+    min_norm: float = 1.0
+    """A patient's vector is divided by the larger of this and its norm."""
+
+
+class Measurement(Protocol):
+    is_training: ClassVar[bool]
+    """Without it, the whole model is in evaluation mode. With it, only the modules that keep statistics are."""
+
+    def observe_model(self, model: WorkerModel, stack: ExitStack) -> MeasurePatient:
+        """Return the function that runs one patient's callback and converts its result. `stack` ends with the pass."""
+
+    def decode_counts(self, values: Floats) -> Floats:
+        """Convert the sum "patients" to counts of successful passes, with the same deviation of the noise."""
+
+
+@dataclass(frozen=True)
+class GradientMeasurement:
+    is_training: ClassVar[bool] = True
+    experts: frozenset[int]
+    router_names: tuple[str, ...] = ()
+    """The routers whose mean input is measured."""
+    measures_norm: bool = False
+
+    def observe_model(self, model: WorkerModel, stack: ExitStack) -> MeasurePatient:
+        binding, counter = model.binding, model.counter
+        space, inputs = GradientSpace(binding, self.experts), dict[str, list[tuple[int, Floats]]]()
+        stack.enter_context(torch.enable_grad())
+        # This may replay an earlier pass, which cannot run within `avoid_reentrant_checkpoints`.
+        take_counts = stack.enter_context(counter.count_passes())
+        stack.enter_context(_compat.avoid_reentrant_checkpoints())
+
+        def record_input(name: str, width: int, module: Module, arguments: tuple[Any, ...]) -> None:
+            if arguments and isinstance(tokens := arguments[0], Tensor) and tokens.shape[-1:] == (width,):
+                directions = torch.nn.functional.normalize(tokens.detach().reshape(-1, width).float())
+                inputs[name] = [(0, directions.mean(0).cpu().numpy())]
+
+        for name in self.router_names:
+            hook = partial(record_input, name, binding.get_current_tensor(name).shape[1])
+            stack.enter_context(binding.locations[name].module.register_forward_pre_hook(hook))
+
+        def measure_loss(compute_loss: Callable[[], Any]) -> Vectors:
+            # The previous patient's pass may have ended with an exception.
+            take_counts()
+            inputs.clear()
+            if not isinstance(loss := compute_loss(), Tensor) or loss.numel() != 1:
+                result = f"shape {list(loss.shape)}" if isinstance(loss, Tensor) else f"type {type(loss).__name__}"
+                raise InvalidInputError(f"the result of compute_loss has {result}, expected a tensor with one element")
+            if not loss.requires_grad:
+                raise InvalidInputError("the result of compute_loss has no gradient; check that it is not detached")
+            gradients = torch.autograd.grad(loss, space.parameters, allow_unused=True)
+            vectors: Vectors = {"patients": ONE, "gradient": space.list_segments(gradients)}
+            if token_count := int((counts := take_counts()).sum()):
+                vectors["routing"] = [(0, counts.astype(np.float32))]
+                vectors["lengths"] = [(0, build_length_vector(token_count))]
+            if self.measures_norm:
+                norms = (it.to_dense().float().norm().item() for it in gradients if it is not None)
+                vectors["norms"] = [(0, build_norm_vector(math.hypot(*norms)))]
+            vectors |= inputs
+            is_zero = all(part is None or not (part.to_dense().abs() > MIN_GRADIENT).any() for part in gradients)
+            tallies[:] += 1, token_count > 0, not np.isfinite(loss.item()), is_zero
+            return vectors
+
+        def log_tallies(error_type: object, *_: object) -> None:
+            patient_count, routed_count, nonfinite_count, zero_count = tallies
+            if nonfinite_count:
+                LOGGER.warning("%d of %d patients have a loss that is not finite", nonfinite_count, patient_count)
+            elif 2 * zero_count > patient_count:
+                LOGGER.warning(
+                    "%d of %d patients have a zero gradient, and spend budget on noise. compute_loss sees one patient, "
+                    "so a loss that compares patients, such as Cox's or a contrastive one, cannot train",
+                    zero_count,
+                    patient_count,
+                )
+            elif error_type is None and patient_count > 1 and not routed_count:
+                LOGGER.warning("no patient's loss has a gradient through an expert, so the experts get only noise")
+
+        tallies = np.zeros(4, int)
+        stack.push(log_tallies)
+        return measure_loss
+
+    def decode_counts(self, values: Floats) -> Floats:
+        return values
+
+
+@dataclass(frozen=True)
+class MetricMeasurement:
+    is_training: ClassVar[bool] = False
+    bounds: Mapping[str, tuple[float, float]]
+
+    def observe_model(self, model: WorkerModel, stack: ExitStack) -> MeasurePatient:
+        stack.enter_context(torch.no_grad())
+        lows, highs = np.array(list(self.bounds.values())).T
+        nan_counts = np.zeros(len(lows), int)
+
+        def measure_metrics(compute_metrics: Callable[[], Any]) -> Vectors:
+            if (metrics := convert_metrics(compute_metrics())).keys() != self.bounds.keys():
+                raise InvalidInputError(f"compute_metrics returned {list(metrics)}, but bounds has {list(self.bounds)}")
+            values = np.array([metrics[name] for name in self.bounds]).clip(lows, highs)
+            centered_values = np.nan_to_num(2 * (values - lows) / (highs - lows) - 1) / np.sqrt(len(values))
+            nan_counts[:] += (is_nan := np.isnan(values))
+            # One mark for each missing value, or one for a complete patient, takes the norm that the values leave.
+            is_marked = np.append(is_nan, not is_nan.any())
+            marks = is_marked * math.sqrt(max(0, 1 - centered_values @ centered_values) / is_marked.sum())
+            vector = np.concatenate([centered_values, marks]).astype(np.float32)
+            return {"patients": [(0, self.encode_counts(is_nan))], "metrics": [(0, vector)]}
+
+        @stack.callback
+        def log_nan_counts() -> None:
+            for name, count in zip(self.bounds, nan_counts, strict=True):
+                if count:
+                    LOGGER.warning("metric %r is NaN for %d patients, whom its mean leaves out", name, count)
+
+        return measure_metrics
+
+    @property
+    def count_weight(self) -> float:
+        """What a patient adds to one of the results of `decode_counts`."""
+        return 2 / (1 + math.sqrt(len(self.bounds)))
+
+    def encode_counts(self, is_nan: NDArray[np.bool_]) -> Floats:
+        """Return a unit vector: a sign for each metric, and a constant. Their ratio minimizes the counts' noise."""
+        signs = np.where(is_nan, -1, 1) * len(self.bounds) ** -0.25
+        return np.array([*signs, 1], np.float32) * np.float32(math.sqrt(self.count_weight / 2))
+
+    def decode_counts(self, values: Floats) -> Floats:
+        """Return two rows: for each metric, the patients with a value and those without."""
+        differences = values[:-1] * len(self.bounds) ** 0.25
+        counts: Floats = (values[-1] + np.stack([differences, -differences])) * math.sqrt(self.count_weight / 2)
+        return counts
+
+
+def count_parameters(model: WorkerModel, experts: frozenset[int]) -> int:
+    return GradientSpace(model.binding, experts).length
+
+
+def convert_to_parts(
+    model: WorkerModel, experts: frozenset[int], vector: Floats
+) -> tuple[dict[str, Floats], dict[str, float]]:
+    """Return `GradientSpace.iterate_parts`, and each part's noise fraction."""
+    space = GradientSpace(model.binding, experts)
+    parts = dict(space.iterate_parts(vector))
+    return parts, {name: space.get_noise_fraction(name) for name in parts}

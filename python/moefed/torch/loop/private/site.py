@@ -1,0 +1,206 @@
+"""The private loop: resume, wait for a version, load it into the worker, and yield a round."""
+
+import atexit
+import inspect
+import itertools
+import json
+import os
+import sys
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack
+from dataclasses import replace
+from os import PathLike
+from types import FrameType
+from typing import Any, Literal, SupportsFloat
+
+from torch.nn import Module
+
+import moefed
+from moefed._arguments import Encoding, WeightsFormat, check_positive
+from moefed._state_files import LOGGER
+from moefed.errors import InvalidInputError
+from moefed.receipts import Status
+from moefed.snapshot import Snapshot
+from moefed.torch.loop.private.charges import RoundCharges
+from moefed.torch.loop.private.evaluation import Bounds, evaluate_version
+from moefed.torch.loop.private.passes import PatientPasses
+from moefed.torch.loop.private.release import ReleaseSchedule
+from moefed.torch.loop.private.round import PrivateRound
+from moefed.torch.loop.private.session import PrivateSession
+from moefed.torch.loop.private.worker import Worker, encode_function
+from moefed.torch.loop.private.worker_model import ModelSettings, RoutingSettings, WorkerModel
+from moefed.torch.loop.release_plan import read_release_plan
+from moefed.torch.loop.site import Site, check_site_options, open_client
+from moefed.torch.loop.upload_planner import UploadPlanner, UploadPolicy
+from moefed.torch.model.binding import ModelBinding
+from moefed.torch.observe.description import ModelDescription
+
+PATIENT_TIMEOUT_SHARE, MIN_PATIENT_TIMEOUT_SECONDS = 0.1, 10.0
+
+
+class PrivateSite(Site):
+    """Trains a model that a worker process builds by calling `model`, an importable function without arguments.
+
+    Args, beyond those of `Site`:
+        patient_timeout_seconds: A longer pass ends the worker, and adds nothing. By default a tenth of a round, and at
+            least 10 s.
+    """
+
+    def __init__(
+        self,
+        config_path: str | PathLike[str],
+        model: Callable[[], Module],
+        policy: UploadPolicy | None = None,
+        *,
+        routing: Literal["hooks", "manual"] = "hooks",
+        description: ModelDescription | None = None,
+        working_set: Iterable[int] | None = None,
+        timeout_seconds: float | None = None,
+        patient_timeout_seconds: float | None = None,
+        weights_format: WeightsFormat | Literal["auto"] = "auto",
+        max_uplink_mbps: float | None = None,
+        max_downlink_mbps: float | None = None,
+    ) -> None:
+        check_site_options(routing, timeout_seconds)
+        check_positive("patient_timeout_seconds", patient_timeout_seconds)
+        create_model = encode_function("create_model", model)
+        self._patient_timeout_seconds, self._routing = patient_timeout_seconds, RoutingSettings()
+        self._last_round: PrivateRound | None = None
+        self._process_id, self._outer_exception, self.resumed_receipts = os.getpid(), sys.exception(), []
+        with ExitStack() as cleanup:
+            self.client: moefed.Site = cleanup.enter_context(
+                open_client(config_path, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps)
+            )
+            planner = UploadPlanner(self.client, policy or UploadPolicy())
+            self._worker = Worker(ModelSettings(create_model, self.client.layout, description, routing == "manual"))
+            cleanup.callback(self._worker.stop)
+            self._session = PrivateSession(self.client, self._worker, planner, working_set, weights_format)
+            cleanup.callback(atexit.unregister, atexit.register(lambda: self._close(getattr(sys, "last_value", None))))
+            self._cleanup = cleanup.pop_all()
+
+    @property
+    def description(self) -> ModelDescription:
+        """What the client takes to be true of the model."""
+        return self._worker.call(WorkerModel.get_description)
+
+    def close(self) -> None:
+        """Unless an error or a signal ends the script, first send the charged metrics, at their release time."""
+        self._close(None if sys.exception() is self._outer_exception else sys.exception())
+
+    def _close(self, exception: BaseException | None) -> None:
+        last_round, self._last_round = self._last_round, None
+        if os.getpid() != self._process_id:
+            return
+        with self._cleanup:
+            if last_round is None or not (last_round.charges.has_report or last_round.charges.held_step is not None):
+                return
+            if _is_normal_exit(exception):
+                last_round.charges.send_last_reports()
+            elif last_round.charges.has_report:
+                message = "the last metrics are charged but not sent, because of %s; the next iterate_rounds sends them"
+                LOGGER.warning(message, type(exception).__name__)
+
+    def iterate_rounds(self, round_count: int | None = None) -> Iterator[PrivateRound]:
+        session = self._session
+        self.resumed_receipts += session.start_loop(round_count)
+        for _ in itertools.count() if round_count is None else range(round_count):
+            if not session.load_round():
+                break
+            self._last_round = private_round = PrivateRound(session, self._get_snapshot(), self._create_passes)
+            self._set_routing(replace(self._routing, reserved_experts=private_round.reserved_experts))
+            yield private_round
+            private_round._finish()
+            self._last_round = None
+        session.finish_loop()
+
+    def _create_passes(
+        self, patients: Mapping[Any, Any], name: str, callback: object, round_seconds: float
+    ) -> PatientPasses:
+        default_seconds = max(MIN_PATIENT_TIMEOUT_SECONDS, PATIENT_TIMEOUT_SHARE * round_seconds)
+        timeout_seconds, mode = self._patient_timeout_seconds or default_seconds, self.client.privacy_mode
+        return PatientPasses(self._worker, patients, name, callback, timeout_seconds, mode == "differential")
+
+    def _set_routing(self, routing: RoutingSettings) -> None:
+        self._routing = routing
+        self._worker.set_routing(routing)
+
+    def set_router_loss_weight(self, weight: float) -> None:
+        """Scale the loss that trains the routers to choose this site's reserved experts. The default, 1, suits a mean.
+
+        A model that chooses its experts by task needs no such loss: pass 0.
+        """
+        check_positive("weight", weight or None)
+        self._set_routing(replace(self._routing, loss_weight=weight))
+
+    def set_encodings(
+        self, *, encoding: Encoding | Literal["auto"], weights_format: WeightsFormat | Literal["auto"]
+    ) -> None:
+        """Select the encoding of the next submissions, and the format of the next rounds' downloads."""
+        self._session.set_encodings(encoding, weights_format)
+
+    def load_latest(self, min_version: int = 0, *, weights_format: WeightsFormat | None = None) -> int:
+        """Load every tensor of the latest version, once `min_version` is published, and return that version."""
+        return self._session.load_latest(min_version, weights_format)
+
+    def _get_snapshot(self, *, is_whole: bool = False) -> Snapshot:
+        if self._session.snapshot is None or (is_whole and self._session.list_new_experts(None)):
+            raise InvalidInputError("the site holds no whole version; call load_latest, or load_experts in a round")
+        return self._session.snapshot
+
+    def copy_weights(self, model: Module) -> int:
+        """Write the version that the site holds into `model`, a module of the caller's, and return that version."""
+        snapshot, binding = self._get_snapshot(is_whole=True), ModelBinding(model, self.client.layout)
+        binding.tensors.reset_adapters()
+        binding.load_arrays(snapshot.read_frozen())
+        binding.load_groups(arrays for _, arrays in self._session.read_groups(snapshot, self._session.working_set))
+        return snapshot.version
+
+    def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, version: int, record_count: int) -> Status:
+        """Report exact scores of the version that `copy_weights` returned, unless the mode is differential."""
+        return self.client.report_metrics(metrics, version=version, record_count=record_count)
+
+    def evaluate_patients(
+        self,
+        patients: Mapping[Any, Any],
+        compute_metrics: Callable[[Any, Any], Mapping[str, SupportsFloat]],
+        bounds: Bounds,
+    ) -> dict[str, float] | None:
+        """Like `PrivateRound.evaluate_patients`, for the version of `load_latest`. It returns once they are sent."""
+        version = self._get_snapshot(is_whole=True).version
+        self._send_earlier_results(version)
+        round_info = self.client.get_round()
+        schedule = ReleaseSchedule(self._session, version, round_info, round_info.duration_seconds / 2)
+        charges = RoundCharges(self._session, schedule)
+        passes = self._create_passes(patients, "compute_metrics", compute_metrics, round_info.duration_seconds)
+        means = evaluate_version(self.client, schedule, charges, passes, bounds)
+        charges.send_reports()
+        return means
+
+    def _send_earlier_results(self, version: int) -> None:
+        """A charge for `version` replaces the hold and the charged reports of any other version."""
+        if self.client.privacy_mode != "differential":
+            return
+        native_site, last_round = self.client._native_site, self._last_round
+        reported_versions = {report["version"] for report in json.loads(native_site.list_charged_reports())}
+        if last_round is not None and last_round.base_version != version and last_round.charges.has_report:
+            last_round.charges.send_reports()
+        elif (plan := read_release_plan(native_site)) is not None and plan.version != version:
+            self._session.send_held_results()
+        elif plan is None and reported_versions - {version}:
+            self._session.resume_reports()
+
+
+def _is_normal_exit(exception: BaseException | None) -> bool:
+    if isinstance(exception, SystemExit) and exception.code in (None, 0):
+        frames = (frame for frame, _ in traceback.walk_tb(exception.__traceback__))
+        return not (any(map(_is_signal_handler, frames)) or isinstance(exception.__context__, KeyboardInterrupt))
+    return exception is None or isinstance(exception, GeneratorExit)
+
+
+def _is_signal_handler(frame: FrameType) -> bool:
+    """A handler receives the interrupted frame, which is also its caller's."""
+    names, variadic_name, _, values = inspect.getargvalues(frame)
+    variadic_values = values.get(variadic_name or "")
+    arguments = *map(values.get, names), *(variadic_values if isinstance(variadic_values, tuple) else ())
+    return frame.f_back is not None and any(argument is frame.f_back for argument in arguments)

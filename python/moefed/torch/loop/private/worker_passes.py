@@ -1,0 +1,119 @@
+"""Runs a callback once for each patient in the worker, and adds the results to bounded sums.
+
+Invariant: a patient adds at most one vector to each sum. It depends only on that patient's records and the model.
+"""
+
+import os
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from functools import cache
+from pickle import PickleBuffer
+from typing import Any, NamedTuple
+
+import torch
+
+from moefed import _native
+from moefed._state_files import LOGGER
+from moefed.torch.loop.private.channel import Encoded, EncodedError, encode_error
+from moefed.torch.loop.private.isolation import hold_evaluation_mode, list_statistic_modules, seed_generators
+from moefed.torch.loop.private.measurements import ONE, Measurement, MeasurePatient, SumSpec
+from moefed.torch.loop.private.model_state import ModelState
+from moefed.torch.loop.private.worker_model import WorkerModel, decode_function
+
+
+class PassRequest(NamedTuple):
+    callback: Encoded
+    measurement: Measurement
+    specs: Mapping[str, SumSpec]
+    failure_names: frozenset[str]
+    """A failed pass adds one to the last element of these sums, and nothing else."""
+
+
+class Patient(NamedTuple):
+    seed: int
+    cost: int
+    records: Encoded | EncodedError
+    """The error is that of their loading, or of an earlier pass that ended the worker."""
+
+
+def check_callback(model: WorkerModel, name: str, callback: Encoded) -> None:
+    ModelState(model.module, decode_function(name, callback, "model", "records"))
+
+
+def sum_patients(model: WorkerModel, request: PassRequest) -> dict[str, PickleBuffer]:
+    """Answer each `Patient` with its error or None. Answer None with the sums, or with None to repeat the passes."""
+    callback, module = request.callback.decode(), model.module
+    with hold_evaluation_mode(
+        list_statistic_modules(module, model.binding) if request.measurement.is_training else [module]
+    ):
+        state = ModelState(module, callback)
+        while True:
+            sums, error = {name: _native.BoundedSum(*spec) for name, spec in request.specs.items()}, None
+            with ExitStack() as stack:
+                measure_patient = _observe_buffers(model, request.measurement.observe_model(model, stack))
+                while (patient := model.exchange(error)) is not None:
+                    state.restore_model()
+                    error = _add_patient(sums, request, patient, measure_patient, lambda data: callback(module, data))
+            if not state.detect_untracked_writes():
+                return {name: PickleBuffer(sums.pop(name).export_values()) for name in request.specs}
+
+
+def _add_patient(
+    sums: Mapping[str, _native.BoundedSum],
+    request: PassRequest,
+    patient: Patient,
+    measure_patient: MeasurePatient,
+    run_callback: Callable[[Any], Any],
+) -> EncodedError | None:
+    vectors = {name: [(request.specs[name].length - 1, ONE[0][1])] for name in request.failure_names}
+    error = patient.records if isinstance(patient.records, EncodedError) else None
+    if isinstance(records := patient.records, Encoded):
+        seed_generators(patient.seed)
+        try:
+            vectors = measure_patient(lambda: run_callback(records.decode()))
+        except Exception as exception:
+            error = encode_error(exception)
+        _exit_if_device_failed()
+    for name in sums.keys() & vectors.keys():
+        sums[name].add_patient(patient.cost, vectors.pop(name))
+    return error
+
+
+def _exit_if_device_failed() -> None:
+    """A kernel's assertion, as for an invalid index, would fail every later pass of this process."""
+    try:
+        for device in range(len(torch.cuda.default_generators)):
+            if torch.cuda.memory_reserved(device):
+                torch.cuda.synchronize(device)
+    except RuntimeError:
+        os._exit(1)
+
+
+def _observe_buffers(model: WorkerModel, measure_patient: MeasurePatient) -> MeasurePatient:
+    """Warn if the first successful pass updates a published buffer even so."""
+    locations = model.binding.locations.values()
+    buffers = {
+        location: tensor.clone()
+        for location in locations
+        if location.row is None and not isinstance(tensor := location.get_tensor(), torch.nn.Parameter)
+    }
+
+    def measure_and_compare(run_callback: Callable[[], Any]) -> Any:
+        vectors = measure_patient(run_callback)
+        for location, saved in buffers.items():
+            if not torch.equal(location.get_tensor().nan_to_num(), saved.nan_to_num()):
+                _warn_about_buffer(location.path)
+                break
+        buffers.clear()
+        return vectors
+
+    return measure_and_compare
+
+
+@cache
+def _warn_about_buffer(path: str) -> None:
+    LOGGER.warning(
+        "a patient's pass changed the buffer %s. The change is discarded, so the published model keeps the imported "
+        "value. If it is a running statistic, call eval() on its module in create_model",
+        path,
+    )
