@@ -7,7 +7,7 @@ import torch
 
 import moefed
 import moefed.torch
-from moefed.torch.loop.session import ClusterSession
+from moefed.torch.loop.own_session import OwnSession
 from plain_model import WIDTH
 from test_floors import SharedModel, train_round
 
@@ -30,7 +30,7 @@ def interrupt_submission(cluster, tmp_path, *, is_committed):
         raise KeyboardInterrupt(session.client.state_directory)
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt) as interruption:
-        patch.setattr(ClusterSession, "start_upload", start_upload)
+        patch.setattr(OwnSession, "start_upload", start_upload)
         train_round(cluster, {1: range(50, 80)})
     shutil.rmtree(state_directory := interruption.value.args[0])
     shutil.copytree(tmp_path / "state", state_directory)
