@@ -7,6 +7,19 @@ from typing import Any, Self
 
 
 @dataclass(frozen=True)
+class RoutingInstructions:
+    """What a site does about the open round's reservations. The PyTorch loops follow them."""
+
+    masked_experts: frozenset[int] = frozenset()
+    """The routers must not choose these experts, in training or in an evaluation."""
+    averaged_experts: frozenset[int] = frozenset()
+    """Those of `masked_experts` whose logit is the mean of the unmasked ones, because their router has no bias."""
+    is_automatic: bool = False
+    """Whether the cluster has made this site's reservation."""
+    needs_fit_report: bool = False
+
+
+@dataclass(frozen=True)
 class RoundInfo:
     version: int
     """The latest published version."""
@@ -35,6 +48,7 @@ class RoundInfo:
     """The encoded bytes to which an overloaded cluster asks this site to limit its upload."""
     max_staleness: int = field(default=1, kw_only=True)
     """The number of rounds by which a submission may be late and still be deferred."""
+    routing: RoutingInstructions = field(default=RoutingInstructions(), kw_only=True)
 
     @classmethod
     def from_json(cls, text: str) -> Self:
@@ -42,6 +56,8 @@ class RoundInfo:
         remaining_seconds = None if value["remaining_ms"] is None else value["remaining_ms"] / 1000
         settings, schedule = value["settings"], value.get("schedule") or {}
         limits = settings["max_token_count"], value["duration_seconds"], settings["max_abs_delta"]
+        routing = value.get("routing", {})
+        routing |= {key: frozenset(routing.get(key, ())) for key in ("masked_experts", "averaged_experts")}
         return cls(
             value["version"],
             value["open_round"],
@@ -57,6 +73,7 @@ class RoundInfo:
             finish_before_deadline_seconds=schedule.get("finish_before_deadline_ms", 0) / 1000,
             max_upload_bytes=schedule.get("max_upload_bytes"),
             max_staleness=settings["max_staleness"],
+            routing=RoutingInstructions(**routing),
         )
 
     def get_remaining_seconds(self, round_number: int) -> float:

@@ -6,6 +6,7 @@ mod assignment;
 mod deltas;
 mod error;
 mod files;
+mod masking;
 mod model_files;
 mod parts;
 mod presets;

@@ -7,15 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Component, Path};
 
+use moefed_protocol::Hash;
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::model_files::ModelFiles;
-use moefed_protocol::{Hash, Version};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::error::{CheckpointError, Result};
-use crate::reader::Checkpoint;
 use crate::text_file::read_text;
 use crate::writer::{create_temporary_file, persist_file, sync_directory};
 
@@ -170,43 +169,10 @@ impl ExportedFiles {
         Ok(Self { contents, omitted_paths: index.omitted_paths })
     }
 
-    /// Fails if `directory` holds another model with files that this export would not replace, because transformers
-    /// would load them with these weights. Files that were added to an export of the same model may stay, apart
-    /// from a peft adapter. `first_version` is that of the exported study.
-    pub fn check_directory(&self, directory: &Path, cluster_id: &str, first_version: Version) -> Result<()> {
-        if directory.join("adapter_config.json").exists() {
-            let message = "it holds adapter_config.json, so from_pretrained would add that adapter to the exported \
-                weights: move the adapter, or choose another output";
-            return Err(CheckpointError::invalid_file(directory, message));
-        }
-        let is_present = |(path, bytes): (&String, &Vec<u8>)| {
-            std::fs::read(directory.join(path)).is_ok_and(|present_bytes| present_bytes == *bytes)
-        };
-        let is_same_model = if self.contents.is_empty() {
-            // Without files to compare, only the weights show whose configuration it is.
-            let weights_path = directory.join("model.safetensors");
-            let is_from_study = |weights: Checkpoint| {
-                let version = weights.metadata.get(VERSION_KEY).and_then(|text| text.parse().ok()).unwrap_or_default();
-                weights.metadata.get(CLUSTER_ID_KEY).is_some_and(|id| id == cluster_id) && first_version <= version
-            };
-            !weights_path.exists() || Checkpoint::open(weights_path).is_ok_and(is_from_study)
-        } else {
-            self.contents.iter().all(is_present)
-        };
-        if !directory.join("config.json").exists() || is_same_model {
-            return Ok(());
-        }
-        let (file_pattern, mut paths) = (compile_pattern(FILE_NAME_PATTERN), list_paths(directory)?);
-        paths.retain(|path| file_pattern.is_match(path) && !self.contents.contains_key(path));
-        if paths.is_empty() {
-            return Ok(());
-        }
-        let message = format!("it holds another model's files {paths:?}: delete them, or choose another output");
-        Err(CheckpointError::invalid_file(directory, message))
-    }
-
-    pub fn write_files(&self, directory: &Path) -> Result<()> {
+    /// `config` replaces the imported config.json.
+    pub fn write_files(&self, directory: &Path, config: Option<&str>) -> Result<()> {
         for (relative_path, bytes) in &self.contents {
+            let bytes = config.filter(|_| relative_path == "config.json").map_or(bytes.as_slice(), str::as_bytes);
             let path = directory.join(relative_path);
             std::fs::create_dir_all(path.parent().unwrap_or(directory)).map_err(CheckpointError::from_write(&path))?;
             let mut file = create_temporary_file(&path)?;

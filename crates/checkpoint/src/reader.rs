@@ -34,7 +34,7 @@ impl fmt::Debug for StoredTensor {
 }
 
 impl StoredTensor {
-    fn read_floats(&self, first_element: u64, output: &mut [f32]) -> Result<()> {
+    pub(crate) fn read_floats(&self, first_element: u64, output: &mut [f32]) -> Result<()> {
         let offset = self.offset + first_element * self.dtype.get_element_bytes();
         if self.dtype == Dtype::F32 {
             return self.storage.read_bytes(offset, bytemuck::cast_slice_mut(output));

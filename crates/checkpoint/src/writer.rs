@@ -18,6 +18,7 @@ use tempfile::NamedTempFile;
 
 use crate::error::{CheckpointError, Result};
 use crate::parts::{TensorPart, list_group_parts};
+use crate::reader::Checkpoint;
 use crate::ties::{ALIAS_KEY_PREFIX, iterate_ties};
 
 const TEMPORARY_FILE_PREFIX: &str = ".moefed-export-";
@@ -144,6 +145,16 @@ impl CheckpointWriter {
             }
             _ => write_bytes(4 * first_word, bytemuck::cast_slice(values)),
         }
+    }
+
+    /// Writes every stripe from `checkpoint`, and finishes.
+    pub fn copy_checkpoint(self, checkpoint: &Checkpoint) -> Result<()> {
+        for stripe in self.list_stripes() {
+            let mut values = vec![0.0; self.layout.get_stripe(stripe).parameter_count];
+            checkpoint.read_stripe(&self.layout, stripe, &mut values)?;
+            self.write_stripe(stripe, &values)?;
+        }
+        self.finish()
     }
 
     /// Fails, and leaves the destination as it was, if a stripe is missing. So does dropping the writer.

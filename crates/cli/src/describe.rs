@@ -49,11 +49,15 @@ pub fn format_receipts(receipts: &[Receipt]) -> String {
 }
 
 pub fn format_reservations(settings: &Settings) -> String {
-    let reservations = settings.reservations.iter().flatten();
-    format_list(reservations.map(|it| format!("experts {} ({})", format_list(&it.experts), format_list(&it.sites))))
+    let groups = [(&settings.reservations, ""), (&settings.automatic_reservations, "; automatic")];
+    format_list(groups.into_iter().flat_map(|(reservations, origin)| {
+        reservations.iter().flatten().map(move |reservation| {
+            format!("experts {} ({}{origin})", format_list(&reservation.experts), format_list(&reservation.sites))
+        })
+    }))
 }
 
-pub fn list_settings(settings: &Settings) -> [[String; 2]; 15] {
+pub fn list_settings(settings: &Settings) -> [[String; 2]; 16] {
     let format_factor =
         |factor: Option<f64>| factor.filter(|factor| *factor > 0.0).map_or("off".into(), |factor| factor.to_string());
     [
@@ -71,6 +75,7 @@ pub fn list_settings(settings: &Settings) -> [[String; 2]; 15] {
         ("replace_node_after", humantime::format_duration(settings.replace_node_after).to_string()),
         ("best_metric", format_optional(settings.best_metric.as_ref())),
         ("training_config", format_optional(settings.training_config.as_ref().map(|config| serde_json::json!(config)))),
+        ("reservation_mode", format_optional(settings.reservation_mode.map(format_variant))),
         ("reservations", format_reservations(settings)),
     ]
     .map(|(name, value)| [name.to_owned(), value])

@@ -7,6 +7,7 @@ mod commands;
 mod context;
 mod describe;
 mod exit;
+mod export;
 mod logging;
 mod model_file;
 mod shutdown;

@@ -132,6 +132,7 @@ impl Ledger {
                 let settings = settings.convert_to(self.feature_level, &self.settings);
                 self.change_best_metric(settings.best_metric.as_deref());
                 self.settings = settings;
+                self.settings.limit_automatic_reservations();
                 self.expire_pending_submissions();
                 self.release_expired_data();
             }

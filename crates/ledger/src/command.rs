@@ -9,6 +9,7 @@ use bytes::Bytes;
 use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
 use moefed_protocol::backup::Restore;
 use moefed_protocol::evaluation::MetricReport;
+use moefed_protocol::fit::FitReport;
 use moefed_protocol::privacy::SitePrivacy;
 use moefed_protocol::{
     ApiError, FeatureLevel, Hash, Magnitude, Manifest, NodeId, Receipt, RequiredLevel, StripeIndex, SubmissionId,
@@ -27,6 +28,7 @@ pub struct Command {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an operation lives for one entry")]
 pub enum Operation {
     CreateCluster(Arc<Genesis>),
     /// Creates the cluster from a backup, whose records and weights must be imported before it opens.
@@ -125,6 +127,10 @@ pub enum Operation {
         site: String,
         privacy: SitePrivacy,
     },
+    ReportFit {
+        site: String,
+        report: FitReport,
+    },
     /// Ends the reports and charges of a finished study, until a revert or a resume.
     SetStudyReadOnly,
     /// Releases a base within `max_staleness`, if [`crate::Ledger::find_releasable_fresh_base`] returns it.
@@ -163,6 +169,7 @@ impl RequiredLevel for Operation {
             // This entry stops a node that lacks the new level, which is its purpose.
             Self::RaiseFeatureLevel { feature_level: _ } => FeatureLevel::V1,
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
+            Self::ReportFit { site, report } => combine_levels!(V5, site, report),
             Self::SetStudyReadOnly => FeatureLevel::V4,
             Self::ExtendDeadline { round } => combine_levels!(V4, round),
             Self::ReleaseFreshBase(version) => combine_levels!(V4, version),

@@ -3,7 +3,7 @@
 //! At each level, every release that supports it gives the same bytes for the state, the responses and the archive.
 //! The level never decreases, so a check against a local ledger of any age is safe.
 
-use moefed_protocol::{ApiError, FeatureLevel, RequiredLevel, Settings};
+use moefed_protocol::{ApiError, FeatureLevel, RequiredLevel};
 
 use crate::state::create_conflict;
 use crate::{Ledger, Operation, Outcome, Response};
@@ -34,7 +34,7 @@ impl Ledger {
                 self.version_series.record_upgrade(self.latest_version);
             }
             self.get_open_round_mut().feature_level = feature_level.get_merge_level();
-            self.settings = self.settings.convert_to(feature_level, &Settings::get_defaults(feature_level));
+            self.settings = self.settings.upgrade_to(feature_level);
             if previous_level < FeatureLevel::V3 {
                 self.migrate_outlier_factor();
                 self.migrate_best_version();

@@ -9,6 +9,7 @@ mod accounts;
 mod actions;
 pub mod archive;
 mod archive_index;
+mod automatic_reservations;
 mod backup;
 mod best_version;
 mod command;
@@ -37,6 +38,7 @@ mod study;
 mod submissions;
 mod version_series;
 
+pub use automatic_reservations::SMALL_SITE_FACTOR;
 pub use command::{Command, Operation, Outcome, Response};
 pub use nodes::{NodeRecord, NodeState};
 pub use participation::MAX_REFUSALS_PER_ROUND;

@@ -270,7 +270,7 @@ impl Ledger {
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))
         }));
-        let have_reservations_changed = state.reservations != self.settings.reservations.as_deref().unwrap_or_default();
+        let have_reservations_changed = !state.reservations.iter().eq(self.settings.iterate_reservations());
         self.merged_outliers.insert(round, outliers);
         self.remove_expired_outliers(round);
         if self.feature_level >= FeatureLevel::V4 {

@@ -1,7 +1,8 @@
 //! The enforcement of reserved experts. A round's reservations change only when it begins a period while empty.
 
 use moefed_protocol::admin::Role;
-use moefed_protocol::instructions::{Reservation, partition_reserved_experts};
+use moefed_protocol::instructions::{Reservation, RoutingInstructions, partition_reserved_experts};
+use moefed_protocol::routers::{MaskMethod, choose_mask_method, list_masked_experts};
 use moefed_protocol::{ApiError, FeatureLevel, Manifest, Settings, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ impl Ledger {
     pub(crate) fn check_reservations(&self, settings: &Settings) -> Result<(), ApiError> {
         let layout = self.layout.as_ref().expect("a created cluster has a layout");
         let is_site = |name| self.get_account(name).is_ok_and(|account| account.spec.role == Role::Site);
-        for reservation in settings.reservations.iter().flatten() {
+        for reservation in settings.iterate_reservations() {
             reservation.experts.iter().try_for_each(|expert| layout.check_expert(*expert))?;
             if let Some(name) = reservation.sites.iter().find(|name| !is_site(name.as_str())) {
                 let message = format!("a reservation names the unknown site {}", quote_excerpt(name));
@@ -30,6 +31,25 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Returns those of `site` for the open round. Where no export can express the mask, the site lowers the logits.
+    pub fn build_routing_instructions(&self, site: &str) -> RoutingInstructions {
+        let (layout, round) =
+            (self.layout.as_ref().expect("an open cluster has a layout"), &self.rounds[&self.open_round]);
+        let masked_experts = list_masked_experts(layout, if round.has_masks { &round.reservations } else { &[] }, site);
+        let averaged_experts = match round.has_masks.then(|| choose_mask_method(layout, &masked_experts)) {
+            Some(Ok(MaskMethod::Overwrite { averaged_experts })) => averaged_experts,
+            _ => Default::default(),
+        };
+        let is_automatic =
+            self.settings.automatic_reservations.iter().flatten().any(|group| group.sites.contains(site));
+        RoutingInstructions {
+            masked_experts,
+            averaged_experts,
+            is_automatic,
+            needs_fit_report: self.needs_fit_report(site),
+        }
     }
 
     /// Returns whether one of the manifest's experts has been reserved for other sites ever since its base was published.
@@ -50,7 +70,7 @@ impl Ledger {
         };
         let history = &mut self.former_reservations;
         history.retain(|former| former.last_round > self.min_base && former.reservations != round.reservations);
-        if round.reservations != self.settings.reservations.as_deref().unwrap_or_default() {
+        if !round.reservations.iter().eq(self.settings.iterate_reservations()) {
             history.push(FormerReservations { last_round: self.open_round, reservations: round.reservations.clone() });
         }
         if history.len() > MAX_FORMER_RESERVATION_COUNT {

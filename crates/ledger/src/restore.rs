@@ -76,7 +76,7 @@ impl Ledger {
             stripe_hashes: published_hashes.to_vec(),
             nodes: restore.nodes.clone(),
             accounts: backup.accounts.iter().map(|account| account.spec.clone()).collect(),
-            settings: backup.settings.clone(),
+            settings: backup.settings.upgrade_to(feature_level),
             previous_study: None,
         };
         let mut ledger = Self::from_genesis(&genesis, feature_level)?;

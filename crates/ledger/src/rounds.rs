@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_protocol::admin::AccountState;
-use moefed_protocol::instructions::{Reservation, TrainingConfig};
+use moefed_protocol::instructions::{Reservation, ReservationMode, TrainingConfig};
 use moefed_protocol::round::{Contribution, Refusal, RoundRecord, compute_version_hash};
 use moefed_protocol::{ApiError, FeatureLevel, Hash, MergePolicy, RefusalReason, Settings, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub struct Round {
     pub training_config: TrainingConfig,
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub reservations: Vec<Reservation>,
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub has_masks: bool,
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub refusals: BTreeMap<String, Vec<Refusal>>,
     /// Set by the close.
@@ -144,6 +146,7 @@ impl Ledger {
             feature_level: state.feature_level,
             training_config: state.training_config.clone(),
             reservations: state.reservations.clone(),
+            has_masks: state.has_masks,
             refusals: state.refusals.clone(),
             uncounted_sites: match state.closed_at_ms {
                 Some(_) => state.uncounted_sites.clone(),
@@ -167,11 +170,14 @@ impl Ledger {
     }
 
     fn copy_settings_to_round(&mut self) {
-        let Settings { policy, training_config, reservations, .. } = self.settings.clone();
+        let Settings { policy, training_config, reservation_mode, .. } = self.settings.clone();
+        let reservations = Vec::from_iter(self.settings.iterate_reservations().cloned());
         let round = self.get_open_round_mut();
         round.policy = policy;
         round.training_config = training_config.unwrap_or_default();
-        round.reservations = reservations.unwrap_or_default();
+        round.has_masks =
+            !reservations.is_empty() && reservation_mode.is_some_and(|mode| mode != ReservationMode::Unmasked);
+        round.reservations = reservations;
     }
 
     /// Gives the open round another period. If it is empty it takes the current settings, since its own may be the cause.
@@ -253,6 +259,7 @@ impl Ledger {
     }
 
     fn close_open_round(&mut self, due_at_ms: u64, time_ms: u64, archive: &mut ArchiveRecords) {
+        self.reserve_automatically();
         self.review_round_sizes();
         let closed_round = self.open_round;
         let uncounted_sites = self.list_uncounted_sites(&self.rounds[&closed_round]);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::actions::ActionLog;
 use crate::archive::ArchiveRecords;
+use crate::automatic_reservations::SiteFits;
 use crate::evaluations::Evaluations;
 use crate::manifests::ArchivedSubmission;
 use crate::outlier_window::OutlierWindow;
@@ -113,6 +114,8 @@ pub struct Ledger {
     pub(crate) privacy: PrivacyState,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) evaluations: Evaluations,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) site_fits: SiteFits,
     /// The records from before feature level 4 that [`crate::archive_index`] has yet to read.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) unindexed_keys: BTreeSet<String>,
@@ -171,6 +174,7 @@ impl Ledger {
             Operation::ReportMetrics { site, report, sequence } => self.report_metrics(site, report, sequence),
             Operation::HoldVersions(versions) => self.hold_versions(versions),
             Operation::WitnessCharges { site, privacy } => self.witness_charges(site, privacy),
+            Operation::ReportFit { site, report } => self.report_fit(site, report),
             Operation::SetStudyReadOnly => self.set_read_only(),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
@@ -211,6 +215,7 @@ impl Ledger {
         };
         ledger.accounts.add_accounts(&genesis.accounts)?;
         ledger.check_reservations(&genesis.settings)?;
+        ledger.settings.limit_automatic_reservations();
         for node in &genesis.nodes {
             ledger.insert_node(node.clone())?;
         }

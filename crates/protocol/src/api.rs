@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::instructions::TrainingConfig;
+use crate::instructions::{RoutingInstructions, TrainingConfig};
 use crate::schedule::UploadSchedule;
 use crate::{ExpertIndex, FeatureLevel, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 
@@ -116,6 +116,8 @@ pub struct RoundInfo {
     /// The experts that the open round reserves for other sites.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub excluded_experts: BTreeSet<ExpertIndex>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub routing: RoutingInstructions,
     /// Absent while the cluster has spare capacity.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<UploadSchedule>,

@@ -23,6 +23,30 @@ pub struct Reservation {
     pub sites: BTreeSet<String>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReservationMode {
+    /// Like `manual`, and the ledger reserves experts for small sites at which the model fails.
+    Automatic,
+    /// Only an operator reserves experts. Other sites and their exports do not route to them.
+    Manual,
+    /// Only an operator reserves experts, and every site routes to them. A study from before feature level 5 has this.
+    Unmasked,
+}
+
+/// What a site does about the open round's reservations. From feature level 5 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct RoutingInstructions {
+    /// The site's routers must not choose these experts, in training or in an evaluation.
+    pub masked_experts: BTreeSet<ExpertIndex>,
+    /// Those of `masked_experts` whose logit is the mean of the unmasked ones, because their router has no bias.
+    pub averaged_experts: BTreeSet<ExpertIndex>,
+    /// The ledger has made the site's own reservation, so a site that cannot follow it continues without an error.
+    pub is_automatic: bool,
+    pub needs_fit_report: bool,
+}
+
 /// Returns the experts that are reserved for `site`, and those that are reserved for others.
 pub fn partition_reserved_experts(reservations: &[Reservation], site: &str) -> [BTreeSet<ExpertIndex>; 2] {
     [true, false].map(|is_member| {
@@ -31,12 +55,12 @@ pub fn partition_reserved_experts(reservations: &[Reservation], site: &str) -> [
     })
 }
 
-pub(crate) fn validate_reservations(reservations: &[Reservation]) -> Result<(), ApiError> {
-    let entry_count: usize = reservations.iter().map(|it| it.experts.len() + it.sites.len()).sum();
-    let (mut experts, mut seen_experts) = (reservations.iter().flat_map(|it| &it.experts), BTreeSet::new());
+pub fn validate_reservations<'a>(reservations: impl Iterator<Item = &'a Reservation> + Clone) -> Result<(), ApiError> {
+    let entry_count: usize = reservations.clone().map(|it| it.experts.len() + it.sites.len()).sum();
+    let (mut experts, mut seen_experts) = (reservations.clone().flat_map(|it| &it.experts), BTreeSet::new());
     Err(ApiError::invalid_input(if entry_count > MAX_RESERVATION_ENTRY_COUNT {
         format!("the reservations list {entry_count} experts and sites, expected at most {MAX_RESERVATION_ENTRY_COUNT}")
-    } else if reservations.iter().any(|it| it.experts.is_empty() || it.sites.is_empty()) {
+    } else if reservations.clone().any(|it| it.experts.is_empty() || it.sites.is_empty()) {
         "a reservation has no experts or no sites".to_owned()
     } else if let Some(expert) = experts.find(|expert| !seen_experts.insert(*expert)) {
         format!("expert {expert} is in two reservations")

@@ -11,7 +11,8 @@ use crate::admin::{
 };
 use crate::backup::{Backup, Restore};
 use crate::evaluation::{BestVersion, MetricReport};
-use crate::instructions::Reservation;
+use crate::fit::FitReport;
+use crate::instructions::{Reservation, ReservationMode};
 use crate::layout::{LayoutSpec, Striping};
 use crate::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
 use crate::model_files::ModelFiles;
@@ -120,6 +121,7 @@ declare_field_levels!(Settings {
     V1: [round_duration, policy, max_staleness, retained_rounds, max_token_count, max_abs_delta, replace_node_after],
     V2: [version_history, outlier_count_factor, outlier_rms_factor, best_metric, training_config, reservations],
     V3: [max_close_delay],
+    V5: [reservation_mode, automatic_reservations],
 });
 
 declare_field_levels!(MergePolicy { V1: [gate_weighting, site_token_cap] });
@@ -128,6 +130,12 @@ declare_variant_levels!(MaxCloseDelay { V3: [HalfPeriod, Fixed { duration }] });
 declare_variant_levels!(GateWeighting { V1: [PerRow, Total] });
 
 declare_field_levels!(Reservation { V2: [experts, sites] });
+
+declare_variant_levels!(ReservationMode { V5: [Automatic, Manual, Unmasked] });
+
+declare_field_levels!(FitReport {
+    V5: [version, record_count, error_share, error_deviation, routing, routing_deviation],
+});
 
 declare_field_levels!(Genesis {
     V1: [cluster_id, layout, stripe_hashes, nodes, accounts, settings],

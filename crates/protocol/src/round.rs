@@ -64,6 +64,9 @@ pub struct RoundRecord {
     pub training_config: TrainingConfig,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub reservations: Vec<Reservation>,
+    /// Whether each site masked the experts that `reservations` gives to others. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub has_masks: bool,
     /// By site, its last 8 refusals while the round was open. Empty at feature level 1.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub refusals: BTreeMap<String, Vec<Refusal>>,

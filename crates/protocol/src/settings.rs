@@ -7,7 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::evaluation::parse_best_metric;
-use crate::instructions::{Reservation, TrainingConfig, validate_reservations, validate_training_config};
+use crate::instructions::{
+    Reservation, ReservationMode, TrainingConfig, validate_reservations, validate_training_config,
+};
 use crate::limits::{MAX_ABS_DELTA, MAX_STALENESS};
 use crate::schedule::MaxCloseDelay;
 use crate::{ApiError, FeatureLevel, duration, literal_json};
@@ -79,6 +81,11 @@ pub struct Settings {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, example = "auto")]
     pub max_close_delay: Option<MaxCloseDelay>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reservation_mode: Option<ReservationMode>,
+    /// Like `reservations`, but the ledger adds them. An operator can remove them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub automatic_reservations: Option<Vec<Reservation>>,
 }
 
 impl Default for Settings {
@@ -98,6 +105,8 @@ impl Default for Settings {
             training_config: Some(TrainingConfig::new()),
             reservations: Some(Vec::new()),
             max_close_delay: Some(MaxCloseDelay::HalfPeriod),
+            reservation_mode: Some(ReservationMode::Automatic),
+            automatic_reservations: Some(Vec::new()),
         }
     }
 }
@@ -133,7 +142,31 @@ impl Settings {
             training_config: select_value!(V2, training_config),
             reservations: select_value!(V2, reservations),
             max_close_delay: select_value!(V3, max_close_delay),
+            reservation_mode: select_value!(V5, reservation_mode),
+            automatic_reservations: select_value!(V5, automatic_reservations),
         }
+    }
+
+    /// Returns the settings of an existing study at `level`. Its sites go on routing as they did.
+    pub fn upgrade_to(&self, level: FeatureLevel) -> Self {
+        self.convert_to(level, &Self { reservation_mode: Some(ReservationMode::Unmasked), ..Self::get_defaults(level) })
+    }
+
+    /// Yields the operator's reservations, and then the automatic ones.
+    pub fn iterate_reservations(&self) -> impl Iterator<Item = &Reservation> + Clone {
+        self.reservations.iter().chain(&self.automatic_reservations).flatten()
+    }
+
+    /// Ends the automatic reservations as far as they contradict the operator's, or the mode.
+    pub fn limit_automatic_reservations(&mut self) {
+        let Some(automatic_reservations) = &mut self.automatic_reservations else { return };
+        let manual_reservations = self.reservations.iter().flatten();
+        automatic_reservations.retain_mut(|automatic| {
+            automatic.sites.retain(|site| manual_reservations.clone().all(|manual| !manual.sites.contains(site)));
+            self.reservation_mode == Some(ReservationMode::Automatic)
+                && !automatic.sites.is_empty()
+                && manual_reservations.clone().all(|manual| manual.experts.is_disjoint(&automatic.experts))
+        });
     }
 
     pub fn get_max_close_delay(&self, period: Duration) -> Duration {
@@ -173,7 +206,9 @@ impl Settings {
         }
         self.best_metric.as_deref().map(parse_best_metric).transpose()?;
         self.training_config.iter().try_for_each(validate_training_config)?;
-        validate_reservations(self.reservations.as_deref().unwrap_or_default())?;
+        let mut limited = self.clone();
+        limited.limit_automatic_reservations();
+        validate_reservations(limited.iterate_reservations())?;
         check_range("site_token_cap", self.policy.site_token_cap.unwrap_or(1), 1..=u64::MAX)
     }
 }

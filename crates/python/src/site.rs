@@ -397,6 +397,11 @@ impl Site {
         self.start_call(|site| async move { site.report_metrics(report).await })?.wait(py).map(encode_json)
     }
 
+    fn report_fit(&self, py: Python<'_>, report: &str, measured_count: Option<u32>) -> PyResult<()> {
+        let report = serde_json::from_str(report).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
+        self.start_call(|site| async move { site.report_fit(report, measured_count).await })?.wait(py)
+    }
+
     fn list_evaluations(&self, py: Python<'_>, from_version: u64) -> PyResult<String> {
         let query = EvaluationQuery { from_version: Some(Version(from_version)), ..EvaluationQuery::default() };
         self.start_call(|site| async move { site.list_evaluations(query).await })?.wait(py).map(encode_json)

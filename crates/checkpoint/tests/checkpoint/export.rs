@@ -1,10 +1,7 @@
 //! Import followed by export.
 
-use moefed_checkpoint::{
-    Backbone, CLUSTER_ID_KEY, CheckpointWriter, ExportDtype, ExportOptions, ExportedFiles, LayoutOptions, Preset,
-};
-use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex, Version};
-use safetensors::tensor::TensorView;
+use moefed_checkpoint::{Backbone, CheckpointWriter, ExportDtype, ExportOptions, LayoutOptions, Preset};
+use moefed_protocol::{ExpertIndex, ModelLayout, StripeIndex};
 use safetensors::{Dtype, SafeTensors};
 
 use crate::fixtures::*;
@@ -134,39 +131,4 @@ fn export_to_a_symbolic_link_replaces_its_target() {
     finish_with_zeros(CheckpointWriter::create(&link_path, &layout, ExportOptions::default()).unwrap());
     assert!(link_path.is_symlink());
     assert_ne!(std::fs::read(target_path).unwrap(), b"previous");
-}
-
-#[test]
-fn model_without_files_is_exported_beside_a_configuration_only_if_no_other_model_owns_it() {
-    let (directory, files) = (TestDirectory::new(), ExportedFiles::from_stored_files(Default::default()).unwrap());
-    let check_directory = || files.check_directory(&directory.get_path(""), "study", Version(0));
-    directory.write_file("config.json", "{}");
-    check_directory().unwrap();
-    for (cluster_id, is_accepted) in [(Some("study"), true), (Some("other"), false), (None, false)] {
-        let metadata = cluster_id.map(|id| [(CLUSTER_ID_KEY.to_owned(), id.to_owned())].into());
-        let weight = TensorView::new(Dtype::F32, vec![1], &[0; 4]).unwrap();
-        directory.write_file("model.safetensors", safetensors::serialize([("weight", weight)], metadata).unwrap());
-        assert_eq!(check_directory().is_ok(), is_accepted, "{cluster_id:?}");
-    }
-}
-
-fn is_directory_accepted(file_names: &[&str]) -> bool {
-    let contents = ["config.json", "tokenizer_config.json"].map(|name| (name.to_owned(), b"{}".to_vec()));
-    let (files, directory) = (ExportedFiles::from_stored_files(contents.into()).unwrap(), TestDirectory::new());
-    for name in file_names {
-        directory.write_file(name, "other");
-    }
-    files.check_directory(&directory.get_path(""), "study", Version(0)).is_ok()
-}
-
-#[test]
-fn directory_with_an_adapter_is_refused() {
-    assert!(is_directory_accepted(&["README.md"]));
-    assert!(!is_directory_accepted(&["README.md", "adapter_config.json"]));
-}
-
-#[test]
-#[should_panic(expected = "TB8b")]
-fn directory_with_only_another_tokenizer_is_refused() {
-    assert!(!is_directory_accepted(&["tokenizer_config.json", "chat_template.jinja"]), "TB8b");
 }

@@ -69,6 +69,7 @@ pub fn add_reservation(settings: &mut Settings, reservation: &Reservation) -> Re
     }
     release_experts(settings, &reservation.experts);
     settings.reservations.get_or_insert_default().push(reservation.clone());
+    settings.limit_automatic_reservations();
     Ok(())
 }
 
@@ -76,6 +77,11 @@ fn release_experts(settings: &mut Settings, experts: &BTreeSet<ExpertIndex>) {
     let reservations = settings.reservations.get_or_insert_default();
     reservations.iter_mut().for_each(|reservation| reservation.experts = &reservation.experts - experts);
     reservations.retain(|reservation| !reservation.experts.is_empty());
+    // An automatic reservation has the same number of experts in every layer, so it ends as a whole.
+    settings
+        .automatic_reservations
+        .iter_mut()
+        .for_each(|all| all.retain(|automatic| automatic.experts.is_disjoint(experts)));
 }
 
 impl ExpertsCommand {
@@ -91,7 +97,7 @@ impl ExpertsCommand {
                 add_reservation(&mut settings, &Reservation { experts: experts.clone(), sites })?;
                 return Ok(settings);
             }
-            let is_free = |expert: &_| settings.reservations.iter().flatten().all(|it| !it.experts.contains(expert));
+            let is_free = |expert: &_| settings.iterate_reservations().all(|other| !other.experts.contains(expert));
             if let Some(expert) = experts.iter().copied().find(is_free) {
                 return Err(create_error(ExitStatus::BadInput, format!("expert {expert} is not reserved")));
             }
@@ -99,9 +105,10 @@ impl ExpertsCommand {
             Ok(settings)
         };
         let settings = admin.connect(context)?.update_settings(update_reservations).await?;
-        context.print_result(&json!({"reservations": settings.reservations}), || {
-            format!("Reservations from the next round on: {}.", format_reservations(&settings))
-        })?;
+        context.print_result(
+            &json!({"reservations": settings.reservations, "automatic_reservations": settings.automatic_reservations}),
+            || format!("Reservations from the next round on: {}.", format_reservations(&settings)),
+        )?;
         Ok(ExitStatus::Success)
     }
 }

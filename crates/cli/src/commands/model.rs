@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use moefed_checkpoint::ExportDtype;
 use moefed_client::Admin;
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
@@ -14,7 +13,7 @@ use super::model_inspect::InspectCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
-use crate::model_file::export_version;
+use crate::export::{ExportChoice, describe_export, export_version};
 
 #[derive(clap::Subcommand)]
 pub enum ModelCommand {
@@ -32,6 +31,8 @@ pub enum ModelCommand {
 }
 
 /// Write a retained version as a safetensors file, or as a directory that from_pretrained loads
+///
+/// If experts are reserved, the output lacks them, and each group of sites gets its model beside it, as NAME-group-1.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  moefed model export --version 5 --output model.safetensors --config admin.toml")]
 pub struct ExportCommand {
@@ -40,11 +41,11 @@ pub struct ExportCommand {
     /// A retained version, or the best one by the setting best_metric
     #[arg(long, value_name = "NUMBER|best|latest", default_value = "latest")]
     version: VersionSelector,
-    /// A directory, or a name without an extension, also receives the imported configuration and tokenizer files
+    /// An empty directory, or a name without an extension, also receives the imported configuration and tokenizer files
     #[arg(long, value_name = "FILE|DIR")]
     output: PathBuf,
-    #[arg(long, value_enum, default_value_t)]
-    dtype: ExportDtype,
+    #[command(flatten)]
+    choice: ExportChoice,
 }
 
 #[derive(clap::Args)]
@@ -121,11 +122,11 @@ impl ExportCommand {
     async fn run(self, context: &Context) -> Result<ExitStatus> {
         let export_model = async |client| {
             let version = self.version.resolve_version(&client).await?;
-            export_version(&client, version, &self.output, self.dtype).await.map(|()| version)
+            export_version(&client, version, &self.output, &self.choice).await.map(|models| (version, models))
         };
-        let version = self.admin.read_with_either_role(context, export_model).await?;
-        context.print_result(&json!({"version": version, "output": self.output}), || {
-            format!("Wrote version {version} to {}.", self.output.display())
+        let (version, models) = self.admin.read_with_either_role(context, export_model).await?;
+        context.print_result(&json!({"version": version, "output": self.output, "models": models}), || {
+            describe_export(version, &models)
         })?;
         Ok(ExitStatus::Success)
     }

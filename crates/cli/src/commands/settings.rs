@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use moefed_protocol::instructions::TrainingConfig;
+use moefed_protocol::instructions::{ReservationMode, TrainingConfig};
 use moefed_protocol::schedule::MaxCloseDelay;
 use moefed_protocol::{GateWeighting, MergePolicy, Settings};
 
@@ -78,6 +78,10 @@ pub struct SettingsOptions {
     /// A JSON object that sites read from each round, such as '{"learning_rate": 0.001}'
     #[arg(long, value_name = "JSON", value_parser = parse_training_config)]
     training_config: Option<TrainingConfig>,
+    /// Whether the cluster reserves experts for small sites at which the model fails. manual ends those reservations,
+    /// and unmasked also lets every site route to reserved experts
+    #[arg(long, value_parser = PossibleValuesParser::new(["automatic", "manual", "unmasked"]).map(parse_reservation_mode))]
+    reservation_mode: Option<ReservationMode>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -95,9 +99,13 @@ fn parse_gate_weighting(text: String) -> GateWeighting {
     if text == "total" { GateWeighting::Total } else { GateWeighting::PerRow }
 }
 
+fn parse_reservation_mode(text: String) -> ReservationMode {
+    serde_json::from_value(text.into()).expect("the parser accepts only the names of modes")
+}
+
 impl SettingsOptions {
     pub fn apply_to(&self, current: Settings) -> Result<Settings> {
-        let settings = Settings {
+        let mut settings = Settings {
             round_duration: self.round_duration.unwrap_or(current.round_duration),
             max_close_delay: self.max_close_delay.or(current.max_close_delay),
             policy: MergePolicy {
@@ -115,7 +123,10 @@ impl SettingsOptions {
             best_metric: self.best_metric.clone().or(current.best_metric),
             training_config: self.training_config.clone().or(current.training_config),
             reservations: current.reservations,
+            reservation_mode: self.reservation_mode.or(current.reservation_mode),
+            automatic_reservations: current.automatic_reservations,
         };
+        settings.limit_automatic_reservations();
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         Ok(settings)
     }

@@ -124,6 +124,9 @@ pub struct ReportLogEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_epsilon: Option<f64>,
     pub report: MetricReport,
+    /// Each expert's share of the site's tokens, which goes with the error share of a fit report.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routing: Vec<f32>,
     pub min_records: u32,
     pub is_sent: bool,
 }

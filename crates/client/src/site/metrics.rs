@@ -2,9 +2,11 @@
 
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery, MetricReport, ReportStatus};
+use moefed_protocol::fit::FitReport;
 
 use super::Site;
 use crate::Result;
+use crate::connection::Request;
 use crate::evaluations::{fetch_evaluations, send_report};
 use crate::privacy::check_exact_release;
 use crate::privacy::log::{LOG_FORMAT, ReportLogEntry};
@@ -23,11 +25,42 @@ impl Site {
             mode,
             max_epsilon: None,
             report,
+            routing: Vec::new(),
             min_records,
             is_sent,
         };
         self.append_to_privacy_log(entry).await?;
         if is_sent { request.await } else { Ok(ReportStatus::Withheld) }
+    }
+
+    /// Sends `report`, unless it is exact and covers fewer records than the kit's floor. `measured_count` is the number
+    /// of those records, or `None` if the report follows from the noisy sums of a charged step.
+    pub async fn report_fit(&self, report: FitReport, measured_count: Option<u32>) -> Result<()> {
+        let (min_records, max_epsilon) = if measured_count.is_some() {
+            check_exact_release(&self.config.privacy, "an exact error share")?;
+            (self.config.privacy.get_floors().min_records, None)
+        } else {
+            self.require_witness().await?;
+            (0, Some(self.submitter.budgets.lock().compute_max_epsilon()))
+        };
+        let (version, record_count) = (report.version, report.record_count);
+        let is_sent = measured_count.unwrap_or(0) >= min_records;
+        let entry = ReportLogEntry {
+            unix_ms: get_unix_millis(),
+            format: LOG_FORMAT,
+            mode: Some(self.config.privacy.get_mode()),
+            max_epsilon,
+            report: MetricReport {
+                version,
+                record_count,
+                metrics: [("error_share".into(), report.error_share.into())].into(),
+            },
+            routing: report.routing.clone(),
+            min_records,
+            is_sent,
+        };
+        self.append_to_privacy_log(entry).await?;
+        if is_sent { self.connection.request_json(Request::put_json("/v1/fit".into(), &report)).await } else { Ok(()) }
     }
 
     /// Returns each version's means, and this site's own metrics.

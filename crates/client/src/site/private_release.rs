@@ -143,6 +143,7 @@ impl Site {
                 mode: Some(self.config.privacy.get_mode()),
                 max_epsilon,
                 report: report.clone(),
+                routing: Vec::new(),
                 min_records: 0,
                 is_sent: true,
             };

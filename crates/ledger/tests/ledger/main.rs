@@ -1,6 +1,7 @@
 //! Tests of the ledger through its commands alone.
 
 mod administration;
+mod automatic_reservations;
 mod evaluations;
 mod eviction;
 mod feature_levels;

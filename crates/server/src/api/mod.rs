@@ -11,6 +11,7 @@ mod early_chunks;
 mod error;
 mod evaluations;
 mod extractors;
+mod fit;
 mod holds;
 mod link_test;
 mod lost_receipts;
@@ -64,6 +65,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(early_chunks::upload_early_chunk))
         .routes(routes!(submissions::commit_submission))
         .routes(routes!(privacy::witness_charges))
+        .routes(routes!(fit::report_fit))
         .routes(routes!(evaluations::report_metrics, evaluations::list_evaluations))
         .routes(routes!(administration::open_cluster))
         .routes(routes!(administration::execute_action, records::list_actions))

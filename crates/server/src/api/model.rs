@@ -115,6 +115,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
     let [reserved_experts, excluded_experts] = partition_reserved_experts(&round.reservations, &caller.name);
     let mut settings = ledger.get_settings().restrict_to(caller.feature_level);
     settings.reservations.take_if(|_| caller.is_site());
+    settings.automatic_reservations.take_if(|_| caller.is_site());
     let (layout, view) = (get_layout_of(ledger)?, context.view.get_current());
     let load_plan = context.load.get_state().get_plan_for(Duration::from_millis(round.duration_ms));
     Ok(RoundInfo {
@@ -132,6 +133,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         training_config: round.training_config.clone(),
         reserved_experts,
         excluded_experts,
+        routing: if caller.is_site() { ledger.build_routing_instructions(&caller.name) } else { Default::default() },
         schedule: load_plan.get_schedule(&caller.name, ledger.get_open_round()),
         feature_level: Some(ledger.get_feature_level().into()),
         republished_version: ledger.get_republished_version(),

@@ -76,6 +76,7 @@ fn sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others() {
             "PUT /v1/early-chunks/{nonce}/{stripe}",
             "GET /v1/evaluations",
             "POST /v1/evaluations",
+            "PUT /v1/fit",
             "POST /v1/link-test",
             "GET /v1/liveness",
             "GET /v1/model",

@@ -1,4 +1,4 @@
-"""Routes a site's training to the experts that are reserved for it, and trains the routers to choose them.
+"""Routes a site's training to the experts that are reserved for it, and masks the experts that its export lacks.
 
 A router's logits are the output of the first matrix product with its weight during a call of its module. They are
 replaced there, because most routers choose their experts before they return.
@@ -13,7 +13,9 @@ from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.overrides import TorchFunctionMode
 
+from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError, ModelMismatchError
+from moefed.rounds import RoutingInstructions
 from moefed.torch import _compat
 from moefed.torch.loop.loss_scale import LossScale
 from moefed.torch.model.binding import Location, ModelBinding
@@ -21,8 +23,9 @@ from moefed.torch.observe.hooks import HookSet
 
 PRODUCTS = (torch.nn.functional.linear, torch.matmul, torch.mm, torch.einsum, Tensor.matmul, Tensor.mm)
 SUMS = (torch.add, Tensor.add, Tensor.add_)
-EXCLUDED_LOGIT_OFFSET = -1e4
-"""Finite in float16, so that a balance loss or an entropy term stays finite."""
+MASKED_LOGIT = -1e4
+"""An export's bias has this value. It is finite in float16, so that a balance loss or an entropy term stays finite."""
+NO_INSTRUCTIONS = RoutingInstructions()
 
 
 def _waits_for_all_gradients(module: Module | None) -> bool:
@@ -52,6 +55,11 @@ class _ReservedRouter(TorchFunctionMode):
         shape = tuple(location.get_tensor().shape)
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
+        """The distribution to which training is confined, and which the router's loss teaches."""
+        self.mask: Tensor | None = None
+        self.is_averaged = self.is_confined = False
+        """Whether a masked logit is the mean of the others, and whether `mask` leaves only the site's own experts."""
+        self._active_target: Tensor | None = None
         self.bypassed_modules: list[Module] = []
         """The other experts' modules, with their adapters."""
         self.needs_all_gradients = False
@@ -63,23 +71,25 @@ class _ReservedRouter(TorchFunctionMode):
         self.adapter_layer: Module | None = None
         """The LoRA layer around the router's module. Its output, which includes the adapters', is the logits."""
 
+    def _select_rule(self, module: Module) -> bool:
+        """Return whether the logits of this call change. Only `mask` applies to an evaluation."""
+        is_training = module.training or torch.is_grad_enabled()
+        self._active_target = self.target if is_training else None
+        if self.target is not None and not is_training and not _compat.is_exporting():
+            self.has_routed_freely.fill_(True)
+        return self._active_target is not None or self.mask is not None
+
     def begin_adapted_call(self, module: Module, *_: Any) -> None:
-        self._is_adapted = module is self.adapter_layer and (module.training or torch.is_grad_enabled())
+        self._is_adapted = module is self.adapter_layer and self._select_rule(module)
 
     def end_adapted_call(self, module: Module, arguments: Any, output: Tensor | None) -> Tensor | None:
         is_adapted, self._is_adapted = self._is_adapted, False
-        if not is_adapted or self.target is None or output is None:
-            return None
-        return self._reroute_logits(output, output.detach(), self.target)
+        return self._reroute_logits(output, output.detach()) if is_adapted and output is not None else None
 
     def begin_call(self, module: Module, *_: Any) -> None:
-        if self.target is None or module is not self.location.module or self._is_adapted:
-            return
-        if module.training or torch.is_grad_enabled():
+        if module is self.location.module and not self._is_adapted and self._select_rule(module):
             self._is_entered = self._is_pending = True
             _compat.push_function_mode(self)
-        elif not _compat.is_exporting():
-            self.has_routed_freely.fill_(True)
 
     def end_call(self, *_: Any) -> None:
         if self._is_entered:
@@ -91,20 +101,22 @@ class _ReservedRouter(TorchFunctionMode):
         if not isinstance(operand, Tensor) or isinstance(operand, torch.nn.Parameter):
             return False
         is_buffer = any(operand is buffer for buffer in self.location.module.buffers())
-        return not is_buffer and (operand.requires_grad or operand.numel() > len(self.experts))
+        is_update = self.location.module.training and operand.numel() <= len(self.experts)
+        return not is_buffer and (operand.requires_grad or not is_update)
 
     def _lower_excluded_biases(self, bias: Any) -> Any:
         """A balancing bias is added to scores between 0 and 1, so it could select an expert whatever its logit is."""
         shapes = (len(self.experts),), (1, len(self.experts))
-        if self.target is None or not isinstance(bias, Tensor) or bias.requires_grad or tuple(bias.shape) not in shapes:
+        is_excluded = self.mask if self._active_target is None else self._active_target == 0
+        if is_excluded is None or not isinstance(bias, Tensor) or bias.requires_grad or tuple(bias.shape) not in shapes:
             return bias
-        return torch.where(self.target.to(bias.device, non_blocking=True) > 0, bias, bias.min() - 1)
+        return torch.where(is_excluded.to(bias.device, non_blocking=True), bias.min() - 1, bias)
 
     def __torch_function__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         if function in SUMS and len(arguments) == 2 and not self._is_pending and self._has_scores(arguments[0]):
             arguments = [arguments[0], self._lower_excluded_biases(arguments[1])]
         output = function(*arguments, **(keywords or {}))
-        if not (self._is_pending and self.target is not None and function in PRODUCTS):
+        if not (self._is_pending and function in PRODUCTS):
             return output
         indexes = [
             index for index, it in enumerate(arguments) if isinstance(it, Tensor) and tuple(it.shape) in self._shapes
@@ -112,35 +124,44 @@ class _ReservedRouter(TorchFunctionMode):
         if not indexes or output.shape[-1] != len(self.experts):
             return output
         self._is_pending = False
+        if self._active_target is None:
+            return self._reroute_logits(output, output)
         constants = (it.detach() if isinstance(it, Tensor) else it for it in arguments[indexes[-1] :])
-        constant_output = function(*arguments[: indexes[-1]], *constants, **(keywords or {}))
-        return self._reroute_logits(output, constant_output, self.target)
+        return self._reroute_logits(output, function(*arguments[: indexes[-1]], *constants, **(keywords or {})))
 
-    def _reroute_logits(self, output: Tensor, constant_output: Tensor, target: Tensor) -> Tensor:
-        """`constant_output` equals `output`, but gives the router's parameters no gradient."""
-        target = target.to(output.device, non_blocking=True)
-        self.has_run.fill_(True)
-        self.was_rerouted.fill_(True)
-        # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
-        output = torch.where(target > 0, output, constant_output)
-        logits: Tensor = _AddRouterLoss.apply(output, target, *self._loss_factors)
+    def _reroute_logits(self, logits: Tensor, constant_logits: Tensor) -> Tensor:
+        """`constant_logits` equals `logits`, but gives the router's parameters no gradient."""
+        mask = None if self.mask is None else self.mask.to(logits.device, non_blocking=True)
+        if not _compat.is_exporting():
+            self.has_run.fill_(True)
+        if self._active_target is not None:
+            target = self._active_target.to(logits.device, non_blocking=True)
+            self.was_rerouted.fill_(not self.is_confined)
+            # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
+            logits = _AddRouterLoss.apply(torch.where(target > 0, logits, constant_logits), target, *self._loss_factors)
+            logits = logits + (MASKED_LOGIT * (target == 0)).to(logits.dtype)
+        elif mask is not None and self.is_averaged:
+            mean = (logits.float() * (~mask / (~mask).sum())).sum(-1, keepdim=True)
+            logits = torch.where(mask, mean.to(logits.dtype), logits)
+        elif mask is not None:
+            logits = logits.masked_fill(mask, MASKED_LOGIT)
         self.needs_all_gradients = self.needs_all_gradients or _waits_for_all_gradients(_compat.get_running_ddp())
         for module in self.bypassed_modules if self.needs_all_gradients else ():
             for parameter in module.parameters():
                 if parameter.requires_grad:
                     logits = logits + parameter.flatten()[:0].sum().to(logits)
-        return logits + (EXCLUDED_LOGIT_OFFSET * (target == 0)).to(logits.dtype)
+        return logits
 
 
 class ReservedRouting:
-    """A model without reserved experts gets no hooks. A pass in evaluation mode without gradients routes freely."""
+    """A model without reserved experts gets no hooks. An evaluation is a pass in evaluation mode without gradients."""
 
     def __init__(self, model: Module, binding: ModelBinding, hooks: HookSet) -> None:
         self._needs_all_gradients = any(map(_waits_for_all_gradients, model.modules()))
         self._binding, self._hooks = binding, hooks
         self._routers: dict[str, _ReservedRouter] = {}
         self._loss_weight, self._loss_scale = torch.ones((), device="cpu"), LossScale()
-        self._has_explicit_weight = False
+        self._has_explicit_weight = self._is_automatic = False
         hooks.observe_wrappers(self._replace_module)
 
     def set_loss_weight(self, weight: float) -> None:
@@ -149,36 +170,45 @@ class ReservedRouting:
         self._loss_scale.stop_observing()
         self._loss_weight.fill_(weight)
 
-    def set_experts(self, reserved_experts: Collection[int]) -> None:
-        self._loss_scale.stop_observing()
-        if reserved_experts and not self._has_explicit_weight:
-            self._loss_scale.start_observing()
-        modules = self._binding.model.modules() if reserved_experts else ()
+    def set_experts(self, reserved_experts: Collection[int], instructions: RoutingInstructions = NO_INSTRUCTIONS) -> None:
+        masked_experts, self._is_automatic = instructions.masked_experts, instructions.is_automatic
+        modules = self._binding.model.modules() if reserved_experts or masked_experts else ()
         wrappers = {layer: it for it in modules if (layer := _compat.get_child(it, "base_layer")) is not None}
         for part in self._binding.layout.gate.parts:
             if part.role != "router" or len(part.shape) != 2 or part.name not in self._binding.locations:
                 continue
             experts = range(part.first_expert or 0, (part.first_expert or 0) + part.shape[0])
-            is_reserved = [expert in reserved_experts for expert in experts]
-            if any(is_reserved) and part.name not in self._routers:
+            is_reserved, is_masked = (
+                torch.tensor([expert in selection for expert in experts], device="cpu")
+                for selection in (reserved_experts, masked_experts)
+            )
+            if (is_reserved | is_masked).any() and part.name not in self._routers:
                 loss_factors = self._loss_weight, self._loss_scale.factor
-                router = _ReservedRouter(self._binding.locations[part.name], experts, loss_factors)
-                self._hooks.enclose_calls(router.location.module, router.begin_call, router.end_call)
-                self._routers[part.name], router.needs_all_gradients = router, self._needs_all_gradients
-            if part.name in self._routers:
-                target = torch.tensor(is_reserved, device="cpu") / sum(is_reserved) if any(is_reserved) else None
-                self._routers[part.name].target = target
-                self._routers[part.name].bypassed_modules = [
-                    wrappers.get(location.module, location.module)
-                    for expert in experts
-                    if expert not in reserved_experts
-                    for location in self._binding.list_expert_locations(expert)
-                    if location.row is None
-                ]
-                self._routers[part.name].was_rerouted.zero_()
-                self._routers[part.name].has_routed_freely.zero_()
-                if (module := self._routers[part.name].location.module) in wrappers:
-                    self._hook_adapter_layer(module, wrappers[module])
+                added = _ReservedRouter(self._binding.locations[part.name], experts, loss_factors)
+                self._hooks.enclose_calls(added.location.module, added.begin_call, added.end_call)
+                self._routers[part.name], added.needs_all_gradients = added, self._needs_all_gradients
+            if (router := self._routers.get(part.name)) is None:
+                continue
+            router.mask = is_masked if is_masked.any() else None
+            router.is_averaged = not instructions.averaged_experts.isdisjoint(experts)
+            router.is_confined = bool((is_reserved | is_masked).all())
+            # The loss takes a part of each private gradient's norm. After an operator's reservation, the rows must win.
+            has_loss = is_reserved.any() and not (router.is_confined and self._is_automatic)
+            router.target = is_reserved / is_reserved.sum() if has_loss else None
+            router.bypassed_modules = [
+                wrappers.get(location.module, location.module)
+                for expert, is_bypassed in zip(experts, ~is_reserved if has_loss else is_masked, strict=True)
+                if is_bypassed
+                for location in self._binding.list_expert_locations(expert)
+                if location.row is None
+            ]
+            router.was_rerouted.zero_()
+            router.has_routed_freely.zero_()
+            if (module := router.location.module) in wrappers:
+                self._hook_adapter_layer(module, wrappers[module])
+        self._loss_scale.stop_observing()
+        if not self._has_explicit_weight and any(router.target is not None for router in self._routers.values()):
+            self._loss_scale.start_observing()
 
     def _replace_module(self, module: Module, replacement: Module) -> None:
         for router in self._routers.values():
@@ -201,8 +231,9 @@ class ReservedRouting:
     def check_routers(self) -> None:
         """Call it after training."""
         for name, router in self._routers.items():
-            if router.target is not None and not router.has_run:
-                raise ModelMismatchError(
-                    f"cannot route to this site's reserved experts: no call of the module that holds {name} computed "
-                    "logits from it with linear, matmul, mm or einsum"
-                )
+            if router.has_run or (router.target is None and router.mask is None):
+                continue
+            cause = f"no call of the module that holds {name} computed logits from it with linear, matmul, mm or einsum"
+            if router.target is not None and not self._is_automatic:
+                raise ModelMismatchError(f"cannot route to this site's reserved experts: {cause}")
+            LOGGER.warning("cannot mask the reserved experts, so this site's model differs from its export: %s", cause)

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
-use moefed_checkpoint::ExportedFiles;
 use moefed_client::Admin;
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
@@ -26,7 +25,7 @@ use super::model::VersionSelector;
 use super::site::LinkOptions;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
-use crate::model_file::{check_export_path, export_version};
+use crate::export::{check_export_path, describe_export, export_version};
 use crate::shutdown::run_until_signal;
 
 /// Run a study on this machine: a cluster, and your command once for each site
@@ -89,13 +88,6 @@ impl RunCommand {
             describe_dashboard(&cluster.get_admin_config_path())?
         );
         let admin = cluster.connect_admin()?;
-        if let Some(output) = self.output.as_deref().filter(|output| output.is_dir()) {
-            ExportedFiles::from_stored_files(admin.fetch_model_files().await?)?.check_directory(
-                output,
-                admin.get_cluster_id(),
-                admin.get_round().await?.first_version,
-            )?;
-        }
         let version = tokio::select! {
             result = self.run_sites(&directory, &admin) => result,
             never = log_node_exits(&cluster) => never,
@@ -105,15 +97,15 @@ impl RunCommand {
             eprintln!("{}", format_site_table(&metrics));
         }
         metrics.versions.iter_mut().for_each(|evaluation| evaluation.sites.clear());
+        let describe_failure =
+            || format!("nothing is exported, and the trained cluster remains in {}", directory.display());
         let exported_version = match self.cluster.has_best_metric()? {
-            true => VersionSelector::Best.resolve_version(&admin).await.with_context(|| {
-                format!("nothing is exported, and the trained cluster remains in {}", directory.display())
-            })?,
+            true => VersionSelector::Best.resolve_version(&admin).await.with_context(describe_failure)?,
             false => version,
         };
         if let Some(output) = &self.output {
-            export_version(&admin, exported_version, output, Default::default()).await?;
-            eprintln!("Wrote version {exported_version} to {}.", output.display());
+            let models = export_version(&admin, exported_version, output, &Default::default()).await;
+            eprintln!("{}", describe_export(exported_version, &models.with_context(describe_failure)?));
         }
         let result = json!({"version": version, "metrics": metrics, "admin_config": cluster.get_admin_config_path()});
         context.print_result(&result, || format_table(&metrics))?;

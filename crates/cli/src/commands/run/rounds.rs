@@ -31,8 +31,8 @@ pub async fn publish_outdated_round(admin: &Admin) -> Result<()> {
     let record = admin.get_round_record(round).await?;
     let is_current = record.policy == settings.policy
         && duration == settings.round_duration
-        && record.training_config == settings.training_config.unwrap_or_default()
-        && record.reservations == settings.reservations.unwrap_or_default();
+        && record.training_config == settings.training_config.clone().unwrap_or_default()
+        && record.reservations.iter().eq(settings.iterate_reservations());
     if !is_current && acknowledged_count > 0 {
         eprintln!("Publishing round {round} first: it has an earlier run's submissions, made with other settings.");
         admin.execute(AdminAction::CloseRound { round }).await?;

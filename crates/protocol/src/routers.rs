@@ -1,0 +1,163 @@
+//! A model's routers, and how a checkpoint can keep them from choosing some experts.
+//!
+//! Sites and exports take the method from here, so a site computes what its export computes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::instructions::{Reservation, partition_reserved_experts};
+use crate::{ExpertIndex, ModelLayout, TensorInfo, TensorRole};
+
+/// A masked logit. It is finite in float16, and far below any trained logit.
+pub const MASKED_LOGIT: f32 = -1e4;
+/// The mean of this many rows is practically never among a token's few highest logits.
+const MIN_AVERAGED_ROW_COUNT: usize = 12;
+/// An automatic reservation takes at most this fraction's inverse of a layer.
+const MIN_LAYER_SIZE_FACTOR: usize = 4;
+const EXPERT_COUNT_KEYS: [&str; 4] = ["num_local_experts", "num_experts", "n_routed_experts", "moe_num_experts"];
+const CHOICE_COUNT_KEYS: [&str; 4] = ["num_experts_per_tok", "moe_k", "moe_topk", "top_k_experts"];
+const GROUP_COUNT_KEYS: [&str; 2] = ["n_group", "num_expert_groups"];
+
+pub struct Router<'a> {
+    pub experts: Vec<ExpertIndex>,
+    pub weight: &'a TensorInfo,
+    pub bias: Option<&'a TensorInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MaskMethod {
+    /// Shapes stay. A masked expert's router bias becomes [`MASKED_LOGIT`], and without a bias its router row becomes
+    /// the mean of the other rows. Those experts are listed.
+    Overwrite { averaged_experts: BTreeSet<ExpertIndex> },
+    /// The masked experts are removed, and `config` replaces config.json.
+    Remove { config: String },
+}
+
+pub fn list_routers(layout: &ModelLayout) -> Vec<Router<'_>> {
+    let tensors = layout.get_tensors();
+    let describe_router = |weight: &TensorInfo| {
+        let TensorRole::Router { first_expert } = weight.role else { return None };
+        let bias_name = weight.name.strip_suffix("weight").map(|prefix| format!("{prefix}bias"));
+        let bias_index = bias_name.and_then(|name| tensors.binary_search_by(|tensor| tensor.name.cmp(&name)).ok());
+        let bias = bias_index.map(|index| &tensors[index]).filter(|bias| bias.role == weight.role);
+        Some(((first_expert.0..first_expert.0 + weight.shape[0] as u32).map(ExpertIndex).collect(), bias))
+    };
+    let matrices = tensors.iter().filter(|tensor| tensor.shape.len() == 2);
+    matrices
+        .filter_map(|weight| describe_router(weight).map(|(experts, bias)| Router { experts, weight, bias }))
+        .collect()
+}
+
+impl Router<'_> {
+    /// Returns the tensors beside this router that are added to its scores, such as `e_score_correction_bias`.
+    pub fn list_selection_biases<'a>(&self, layout: &'a ModelLayout) -> Vec<&'a TensorInfo> {
+        let prefix_length = self.weight.name.rmatch_indices('.').nth(1).map_or(0, |(index, _)| index + 1);
+        let (prefix, tensors) = (&self.weight.name[..prefix_length], layout.get_tensors());
+        let siblings = tensors[tensors.partition_point(|tensor| tensor.name.as_str() < prefix)..].iter();
+        let is_selection_bias = |tensor: &&TensorInfo| {
+            tensor.name.ends_with("_bias")
+                && !matches!(tensor.role, TensorRole::Expert { .. } | TensorRole::FusedExperts { .. })
+                && tensor.shape.iter().product::<u64>() == self.experts.len() as u64
+        };
+        siblings.take_while(|tensor| tensor.name.starts_with(prefix)).filter(is_selection_bias).collect()
+    }
+
+    fn count_remaining_experts(&self, masked_experts: &BTreeSet<ExpertIndex>) -> usize {
+        self.experts.iter().filter(|expert| !masked_experts.contains(expert)).count()
+    }
+}
+
+/// Returns the position and the value of each whole number that one of `keys` has, at any depth of `config`.
+fn find_config_numbers(config: &str, keys: &[&str]) -> Vec<(Range<usize>, usize)> {
+    let parse_value = |key_end: usize| {
+        let text = config[key_end..].trim_start().strip_prefix(':')?.trim_start();
+        let (start, length) = (config.len() - text.len(), text.bytes().take_while(u8::is_ascii_digit).count());
+        Some((start..start + length, text[..length].parse().ok()?))
+    };
+    let find_key = |key: &&str| {
+        Vec::from_iter(config.match_indices(&format!("\"{key}\"")).map(|(index, text)| index + text.len()))
+    };
+    let mut numbers: Vec<_> = keys.iter().flat_map(find_key).filter_map(parse_value).collect();
+    numbers.sort_by_key(|(range, _)| range.start);
+    numbers
+}
+
+/// Returns the number of experts that a token chooses in a layer, if config.json states it.
+fn find_choice_count(layout: &ModelLayout) -> Option<usize> {
+    find_config_numbers(&layout.get_spec().files.config, &CHOICE_COUNT_KEYS).iter().map(|(_, count)| *count).max()
+}
+
+/// Returns config.json for the model without `masked_experts`, if one number can describe all its layers.
+fn rewrite_config(layout: &ModelLayout, routers: &[Router], masked_experts: &BTreeSet<ExpertIndex>) -> Option<String> {
+    let count_experts = |router: &Router| (router.experts.len(), router.count_remaining_experts(masked_experts));
+    let (expert_count, remaining_count) = count_experts(routers.first()?);
+    let mut config = layout.get_spec().files.config.clone();
+    let mut counts = find_config_numbers(&config, &EXPERT_COUNT_KEYS);
+    counts.retain(|(_, count)| *count == expert_count);
+    let is_uniform = routers.iter().all(|router| count_experts(router) == (expert_count, remaining_count));
+    counts.iter().rev().for_each(|(range, _)| config.replace_range(range.clone(), &remaining_count.to_string()));
+    // transformers builds a dense layer for one expert.
+    (is_uniform && !counts.is_empty() && remaining_count > 1).then_some(config)
+}
+
+/// The error says why no checkpoint can express the mask.
+pub fn choose_mask_method(layout: &ModelLayout, masked_experts: &BTreeSet<ExpertIndex>) -> Result<MaskMethod, String> {
+    let routers = list_routers(layout);
+    let routed_experts: BTreeSet<_> = routers.iter().flat_map(|router| router.experts.iter().copied()).collect();
+    if let Some(expert) = masked_experts.difference(&routed_experts).next() {
+        return Err(format!("no matrix with the role router has a row for expert {expert}"));
+    }
+    let is_masked = |router: &&Router| router.count_remaining_experts(masked_experts) < router.experts.len();
+    let mut averaged_experts = BTreeSet::new();
+    let mut overwrite_error = None;
+    for router in routers.iter().filter(is_masked) {
+        let (name, remaining_count) = (&router.weight.name, router.count_remaining_experts(masked_experts));
+        if remaining_count < find_choice_count(layout).unwrap_or(1) {
+            return Err(format!("{name} would keep {remaining_count} experts, which is fewer than a token chooses"));
+        }
+        if find_config_numbers(&layout.get_spec().files.config, &GROUP_COUNT_KEYS).iter().any(|(_, count)| *count > 1) {
+            return Err(format!("{name} chooses among groups of experts, whose sizes must stay equal"));
+        }
+        if let Some(tensor) = router.list_selection_biases(layout).first() {
+            overwrite_error = Some(format!("{} can select an expert whatever its logit is", tensor.name));
+        } else if router.bias.is_none() {
+            averaged_experts.extend(router.experts.iter().filter(|expert| masked_experts.contains(expert)));
+            if remaining_count < MIN_AVERAGED_ROW_COUNT {
+                overwrite_error =
+                    Some(format!("{name} has no bias and would keep fewer than {MIN_AVERAGED_ROW_COUNT} experts"));
+            }
+        }
+    }
+    let is_exact = overwrite_error.is_none() && averaged_experts.is_empty();
+    match (rewrite_config(layout, &routers, masked_experts).filter(|_| !is_exact), overwrite_error) {
+        (Some(config), _) => Ok(MaskMethod::Remove { config }),
+        (None, None) => Ok(MaskMethod::Overwrite { averaged_experts }),
+        (None, Some(cause)) => Err(format!(
+            "{cause}, and removing experts needs a config.json with their count, and the same count in every layer"
+        )),
+    }
+}
+
+/// Returns the experts that `site` must not route to: those of other sites and, if a checkpoint can express that, all
+/// the others in a layer in which it has its own. It trains only its own there, and a router that is free to choose
+/// would have to learn from a few hundred patients to prefer them.
+pub fn list_masked_experts(layout: &ModelLayout, reservations: &[Reservation], site: &str) -> BTreeSet<ExpertIndex> {
+    let [own_experts, excluded_experts] = partition_reserved_experts(reservations, site);
+    if own_experts.is_empty() {
+        return excluded_experts;
+    }
+    let layers = list_routers(layout).into_iter().map(|router| BTreeSet::from_iter(router.experts));
+    let others = layers.filter(|layer| !layer.is_disjoint(&own_experts)).flat_map(|layer| &layer - &own_experts);
+    let masked_experts = others.chain(excluded_experts.clone()).collect();
+    if choose_mask_method(layout, &masked_experts).is_ok() { masked_experts } else { excluded_experts }
+}
+
+/// Returns how many experts of each layer an automatic reservation takes, or why this model can have none.
+pub fn count_automatic_experts(layout: &ModelLayout) -> Result<usize, String> {
+    let (routers, count) = (list_routers(layout), find_choice_count(layout).unwrap_or(0).max(2));
+    if routers.is_empty() || routers.iter().any(|router| router.experts.len() < MIN_LAYER_SIZE_FACTOR * count) {
+        return Err(format!("each layer needs a router with at least {} experts", MIN_LAYER_SIZE_FACTOR * count));
+    }
+    let sample = routers.iter().flat_map(|router| router.experts[..count].iter().copied()).collect();
+    choose_mask_method(layout, &sample).map(|_| count)
+}
