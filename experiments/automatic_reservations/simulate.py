@@ -94,7 +94,9 @@ def sum_gradients(model, inputs, labels, is_allowed, is_visible, is_sent, router
 class Campaign:
     def __init__(self, directory, variant):
         self.variant, self.generator = variant, np.random.default_rng([variant.seed, 2])
-        self.task = create_task(directory, variant.task, variant.site_count, variant.seed, variant.ordinary_clinic_count)
+        self.task = create_task(
+            directory, variant.task, variant.site_count, variant.seed, variant.ordinary_clinic_count
+        )
         self.sites = [(append_one(inputs), labels) for inputs, labels in self.task.sites]
         width, hidden_width = self.sites[0][0].shape[1], self.task.hidden_width
         shapes = (width,), (width, hidden_width), (hidden_width + 1, self.task.class_count)
@@ -109,7 +111,9 @@ class Campaign:
         census_units = np.where(self.sizes < 400, variant.census_units, 0)
         self.remaining_units = UNIT_COUNT - 4.0 - census_units
         self.routing_precisions = self.unit * (0.6 + 0.92 * census_units)
-        counts = [np.bincount(run_forward(self.model, x, True)[2].ravel(), minlength=EXPERT_COUNT) for x, _ in self.sites]
+        counts = [
+            np.bincount(run_forward(self.model, x, True)[2].ravel(), minlength=EXPERT_COUNT) for x, _ in self.sites
+        ]
         self.routing = self.add_noise(np.stack(counts) / 2**0.5, self.routing_precisions[:, None])
         self.excesses, self.excess_precisions = np.zeros((2, len(self.sites)))
         self.site_groups, self.expert_groups = np.full(len(self.sites), -1), np.full(EXPERT_COUNT, -1)
@@ -152,8 +156,14 @@ class Campaign:
         self.excess_precisions = precisions
         limits = np.maximum(self.variant.min_excess + 2 * precisions**-0.5, 3 * np.hypot(spread, precisions**-0.5))
         if self.variant.is_verbose:
-            ordinary = self.excesses[CLINIC_COUNT * len(self.task.rare_tests) :][self.is_small[CLINIC_COUNT * len(self.task.rare_tests) :]]
-            print(step, f"median {median:.2f} spread {spread:.2f} limit {limits[0]:.2f} ordinary {ordinary.max():.2f}", self.excesses[:6].round(2))
+            ordinary = self.excesses[CLINIC_COUNT * len(self.task.rare_tests) :][
+                self.is_small[CLINIC_COUNT * len(self.task.rare_tests) :]
+            ]
+            print(
+                step,
+                f"median {median:.2f} spread {spread:.2f} limit {limits[0]:.2f} ordinary {ordinary.max():.2f}",
+                self.excesses[:6].round(2),
+            )
         for site in np.flatnonzero(self.is_small & (self.excesses > limits) & (self.site_groups < 0)):
             self.reserve_experts(site, step)
 
@@ -169,7 +179,9 @@ class Campaign:
             return gradient, error, counts
         squares = (gradient[1] ** 2).sum((1, 2)) + (gradient[2] ** 2).sum((1, 2))
         uncertainty = (2 * gradient[1][0].size) ** 0.5 * deviation**2
-        self.max_norms[site] = max(self.max_norms[site], (squares.max() + (gradient[0] ** 2).sum() + uncertainty) ** 0.5)
+        self.max_norms[site] = max(
+            self.max_norms[site], (squares.max() + (gradient[0] ** 2).sum() + uncertainty) ** 0.5
+        )
         noise_step = variant.reserved_noise_step if is_reserved else variant.noise_step
         rates = noise_step / np.clip(merged_deviations[is_sent], deviation / MAX_OWN_NOISE_STEPS, deviation)
         rates = np.minimum(rates, min(MAX_RATE, MAX_STEP_NORM / min(1, self.max_norms[site]))).astype(np.float32)

@@ -170,7 +170,9 @@ class ReservedRouting:
         self._loss_scale.stop_observing()
         self._loss_weight.fill_(weight)
 
-    def set_experts(self, reserved_experts: Collection[int], instructions: RoutingInstructions = NO_INSTRUCTIONS) -> None:
+    def set_experts(
+        self, reserved_experts: Collection[int], instructions: RoutingInstructions = NO_INSTRUCTIONS
+    ) -> None:
         masked_experts, self._is_automatic = instructions.masked_experts, instructions.is_automatic
         modules = self._binding.model.modules() if reserved_experts or masked_experts else ()
         wrappers = {layer: it for it in modules if (layer := _compat.get_child(it, "base_layer")) is not None}
