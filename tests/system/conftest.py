@@ -9,6 +9,8 @@ import pytest
 
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 os.environ["PATH"] = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
+# A test can start another module of this package with `python -m`.
+os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH")]))
 
 from system.harness import ApiCluster, Cluster, build_previous_binary, create_directory
 from system.harness.isolation import run_isolated_test
