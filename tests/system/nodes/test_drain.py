@@ -96,7 +96,8 @@ def test_drain_keeps_temporarily_unreadable_version():
     exit_status, _ = cluster.run_json_command(*arguments, timeout=8)
     print(cluster.get_status()["problems"])
     assert exit_status == 0, (
-        f"after the errors, the drained nodes store {[node.count_store_bytes('weights') for node in old_nodes]} bytes of "
+        "after the errors, the drained nodes store"
+        f" {[node.count_store_bytes('weights') for node in old_nodes]} bytes of "
         f"weights, and the export of pinned version {pinned_version} has exit status {exit_status}"
     )
 

@@ -88,7 +88,8 @@ def test_rounds_close_while_log_of_leader_is_full():
             is_published = measure_wait(lambda receipt=receipt: cluster.get_version() >= receipt["round"], 10)
             status = cluster.get_status()
             assert is_published, (
-                f"round {receipt['round']} of 2 s is acknowledged; 20 s later, with space for the log again, the version "
+                f"round {receipt['round']} of 2 s is acknowledged; 20 s later, with space for the log"
+                " again, the version "
                 f"is {status['version']}, the leader {status['ledger_leader']} (was {leader.name}), "
                 f"and the problems are {status['problems']}"
             )

@@ -123,5 +123,6 @@ def test_isolated_node_serves_no_revoked_site():
     )
     statuses = [cluster.send_request(node, "GET", path, "s1")[0] for path in paths]
     assert duration is not None, (
-        f"{duration or 65:.0f} s after the revocation, {node.name} answers the layout and weights requests with {statuses}"
+        f"{duration or 65:.0f} s after the revocation, {node.name} answers the layout and weights requests"
+        f" with {statuses}"
     )

@@ -65,7 +65,8 @@ def test_archive_is_read_again_after_errors_at_start():
         index for index in range(1, 31) if cluster.request_with_retry("GET", f"/v1/rounds/{index}")[0] != 200
     ]
     assert not lost_rounds and repeated_receipt == receipt, (
-        f"{len(lost_rounds)} of 30 round records are lost, and the retry of an accepted submission gets {repeated_receipt}"
+        f"{len(lost_rounds)} of 30 round records are lost, and the retry of an accepted submission gets"
+        f" {repeated_receipt}"
     )
 
 

@@ -202,7 +202,8 @@ def test_node_that_receives_no_chunks_is_replaced():
     leader = cluster.get_leader()
     faulty_node = next(node for node in cluster.nodes if node is not leader)
     run_shell(
-        "nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }; add rule ip faults "
+        "nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }; add"
+        " rule ip faults "
         f"input tcp dport {faulty_node.peer_port} meta length > {9000} drop'"
     )
     cluster.nodes.remove(faulty_node)
@@ -234,7 +235,8 @@ def test_node_that_receives_only_heartbeats_is_replaced():
     leader = cluster.get_leader()
     faulty_node = next(node for node in cluster.nodes if node is not leader)
     run_shell(
-        "nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }; add rule ip faults "
+        "nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }; add"
+        " rule ip faults "
         f"input tcp dport {faulty_node.peer_port} meta length > {1400} drop'"
     )
     cluster.nodes.remove(faulty_node)

@@ -191,7 +191,8 @@ def test_five_nodes_in_three_zones_survive_a_loss_and_a_restart():
     receipt = cluster.send_submission(*submission, timeout=25)
     with expect_failure("PA3"):
         assert "error" not in receipt, (
-            f"with {len(voters)} voters, the submission gives {receipt}; problems: {cluster.get_status()['problems'][:2]}"
+            f"with {len(voters)} voters, the submission gives {receipt}; problems:"
+            f" {cluster.get_status()['problems'][:2]}"
         )
 
 

@@ -105,7 +105,8 @@ int fdatasync(int descriptor) {
     assert error_count > 0, "no fsync failed"
     with expect_failure("TA3b"):
         assert stripe_count <= 0, (
-            f"after {start_count} starts and {error_count} fsync errors, {faulty_node.name} holds {stripe_count} stripes"
+            f"after {start_count} starts and {error_count} fsync errors, {faulty_node.name} holds"
+            f" {stripe_count} stripes"
         )
 
 

@@ -75,18 +75,6 @@ def test_second_run_without_metric_exports_last_version():
     assert weight == 0.5, f"the output has the weight {weight}, expected version 4's 0.5"
 
 
-def submit_learning_rate():
-    """Submits the round's `learning_rate` as the delta of every weight."""
-    import moefed
-
-    site = moefed.Site(os.environ["MOEFED_SITE_CONFIG"])
-    learning_rate = site.get_round().training_config["learning_rate"]
-    receipt = site.submit(
-        site.sync().version, create_constant_tensors(learning_rate), tokens=dict.fromkeys(range(4), 100)
-    )
-    print(f"learning_rate {learning_rate}: {receipt.status}")
-
-
 def run_study(directory, learning_rate, *site_options):
     arguments = ["run", "--model", "model.safetensors", "--sites", 2, "--nodes", 3, "--rounds", 1, "--public-data"]
     arguments += ["--data-dir", "run", "--output", "trained.safetensors"]

@@ -77,7 +77,8 @@ def test_version_with_few_reporters_outlasts_worse_successor():
         report_loss(cluster, cluster.publish_round([0]), dict.fromkeys(cluster.sites[:3], 2.0))
     best_version = get_best_version(cluster)
     assert best_version == 1, (
-        f"the best version is {best_version}, expected 1; retained versions: {cluster.get_status()['retained_versions']}"
+        f"the best version is {best_version}, expected 1; retained versions:"
+        f" {cluster.get_status()['retained_versions']}"
     )
 
 

@@ -1,11 +1,18 @@
 """Byte limit."""
 
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from system.harness import ApiCluster, enable_write_stalls, measure_wait, run_shell
+from system.harness import ApiCluster, enable_write_stalls, measure_wait, run_shell, wait_until
 from system.harness.constant_submissions import STALL_PATTERN, get_json, submit_delta, wait_for_version
+from system.harness.small_submissions import (
+    build_submission,
+    start_small_cluster,
+    submit_experts,
+    wait_for_leader,
+)
 
 EXPERT_COUNT, EXPERT_BYTES, UPLOAD_SECONDS, LONG_SECONDS = 20, 1 << 17, 1.5, 20
 
@@ -80,3 +87,44 @@ def test_transient_disk_stalls_cause_no_byte_limit():
     wait_for_version(cluster, 1)
     has_limit = measure_wait(lambda: get_byte_limit(cluster), 3)
     assert not has_limit, f"the load plan is {get_json(cluster, '/v1/status').get('load')}"
+
+
+ROUND_COUNT = 3
+OTHER_SITES = [f"s{index}" for index in range(1, 13)]
+
+
+def send_commit(cluster, node, submission_id, version):
+    time.sleep(random.uniform(0, 0.001))
+    cluster.send_request(node, "POST", f"/v1/submissions/{submission_id}/commit?base_version={version}", "s0", b"")
+
+
+def read_next_limit(cluster, executor):
+    version, leader, submission_ids = cluster.get_json("/v1/round")["version"], wait_for_leader(cluster), []
+    receipts = executor.submit(lambda: [submit_experts(cluster, site, version) for site in OTHER_SITES])
+    while cluster.get_json("/v1/round")["open_round"] == version + 1:
+        submission_id, manifest, chunks = build_submission(cluster, "s0", version)
+        submission_ids.append(submission_id)
+        begin = executor.submit(cluster.send_request, leader, "POST", "/v1/submissions", "s0", manifest)
+        for node in cluster.nodes * 2 * (len(submission_ids) > 2):
+            executor.submit(send_commit, cluster, node, submission_ids[-3], version)
+        begin.result()
+        cluster.send_request(leader, "PUT", f"/v1/submissions/{submission_id}/chunks/0", "s0", chunks[0])
+        time.sleep(0.25)
+    assert {receipt["status"] for receipt in receipts.result()} <= {"accepted", "deferred"}
+    wait_until(lambda: cluster.get_version() >= version + 1, 60, 0.05)
+    time.sleep(0.3)
+    schedule = cluster.get_json("/v1/round", OTHER_SITES[0]).get("schedule") or {}
+    print(f"after round {version + 1}: schedule {schedule}, load {cluster.get_json('/v1/status')['load']}")
+    return schedule.get("max_upload_bytes")
+
+
+def test_superseding_site_causes_no_byte_limit():
+    """Regression: one site makes an idle cluster plan a byte limit for every other site.
+
+    One site supersedes its submissions while their commits are in flight, and uploads one chunk of 2 kB a few times a
+    second. Twelve other sites send 17 kB each in a round of 6 s. Expected: no `max_upload_bytes` in their schedule.
+    """
+    cluster = start_small_cluster(site_count=13, settings={"round_duration": "6s"})
+    with ThreadPoolExecutor(64) as executor:
+        limits = [read_next_limit(cluster, executor) for _ in range(ROUND_COUNT)]
+    assert not any(limits), f"the other sites received the byte limits {limits}, expected none"

@@ -7,6 +7,13 @@ import pytest
 
 from system.harness import ApiCluster, compute_submission_id
 from system.harness.constant_submissions import close_round, create_submission, get_json, submit_delta
+from system.harness.small_submissions import (
+    build_submission,
+    start_small_cluster,
+    submit_experts,
+    sync_version,
+    wait_for_leader,
+)
 
 
 @pytest.mark.parametrize("is_archived", [False, True], ids=["recent", "archived"])
@@ -57,4 +64,29 @@ def test_repeated_old_refusal_is_recorded_once(age_rounds):
     refusals = get_json(cluster, f"/v1/rounds/{cluster.get_version() + 1}").get("refusals", {}).get("s1", [])
     assert not limited_count and not refusals, (
         f"{limited_count} repetitions got 429, and the open round lists {len(refusals)} as new"
+    )
+
+
+def publish_versions(cluster, version_count):
+    for _ in range(version_count):
+        assert submit_experts(cluster, "s0", sync_version(cluster, "s0"))["status"] == "accepted"
+        cluster.request_json("round", "close")
+
+
+def test_repeated_begin_is_listed_once():
+    """Regression: `moefed receipts` lists one refusal once more for each later repetition of its begin.
+
+    A submission for an archived base is refused as `stale_base`. Its begin is repeated four rounds later, as by an HTTP
+    client that lost the reply. Expected: one receipt for one submission id.
+    """
+    cluster = start_small_cluster()
+    submission_id, manifest, _ = build_submission(cluster, "s1", 0)
+    for _ in range(3):
+        publish_versions(cluster, 4)
+        _, state = cluster.send_request(wait_for_leader(cluster), "POST", "/v1/submissions", "s1", manifest)
+        assert state["receipt"]["reason"] == "stale_base", f"state is {state}, expected the reason stale_base"
+    receipts = cluster.request_json("receipts", "s1")["receipts"]
+    receipt_count = sum(receipt["submission_id"] == submission_id for receipt in receipts)
+    assert receipt_count <= 1, (
+        f"moefed receipts lists submission {submission_id[:12]} {receipt_count} times, expected once"
     )

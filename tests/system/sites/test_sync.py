@@ -130,5 +130,6 @@ def test_sync_leaves_no_stale_target_of_output_link():
     result = cluster.run_command("site", "sync", "--config", cluster.get_kit(0), "--output", output_path)
     is_current = np.array_equal(load_file(target_path)["experts.0.w"], expected)
     assert result.returncode != 0 or is_current, (
-        f"sync exited with {result.returncode}; target has version 1: {is_current}; link exists: {link_path.is_symlink()}"
+        f"sync exited with {result.returncode}; target has version 1: {is_current}; link exists:"
+        f" {link_path.is_symlink()}"
     )
