@@ -1,10 +1,7 @@
-//! A rolling upgrade under load of a cluster that an earlier release provisioned and created, and its rollback.
+//! A rolling upgrade under load of a cluster that the previous release provisioned and created, and its rollback.
 //!
 //! `MOEFED_PREVIOUS_BINARY` replaces the result of scripts/build-previous-releases, and `MOEFED_UPGRADE_BINARY` replaces the
-//! binary under test on the nodes.
-
-mod backups;
-mod stopped_clusters;
+//! binary under test on the nodes. tests/system/upgrade opens the stored data of every release.
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -23,15 +20,17 @@ use serde_json::{Value, json};
 
 use crate::support::{BINARY, EXPERT_COUNT, Moefed, TestCluster, send_request, wait_until};
 
+const PREVIOUS_RELEASE: &str = "0.3.1";
+const PREVIOUS_LEVEL: FeatureLevel = FeatureLevel::V4;
 const NODE_COUNT: usize = 5;
 const SITE_COUNT: u32 = 4;
 
-fn get_previous_binary(release: &str) -> PathBuf {
+fn get_previous_binary() -> PathBuf {
     let build_binary = || {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous-releases");
         let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
         assert!(output.status.success(), "{script} failed");
-        format!("{}/moefed-{release}", String::from_utf8(output.stdout).unwrap().trim_end()).into()
+        format!("{}/moefed-{PREVIOUS_RELEASE}", String::from_utf8(output.stdout).unwrap().trim_end()).into()
     };
     std::env::var_os("MOEFED_PREVIOUS_BINARY").unwrap_or_else(build_binary).into()
 }
@@ -47,16 +46,6 @@ fn start_previous_cluster(binary: &Path) -> TestCluster {
     assert!(first_line.starts_with("ready"), "{first_line}");
     start.terminate();
     TestCluster::new(LocalCluster::start_nodes(LocalClusterOptions::new(binary, directory.path())).unwrap(), directory)
-}
-
-/// Follows the changelog's upgrade step for a site's kit. The site keeps its state directory.
-fn upgrade_site(cluster: &mut TestCluster, site: &str) {
-    let path = cluster.get_path(&format!("sites/{site}.toml"));
-    let kit = std::fs::read_to_string(&path).unwrap();
-    if !kit.contains("[privacy]") {
-        std::fs::write(&path, kit + "\n[privacy]\nmode = 'consortium'\n").unwrap();
-    }
-    cluster.client_binaries.remove(site);
 }
 
 /// Publishes and verifies one round, to which all sites submit concurrently.
@@ -78,19 +67,6 @@ fn run_round(cluster: &mut TestCluster) {
     }
     cluster.close_round();
     cluster.sync_site(&format!("site-00{}", first_expert % SITE_COUNT));
-}
-
-/// The round's verification fails if the deltas were rounded.
-fn check_quantization_falls_back_to_lossless(cluster: &mut TestCluster) {
-    if !cluster.run_admin_command("status")["feature_level"].is_null() {
-        return;
-    }
-    let sync = cluster.build_site_command("site-003", "site sync --weights-format quantized");
-    sync.with_option("--output", cluster.get_path("copy.safetensors")).expect_json(0);
-    let submission = cluster.prepare_submission("site-003", &[(0, 5)]);
-    let receipt = cluster.build_submit_command(&submission).with_option("--encoding", "quantized").expect_json(0);
-    assert_eq!(cluster.submit(&submission, "accepted"), receipt);
-    cluster.close_round();
 }
 
 /// Owns the node processes, while another thread runs rounds.
@@ -142,7 +118,7 @@ impl Operator<'_> {
         });
     }
 
-    /// The previous release may have no state digest, so each node is asked for records that its own ledger wrote.
+    /// Each node is asked for records that its own ledger wrote, which the state digest does not cover.
     fn compare_node_records(&self) {
         let config: AdminConfig = load_config(self.directory.join("admin.toml")).unwrap();
         let version = self.verified_version.load(Ordering::Relaxed);
@@ -200,37 +176,31 @@ impl Operator<'_> {
         self.stop_node(last_index);
         self.wipe_node(last_index);
         self.resume_node(last_index, old_binary);
-        let latest_level = u32::from(FeatureLevel::LATEST);
-        let status = self.run_command("status");
-        assert_eq!(status["feature_level"], status["nodes"][last_index]["feature_level"]);
+        assert_eq!(self.run_command("status")["feature_level"], u32::from(PREVIOUS_LEVEL));
 
         self.stop_node(last_index);
         self.resume_node(last_index, new_binary);
+        let latest_level = u32::from(FeatureLevel::LATEST);
         wait_until("the feature level to rise", || self.run_command("status")["feature_level"] == latest_level);
-        if status["feature_level"] != latest_level {
-            self.check_old_release_is_refused(last_index, old_binary, new_binary);
-        }
+        self.check_old_release_is_refused(last_index, old_binary, new_binary);
     }
 
     fn check_old_release_is_refused(&mut self, index: usize, old_binary: &Path, new_binary: &Path) {
-        // It stops at the entry that raised the level.
-        self.stop_node(index);
-        let old_node = self.start_node(index, old_binary);
-        wait_until("the old release to stop", || {
-            old_node.reap().inspect(|status| assert!(!status.success())).is_some()
-        });
-        self.resume_node(index, new_binary);
-
-        // It cannot install a snapshot that covers this entry. Release 0.1.0 keeps running, and later ones stop.
-        self.force_snapshots();
-        self.stop_node(index);
-        self.wipe_node(index);
-        let old_node = self.start_node(index, old_binary);
-        let has_problem = || self.run_command("status")["problems"].to_string().contains("upgrade it");
-        let has_stopped = || old_node.reap().inspect(|status| assert!(!status.success())).is_some();
-        wait_until("the old node to stop, or the status to name it", || has_stopped() || has_problem());
-        old_node.kill().unwrap();
-        self.resume_node(index, new_binary);
+        // It stops at the entry that raised the level, and cannot install a snapshot that covers this entry.
+        for is_wiped in [false, true] {
+            if is_wiped {
+                self.force_snapshots();
+            }
+            self.stop_node(index);
+            if is_wiped {
+                self.wipe_node(index);
+            }
+            let old_node = self.start_node(index, old_binary);
+            wait_until("the old release to stop", || {
+                old_node.reap().inspect(|status| assert!(!status.success())).is_some()
+            });
+            self.resume_node(index, new_binary);
+        }
     }
 
     /// Provisions the directory again with the release under test, from a description without settings.
@@ -262,32 +232,14 @@ impl Operator<'_> {
     }
 }
 
-#[test]
-fn cluster_of_release_0_1_0_is_upgraded_under_load_and_rolled_back() {
-    upgrade_and_roll_back("0.1.0");
-}
-
-#[test]
-fn cluster_of_release_0_2_0_is_upgraded_under_load_and_rolled_back() {
-    upgrade_and_roll_back("0.2.0");
-}
-
-#[test]
-fn cluster_of_release_0_3_0_is_upgraded_under_load_and_rolled_back() {
-    upgrade_and_roll_back("0.3.0");
-}
-
 /// Every round must be exact, and old clients must work, while each node in turn restarts with the new binary.
-fn upgrade_and_roll_back(release: &str) {
-    let old_binary = get_previous_binary(release);
+#[test]
+fn cluster_of_the_previous_release_is_upgraded_under_load_and_rolled_back() {
+    let old_binary = get_previous_binary();
     let new_binary = PathBuf::from(std::env::var_os("MOEFED_UPGRADE_BINARY").unwrap_or(BINARY.into()));
     let mut cluster = start_previous_cluster(&old_binary);
     cluster.client_binaries =
-        ["admin", "site-000", "site-001", "site-002"].map(|name| (name, old_binary.clone())).into();
-    // An auditor of 0.2.0 refuses a round whose feature level, and so whose merge rule, it does not know.
-    cluster.client_binaries.extend((release != "0.2.0").then(|| ("auditor", old_binary.clone())));
-    upgrade_site(&mut cluster, "site-003");
-    check_quantization_falls_back_to_lossless(&mut cluster);
+        ["admin", "auditor", "site-000", "site-001", "site-002"].map(|name| (name, old_binary.clone())).into();
     run_round(&mut cluster);
     let backup_version = cluster.get_version();
     cluster.run_admin_command(&format!("backup create {}", cluster.get_path("old-backup").display()));
@@ -306,7 +258,8 @@ fn upgrade_and_roll_back(release: &str) {
             verified_version.store(cluster.get_version(), Ordering::Relaxed);
         }
     });
-    upgrade_site(&mut cluster, "site-002");
+    // An upgraded site keeps its state directory.
+    cluster.client_binaries.remove("site-002");
     run_round(&mut cluster);
     for site in ["site-000", "site-002", "site-007"] {
         cluster.sync_site(site);

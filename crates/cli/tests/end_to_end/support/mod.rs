@@ -10,4 +10,4 @@ pub use browser::Browser;
 pub use cluster::{Submission, TestCluster};
 pub use command::{BINARY, Background, Moefed, wait_until};
 pub use model::{EXPERT_COUNT, Model};
-pub use request::{send_body, send_request};
+pub use request::send_request;
