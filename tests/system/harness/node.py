@@ -43,8 +43,7 @@ class Node:
         self.disk, self.log_path = cluster.directory / "data" / self.name, cluster.directory / f"{self.name}.log"
         self.config_path = cluster.directory / "nodes" / self.name / "node.toml"
         self.data_directory, self.process = self.disk / "data", None
-        self.binary = None
-        """Overrides the cluster's binary for this node."""
+        self.own_binary = None
         self.disk.mkdir(parents=True, exist_ok=True)
         if disk_mib and file_system == "ext4":
             run_shell(
@@ -54,8 +53,17 @@ class Node:
         elif disk_mib:
             run_shell(f"mount -t tmpfs -o size={disk_mib}m tmpfs {self.disk}")
 
+    @property
+    def binary(self):
+        """The cluster's binary, unless a test has assigned another to this node."""
+        return self.own_binary or self.cluster.binary
+
+    @binary.setter
+    def binary(self, binary):
+        self.own_binary = binary
+
     def start_process(self, binary=None):
-        command = [binary or self.binary or self.cluster.binary, "node", "--config", self.config_path]
+        command = [binary or self.binary, "node", "--config", self.config_path]
         environment = dict(os.environ)
         if self.stall_library:
             environment.update(LD_PRELOAD=str(self.stall_library), STALL_PATH=str(self.disk / "stall"))

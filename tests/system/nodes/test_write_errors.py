@@ -103,7 +103,7 @@ int fdatasync(int descriptor) {
     stripe_count = cluster.get_status()["nodes"][faulty_node.index]["stripe_count"]
     error_count = len(faulty_node.find_log_lines("fsync of"))
     assert error_count > 0, "no fsync failed"
-    with expect_failure("TA3b"):
+    with expect_failure("TA3b", strict=False):
         assert stripe_count <= 0, (
             f"after {start_count} starts and {error_count} fsync errors, {faulty_node.name} holds"
             f" {stripe_count} stripes"

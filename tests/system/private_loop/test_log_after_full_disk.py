@@ -23,6 +23,10 @@ class DenseMixture(nn.Module):
         return sum(weights[:, index, None] * expert(features) for index, expert in enumerate(self.experts))
 
 
+def compute_loss(model, records):
+    return (model(records) - 1).square().mean()
+
+
 def test_log_does_not_list_unsent_step_as_accepted():
     """Regression: after a full disk, `site log` lists a private step that never left the site as sent and accepted.
 
@@ -32,11 +36,11 @@ def test_log_does_not_list_unsent_step_as_accepted():
     """
 
     def take_step(fills_disk):
-        with moefed.torch.Site(cluster.get_kit(0), model) as site:
+        with moefed.torch.Site(cluster.get_kit(0), DenseMixture) as site:
             for training_round in site.iterate_rounds(1):
                 if fills_disk:
                     (state / "filler").write_bytes(bytes(shutil.disk_usage(state).free - FREE_BYTES))
-                training_round.train_patients(patients, lambda records: (model(records) - 1).square().mean())
+                training_round.train_patients(patients, compute_loss)
                 print("submit:", training_round.submit().status)
 
     patients, model = dict(enumerate(torch.randn(1200, 1, 8))), DenseMixture()
