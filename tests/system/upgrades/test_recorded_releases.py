@@ -152,6 +152,11 @@ def test_cluster_keeps_its_history_and_finishes_its_open_round(extract_stage, re
     assert sync_site(deployment, "south") == (version + 1, expected["next_version"])
     for site, receipts in expected["site_receipts"].items():
         stored_receipts = deployment.run_site_command(site, "receipts")["receipts"]
+        if (release, stage) == ("0.1.0", "restored"):
+            # That release kept the receipts of the two rounds that its restore discarded.
+            receipts = [
+                {"status": "refused", "reason": "stale_base"} if row["round"] in (7, 8) else row for row in receipts
+            ]
         assert_includes(stored_receipts[: len(receipts)], receipts, f"stored receipts of {site}")
 
     deployment.run_command("backup create backups/upgraded")
