@@ -1,55 +1,121 @@
-"""Replaces the client's loop over patients by the closed form of simulate.py, which is 100 times faster for this model.
+"""Replaces the worker's loop over patients by one batched pass in the site's process, for the models of tasks.py.
 
-The sums are the same. The noise, the charges, the estimates, the update and the cluster are still the product's.
+A linear layer that sees one row of each patient gives that patient's gradient norm in closed form. The sums are the
+same, which `compares_sums` checks. The noise, the charges, the estimates, the update and the cluster are the product's.
 """
+
+from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import torch
+from torch import nn
 
 from moefed import _native
-from moefed.torch.loop.private.estimates import build_length_vector, build_norm_vector
+from moefed.torch.loop.private import site
+from moefed.torch.loop.private.clipping import ERROR_BUCKETS, MAX_EXPONENT, MIN_EXPONENT
+from moefed.torch.loop.private.estimates import build_length_vector
 from moefed.torch.loop.private.gradient_space import GradientSpace
 from moefed.torch.loop.private.passes import PatientPasses
+from moefed.torch.loop.private.scaling import build_head_vector
+from moefed.torch.loop.private.worker_model import WorkerModel
+from moefed.torch.loop.private.worker_passes import check_callback
 
-from .simulate import Variant, append_one, sum_gradients
+
+class LocalWorker:
+    def __init__(self, settings):
+        self.model = WorkerModel(settings, False, None)
+        self.summary = self.model.summary
+
+    def call(self, function, *arguments):
+        return None if function is check_callback else function(self.model, *arguments)
+
+    def load_weights(self, weights, changed_groups=None):
+        self.model.binding.load_groups(weights.read_groups())
+
+    def set_routing(self, routing):
+        self.model.set_routing(routing)
+
+    def stop(self):
+        pass
 
 
-def replace_passes(is_by_router, compares_sums):
-    run_own_passes = PatientPasses._run_own_passes
+def compute_vectors(model, measurement, inputs, targets, compute_losses):
+    """Return each sum, in units of one patient's norm."""
+    module, binding, calls = model.module, model.binding, {}
+    with ExitStack() as stack:
+        for layer in module.modules():
+            if isinstance(layer, nn.Linear) and layer.weight.requires_grad:
+                hook = layer.register_forward_hook(lambda layer, given, output: calls.update({layer: (*given, output)}))
+                stack.enter_context(hook)
+        outputs = module(inputs)
+    owners = {layer: index for index, expert in enumerate(module.experts) for layer in expert.modules()}
+    layers = [layer for layer in calls if layer not in owners or owners[layer] in measurement.experts]
+    loss = compute_losses(outputs, targets).sum()
+    errors, *layer_errors = torch.autograd.grad(loss, [outputs, *(calls[layer][1] for layer in layers)])
+    heads = {binding.locations[head.head.weight_name].module: head for head in measurement.scaling.heads}
+    squares, terms = torch.zeros(len(inputs), dtype=torch.float64), []
+    for layer, error in zip(layers, layer_errors, strict=True):
+        rows = module.experts[owners[layer]].rows if layer in owners else torch.arange(len(inputs))
+        values = calls[layer][0].detach()
+        if head := heads.get(layer):
+            values, error = (
+                head.scale * (values - torch.from_numpy(head.center)),
+                error / measurement.scaling.body_scale,
+            )
+        squares.index_add_(
+            0, rows, (values.square().sum(1) + (layer.bias is not None)) * error.double().square().sum(1)
+        )
+        terms.append((layer, rows, values, error))
+    error_norms, gradients = errors.norm(dim=1), {}
+    factors = (error_norms / measurement.clip_norm).clamp(max=1) / squares.sqrt().clamp(1e-30).float()
+    for layer, rows, values, error in terms:
+        error = error * factors[rows, None]
+        gradients |= {layer.weight: error.T @ values, layer.bias: error.sum(0)}
+    space = GradientSpace(binding, measurement.experts)
+    gradient = np.zeros(space.length, np.float32)
+    for offset, values in space.list_segments(list(map(gradients.get, space.parameters))):
+        gradient[offset : offset + len(values)] = values
+    buckets = error_norms.log2().clamp(MIN_EXPONENT, MAX_EXPONENT).round().long() - MIN_EXPONENT
+    vectors = {
+        "patients": np.array([len(inputs)]),
+        "lengths": len(inputs) * build_length_vector(2),
+        "routing": calls[module.gate][1].topk(2).indices.ravel().bincount(minlength=len(module.experts)).numpy()
+        / 2**0.5,
+        "errors": buckets.bincount(minlength=len(ERROR_BUCKETS)).numpy(),
+        "gate.weight": nn.functional.normalize(inputs).sum(0).numpy(),
+        "gradient": gradient,
+    }
+    for head in measurement.heads:
+        head_inputs = calls[binding.locations[head.weight_name].module][0].detach()
+        vectors[head.statistic_name] = sum(map(build_head_vector, head_inputs[:, None]))
+    return vectors
 
-    @torch.no_grad()
-    def compute_sums(passes, costs, measurement, specs, adapter_seed):
-        model, [cost] = passes._model, set(costs[0].values())
-        layers = [model.gate], [it[0] for it in model.experts], [it[2] for it in model.experts]
-        weights = [torch.stack([torch.cat([it.weight, it.bias[:, None]], 1) for it in group]) for group in layers]
-        weights[0], inputs = weights[0].transpose(0, 1), append_one(model.dataset[0])
-        is_chosen = torch.tensor([expert in measurement.experts for expert in range(len(model.experts))])
-        allowed, variant = slice(30, None) if model.is_clinic else slice(None), Variant(router_loss=is_by_router)
-        counts, sums = sum_gradients(variant, weights, inputs, inputs, model.dataset[1], allowed, is_chosen)
-        sums[0], gradients = sums[0].transpose(0, 1), {}
-        for group, totals in zip(layers, sums, strict=True):
-            for layer, total in zip(group, totals, strict=True):
-                gradients |= {layer.weight: total[:, :-1], layer.bias: total[:, -1]}
-        space = GradientSpace(passes._binding, measurement.experts)
-        vectors = {
-            "patients": np.array([len(inputs)]),
-            "lengths": len(inputs) * build_length_vector(2),
-            "norms": len(inputs) * build_norm_vector(1),
-            "routing": counts.numpy() / 2**0.5,
-            "gate.weight": torch.nn.functional.normalize(model.dataset[0]).sum(0).numpy(),
-            "gradient": np.concatenate(
-                [it for _, it in space.list_segments([gradients[it] for it in space.parameters])]
-            ),
-        }
-        if compares_sums:
-            run_own_passes(passes, costs, measurement, specs, adapter_seed)
+
+def sum_patients(passes, cost, measurement, specs):
+    """Return the sums of the product's own measurement, which runs once for each patient."""
+    sums, callback = {name: _native.BoundedSum(*spec) for name, spec in specs.items()}, passes._callback.decode()
+    with ExitStack() as stack:
+        measure_patient = measurement.observe_model(model := passes.worker.model, stack)
+        for records in passes.patients.values():
+            for name, vector in measure_patient(partial(callback, model.module, records)).items():
+                if name in sums:
+                    sums[name].add_patient(cost, *(vector if isinstance(vector, tuple) else [vector]))
+    return sums
+
+
+def replace_passes(compute_losses, compares_sums):
+    def compute_sums(passes, costs, measurement, specs):
+        sums, [cost] = {}, set(costs.values())
+        vectors = compute_vectors(passes.worker.model, measurement, *passes.patients.batch, compute_losses)
+        expected_sums = sum_patients(passes, cost, measurement, specs) if compares_sums else {}
         for name, spec in specs.items():
             values = vectors[name].astype(float) * 2**30 * (spec.cost_share * cost / 2**32) ** 0.5
             if compares_sums:
-                error = np.frombuffer(passes._sums[name].export_values(), np.int64) - values
+                error = np.frombuffer(expected_sums[name].export_values(), np.int64) - values
                 print(f"{name}: relative difference {np.linalg.norm(error) / np.linalg.norm(values):.1e}")
-            passes._sums[name] = _native.BoundedSum(*spec)
-            passes._sums[name].add_values(values.astype(np.int64).tobytes())
-        return {}, []
+            sums[name] = _native.BoundedSum(*spec)
+            sums[name].add_values(values.astype(np.int64).tobytes())
+        return sums
 
-    PatientPasses._run_own_passes = compute_sums
+    site.Worker, PatientPasses._compute_sums = LocalWorker, compute_sums

@@ -19,7 +19,7 @@ from safetensors.torch import save_model
 import moefed.torch
 from moefed.testing import LocalCluster
 
-from .run import Classifier
+from .tasks import Classifier
 
 EPSILON, CAMPAIGN_COUNT = float(sys.argv[2]), int(sys.argv[3])
 

@@ -1,4 +1,4 @@
-"""Trains one private campaign of epsilon 8 at 40 sites through a local cluster, and prints its accuracies as JSON.
+"""Trains a task of tasks.py for one private campaign through a local cluster, and prints its test metrics as JSON.
 
 Usage: python -m experiments.private_training.run FEATURE_DIRECTORY TASK SEED
 
@@ -6,117 +6,126 @@ The kits are in consortium mode, in which a private step has the same noise and 
 """
 
 import argparse
+import ast
+import importlib
 import json
-import multiprocessing
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import torch
 from safetensors.torch import load_model, save_model
-from torch import nn
 
 import moefed.torch
 from moefed.testing import LocalCluster
 
 from .batched_passes import replace_passes
-from .simulate import EXPERT_COUNT, load_task
-
-COMMON_EXPERTS, RESERVED_EXPERTS = range(EXPERT_COUNT - 2), range(EXPERT_COUNT - 2, EXPERT_COUNT)
+from .tasks import create_task, evaluate_model
 
 
-class Classifier(nn.Module):
-    def __init__(self, width, hidden_width, class_count, expert_count=EXPERT_COUNT):
-        super().__init__()
-        self.gate = nn.Linear(width, expert_count)
-        self.experts = nn.ModuleList(
-            nn.Sequential(nn.Linear(width, hidden_width), nn.ReLU(), nn.Linear(hidden_width, class_count))
-            for _ in range(expert_count)
-        )
-
-    def forward(self, record, experts=range(EXPERT_COUNT)):
-        scores, choices = self.gate(record)[:, experts.start : experts.stop].topk(2)
-        return scores.softmax(1) @ torch.cat([self.experts[experts[it]](record) for it in choices[0].tolist()])
+class Patients(dict):
+    def __init__(self, inputs, targets):
+        super().__init__((row, (inputs[[row]], targets[[row]])) for row in range(len(inputs)))
+        self.batch = inputs, targets
 
 
-def train_sites(kits, shape, datasets, arguments, barrier):
-    torch.set_num_threads(1)
+def compute_loss(model, records, compute_losses):
+    return compute_losses(model(records[0]), records[1]).mean()
+
+
+def take_step(task, rounds, patients):
+    training_round = next(rounds)
+    training_round.train_patients(patients, partial(compute_loss, compute_losses=task.compute_losses))
+    return training_round.submit().is_acknowledged
+
+
+def train_privately(task, model, arguments):
     if arguments.passes != "loop":
-        replace_passes(arguments.by_router, arguments.passes == "compared")
+        replace_passes(task.compute_losses, arguments.passes == "compared")
+    options = [f"--training-config={arguments.config}", "--privacy=consortium", "--backbone=shared"]
+    options += ["--retained-rounds=1", "--version-history=0s"]
     with ExitStack() as stack:
-        stack.push(lambda error_type, *_: error_type and barrier.abort())
-        loops = []
-        for kit, (inputs, labels) in zip(kits, datasets, strict=True):
-            policy = moefed.torch.UploadPolicy(encoding=arguments.encoding, assumed_uplink_mbps=100)
-            site = stack.enter_context(moefed.torch.Site(kit, model := Classifier(*shape), policy))
-            model.dataset, model.is_clinic = (inputs, labels), bool(site.client.get_round().reserved_experts)
-            site.set_router_loss_weight(float(arguments.by_router))
-            loops.append(
-                (site.iterate_rounds(), model, dict(enumerate(zip(inputs[:, None], labels[:, None], strict=True))))
-            )
-        for _ in range(arguments.steps):
-            for rounds, model, patients in loops:
-                training_round = next(rounds)
-                training_round.train_patients(
-                    patients, lambda it, model=model: nn.functional.cross_entropy(model(it[0]), it[1])
-                )
-                if not (receipt := training_round.submit()).is_acknowledged:
-                    print(receipt.site, receipt.base_version, receipt.status, receipt.outlier, flush=True)
-            barrier.wait()
+        save_model(model, path := Path(stack.enter_context(tempfile.TemporaryDirectory()), "model.safetensors"))
+        cluster = LocalCluster(
+            path.parent / "cluster",
+            path,
+            site_count=len(task.sites),
+            round_duration="10h",
+            options=options,
+        )
+        kits, results = map(stack.enter_context(cluster).get_site_config, range(len(task.sites))), {"refused": 0}
+        policy = moefed.torch.UploadPolicy(encoding="lossless", assumed_uplink_mbps=100)
+        loops = [
+            stack.enter_context(moefed.torch.Site(kit, task.create_model, policy)).iterate_rounds() for kit in kits
+        ]
+        cohorts, pool = (
+            [Patients(*site) for site in task.sites],
+            stack.enter_context(ThreadPoolExecutor(arguments.threads)),
+        )
+        for step in range(1, arguments.steps + 1):
+            results["refused"] += list(pool.map(partial(take_step, task), loops, cohorts)).count(False)
+            version = cluster.close_round()
+            if step in (10, arguments.steps):
+                cluster.export_model(version, path)
+                load_model(model, path)
+                results[f"round_{step}"] = evaluate_model(task, model)
+    return results
+
+
+def train_without_privacy(task, model, sites, learning_rate):
+    """Return the metrics of Adam at the step with the lowest test loss, which favors this baseline."""
+    (inputs, targets), results = map(torch.cat, zip(*sites, strict=True)), []
+    head = set(getattr(model, "classifier", model).parameters())
+    groups = [{"params": list(head)}, {"params": list(set(model.parameters()) - head), "lr": 5e-4}]
+    optimizer = torch.optim.Adam(groups, learning_rate, fused=True)
+    for step in range(1, 1501):
+        rows = torch.randint(len(inputs), [256])
+        optimizer.zero_grad()
+        compute_loss(model, (inputs[rows], targets[rows]), task.compute_losses).backward()
+        optimizer.step()
+        if step % (5 if step < 200 else 25) == 0:
+            results.append(evaluate_model(task, model))
+            if min(results, key=lambda metrics: metrics["loss"]) not in results[-15:]:
+                break
+    return min(results, key=lambda metrics: metrics["loss"])
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory")
-    parser.add_argument("task", choices=["images", "text", "modality", "classes"])
+    parser.add_argument("task")
     parser.add_argument("seed", type=int)
-    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--method", choices=["private", "largest", "pooled"], default="private")
+    parser.add_argument("--sites", type=int, default=40)
     parser.add_argument("--steps", type=int, default=40)
-    parser.add_argument("--passes", choices=["loop", "batched", "compared"], default="loop")
-    parser.add_argument("--noise-step", type=float, default=0.007)
-    parser.add_argument("--max-rate", type=float)
-    parser.add_argument("--encoding", default="lossless")
-    parser.add_argument("--uncentered", action="store_true")
-    parser.add_argument("--by-router", action="store_true", help="train the router to choose the reserved experts")
+    parser.add_argument("--hidden-width", type=int, default=32, help="of the experts for images and text")
+    parser.add_argument("--threads", type=int, default=2)
+    parser.add_argument("--passes", choices=["loop", "batched", "compared"], default="batched")
+    parser.add_argument("--config", default="{}", help="training_config")
+    parser.add_argument("--set", action="append", default=[], help="replaces a constant: update.MOMENTUM=0.8")
     arguments = parser.parse_args()
+    for name, _, value in (setting.partition("=") for setting in arguments.set):
+        module_name, constant_name = name.split(".")
+        module = importlib.import_module(f"moefed.torch.loop.private.{module_name}")
+        setattr(module, constant_name, type(getattr(module, constant_name))(ast.literal_eval(value)))
     torch.set_num_threads(1)
-    sites, tests, clinic_count, hidden_width = load_task(
-        arguments.directory, arguments.task, not arguments.uncentered, arguments.seed
-    )
+    task = create_task(arguments.directory, arguments.task, arguments.sites, arguments.seed, arguments.hidden_width)
     torch.manual_seed(arguments.seed)
-    model = Classifier(*(shape := (sites[0][0].shape[1], hidden_width, int(tests[0][1].max()) + 1)))
-    config = {"budget_share": 1, "noise_step": arguments.noise_step}
-    config |= {"max_rate": arguments.max_rate} if arguments.max_rate else {}
-    options = [f"--training-config={json.dumps(config)}", "--privacy=consortium"]
-    options += ["--reserve=30,31=site-000,site-001,site-002"] if clinic_count else []
-    with tempfile.TemporaryDirectory() as directory:
-        save_model(model, path := Path(directory, "model.safetensors"))
-        with LocalCluster(
-            path.parent / "cluster", path, site_count=40, round_duration="10h", options=options
-        ) as cluster:
-            kits, count = list(map(cluster.get_site_config, range(40))), arguments.processes
-            barrier = multiprocessing.Barrier(count + 1)
-            order = sorted(range(40), key=lambda site: len(sites[site][1]))
-            for indexes in (order[index::count] for index in range(count)):
-                work = [kits[it] for it in indexes], shape, [sites[it] for it in indexes], arguments, barrier
-                multiprocessing.Process(target=train_sites, args=work, daemon=True).start()
-            for _ in range(arguments.steps):
-                barrier.wait()
-                version = cluster.close_round()
-            cluster.export_model(version, path)
-        load_model(model, path)
-    routes = (
-        {"common_by_task": (tests[0], COMMON_EXPERTS), "rare_by_task": (tests[-1], RESERVED_EXPERTS)}
-        if clinic_count
-        else {}
+    if arguments.method == "private":
+        results = train_privately(task, task.create_model(), arguments)
+    else:
+        sites = task.sites if arguments.method == "pooled" else [max(task.sites, key=lambda site: len(site[1]))]
+        results = {
+            "best": train_without_privacy(
+                task, task.create_model(), sites, 0.02 if arguments.task == "finetune" else 0.003
+            )
+        }
+    options = {name: value for name, value in vars(arguments).items() if value != parser.get_default(name)}
+    print(
+        json.dumps({name: value for name, value in options.items() if name not in ("directory", "threads")} | results)
     )
-    routes |= {name: (test, range(EXPERT_COUNT)) for name, test in zip(("common", "rare"), tests, strict=False)}
-    result = {name: value for name, value in vars(arguments).items() if name not in ("directory", "processes")}
-    with torch.no_grad():
-        for name, ((inputs, labels), experts) in routes.items():
-            predictions = torch.cat([model(record, experts) for record in inputs[:, None]]).argmax(1)
-            result[name] = round(100 * (predictions == labels).float().mean().item(), 2)
-    print(json.dumps(result))
 
 
 if __name__ == "__main__":

@@ -4,11 +4,14 @@ Usage: python -m experiments.private_training.selection
 """
 
 import math
+from types import SimpleNamespace
 
 import numpy as np
 
 from moefed.torch.loop.private.census import Census
-from moefed.torch.loop.private.estimates import NoisySum, build_length_vector, build_norm_vector
+from moefed.torch.loop.private.clipping import build_error_vector
+from moefed.torch.loop.private.estimates import NoisySum, build_length_vector
+from moefed.torch.loop.private.scaling import compute_body_scale, list_heads
 
 UNIT_PRECISION, STEP_COUNT = 2.3456 / 84, 40
 GENERATOR = np.random.default_rng(0)
@@ -18,19 +21,20 @@ class SimulatedSite:
     """Stands for the charge and the passes. `pair_sizes` has the patients of each pair of adjacent experts."""
 
     def __init__(self, expert_count, pair_sizes, token_count):
-        self.estimates, self.budget, self.units = "", 1, 3
+        self.estimates, self.budget, self.units = "", 1, 5
+        self.worker = SimpleNamespace(call={list_heads: (), compute_body_scale: 1}.get)
         routing = np.repeat(pair_sizes, 2) / math.sqrt(2)
         self.sums = {
             "patients": np.array([sum(pair_sizes)]),
             "lengths": sum(pair_sizes) * build_length_vector(2 * token_count),
-            "norms": sum(pair_sizes) * build_norm_vector(1),
+            "errors": sum(pair_sizes) * build_error_vector(1),
             "routing": np.pad(routing, (0, expert_count - len(routing))),
         }
 
     def multiply_costs(self, factor):
         self.units *= factor
 
-    def compute_noisy_sums(self, charge, ranks, measurement, specs):
+    def compute_noisy_sums(self, charge, measurement, specs):
         deviations = {name: (spec.cost_share * self.units * UNIT_PRECISION) ** -0.5 for name, spec in specs.items()}
         return {name: NoisySum(GENERATOR.normal(self.sums[name], it), it) for name, it in deviations.items()}
 
@@ -39,12 +43,12 @@ class SimulatedSite:
         experts = range(len(self.sums["routing"]))
         tokens = np.zeros((STEP_COUNT, len(experts)))
         for step in range(STEP_COUNT):
-            census = Census(self, self, {}, len(experts), experts, ())
+            census = Census(self, self, len(experts), experts, (), {})
             if step == 0:
                 census.measure_site([])
                 census.refine_routing()
             used_experts = census.estimates.list_used_experts()
-            census.estimates.add_measurements(self.compute_noisy_sums(self, {}, None, census.divide_step()[0]))
+            census.estimates.add_measurements(self.compute_noisy_sums(self, None, census.divide_step()[0]))
             if used_experts:
                 counts = census.estimates.count_tokens(used_experts, ())
                 tokens[step, list(counts)] = list(counts.values())

@@ -64,12 +64,19 @@ def scale_loss(model, records, factor):
 
 
 def compute_expected_deltas(model, patients):
-    """Return a first step without noise at a rate of 1. Nesterov momentum makes it 1.8 gradients long."""
-    parameters = dict(model.named_parameters())
-    deltas = {name: torch.zeros_like(parameter) for name, parameter in parameters.items()}
+    """Return a first step without noise at a rate of 1. Nesterov momentum makes it 1.6 gradients long."""
+    parameters, outputs, directions, error_norms = dict(model.named_parameters()), [], [], []
     for records in patients.values():
-        gradients = torch.autograd.grad(model.compute_loss(records), list(parameters.values()), materialize_grads=True)
+        with model.register_forward_hook(lambda _module, _inputs, output: outputs.append(output)):
+            loss = model.compute_loss(records)
+        error, *gradients = torch.autograd.grad(loss, [outputs.pop(), *parameters.values()], materialize_grads=True)
         norm = torch.cat([gradient.flatten() for gradient in gradients]).norm()
-        for name, gradient in zip(parameters, gradients, strict=True):
-            deltas[name] -= (0.3 if name == "gate.weight" else 1) * 1.8 * gradient / norm / len(patients)
-    return deltas
+        directions.append({name: gradient / norm for name, gradient in zip(parameters, gradients, strict=True)})
+        error_norms.append(error.norm())
+    rounded_norms, clip_norm = 2 ** (error_norms := torch.stack(error_norms)).log2().round(), 2**-30
+    while rounded_norms.clamp(max=clip_norm).sum() < 0.9 * rounded_norms.sum():
+        clip_norm *= 2**0.125
+    weights = -1.6 * (error_norms / clip_norm).clamp(max=1) / len(patients)
+    return {
+        name: sum(weight * row[name] for weight, row in zip(weights, directions, strict=True)) for name in parameters
+    }

@@ -19,8 +19,8 @@ def test_noisy_site_with_little_weight_does_not_set_the_rate_of_the_others(start
         kit.write("epsilon = 1e4\n")
     for index, patient_count in enumerate([32, 32, 32, 32, 8]):
         path = remove_noise(cluster, index) if index < 4 else cluster.get_site_config(index)
-        with moefed.torch.Site(path, model := ClinicModel()) as site:
-            assert take_step(site, create_patients(patient_count), model.compute_loss).is_acknowledged
+        with moefed.torch.Site(path, ClinicModel) as site:
+            assert take_step(site, create_patients(patient_count)).is_acknowledged
     cluster.close_round()
     with moefed.Site(cluster.get_site_config(0)) as site:
         merged_deviation = json.loads(site._native_site.witness_charges())["shared"]

@@ -19,7 +19,7 @@ from private_sites import (
 )
 from seeded_noise import seed_noise  # noqa: F401
 
-MAX_PUBLISHED_NOISE = 5.3 * 0.007
+MAX_PUBLISHED_NOISE = 4.2 * 0.007
 
 
 def test_default_step_lowers_the_loss_when_the_noise_is_that_of_a_million_patients(start_cluster):
@@ -85,7 +85,7 @@ def test_published_noise_stays_within_its_multiple_of_noise_step(start_cluster, 
 def test_site_neither_spends_nor_sends_after_epsilon_is_lowered_below_its_spending(start_cluster, restarts):
     cluster, patients = start_cluster(ClinicModel(), "--backbone=shared"), create_patients(300)
     site = moefed.torch.Site(kit := cluster.get_site_config(0), ClinicModel)
-    assert take_step(site, patients).max_epsilon == 1.2426
+    assert take_step(site, patients).max_epsilon == 1.6394
     cluster.close_round()
     kit.write_text(kit.read_text() + "epsilon = 1.0\n")
     if restarts:
@@ -94,7 +94,7 @@ def test_site_neither_spends_nor_sends_after_epsilon_is_lowered_below_its_spendi
     with site:
         receipt = take_step(site, patients)
     assert receipt.status == "withheld" and "too few patients with any budget" in receipt.next_step
-    assert read_logged_epsilon(cluster) == 1.2426
+    assert read_logged_epsilon(cluster) == 1.6394
 
 
 def read_logged_epsilon(cluster):
@@ -107,7 +107,7 @@ def test_log_keeps_its_epsilon_when_the_budgets_are_lost(start_cluster):
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         take_step(site, create_patients(5))
         (site.client.state_directory / "patient-budgets").unlink()
-    assert read_logged_epsilon(cluster) == 1.2426
+    assert read_logged_epsilon(cluster) == 1.6394
 
 
 def measure_steps(start_cluster, factories, loss_factors):
@@ -123,7 +123,7 @@ def measure_steps(start_cluster, factories, loss_factors):
 
 
 def test_step_does_not_depend_on_the_scale_of_the_loss(start_cluster):
-    norms = measure_steps(start_cluster, [ClinicModel, ClinicModel], [1e-6, 1])
+    norms = measure_steps(start_cluster, [ClinicModel, ClinicModel], [2**-20, 1])
     assert norms[0] == pytest.approx(norms[1], rel=0.01)
 
 

@@ -291,7 +291,7 @@ def test_step_that_is_too_late_for_a_deferral_is_not_charged(cluster, clock, mon
         monkeypatch.setattr(release.ReleaseSchedule, "wait_for_release", Mock())
         receipt = training_round.submit()
         assert receipt.status == "withheld" and "too late" in receipt.next_step
-        assert take_step(site, create_patients(1)).max_epsilon == 1.4522
+        assert take_step(site, create_patients(1)).max_epsilon == 1.8022
 
 
 def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
@@ -304,7 +304,7 @@ def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
         publish_round(cluster)
         training_round.train_patients(create_patients(1), ClinicModel.compute_loss)
         assert training_round.submit().status == "withheld"
-        assert take_step(site, create_patients(1)).max_epsilon == 1.4522
+        assert take_step(site, create_patients(1)).max_epsilon == 1.8022
 
 
 def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, clock, monkeypatch):
@@ -354,7 +354,7 @@ def test_consortium_site_raises_the_error_of_every_pass_without_a_charge(start_c
                 training_round.train_patients(patients, ClinicModel.compute_loss)
             with pytest.raises(TypeError):
                 training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
-        assert take_step(site, create_patients(5)).max_epsilon == 1.2426
+        assert take_step(site, create_patients(5)).max_epsilon == 1.6394
 
 
 def test_third_failure_blocks_the_site_until_its_record_is_deleted(cluster):
@@ -445,7 +445,7 @@ def test_step_after_an_expiry_is_charged_only_if_its_upload_can_finish(cluster, 
     monkeypatch.setattr(moefed.Site, "list_receipts", lambda _: [refusal])
     monkeypatch.setattr(moefed.Site, "measure_uplink", measure_uplink := Mock())
     monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: 20 if measure_uplink.call_count > 1 else 1e-9)
-    for expected in ("withheld", None), ("accepted", 1.2426):
+    for expected in ("withheld", None), ("accepted", 1.6394):
         with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
             receipt = take_step(site, create_patients(5))
         assert (receipt.status, receipt.max_epsilon) == expected

@@ -76,12 +76,12 @@ def test_published_noise_is_what_the_charge_pays_for(start_cluster):
         receipt = take_step(site, create_patients(1000, 1), partial(scale_loss, factor=1e-9))
     deltas = publish_deltas(cluster)
     noise = torch.cat([deltas[f"experts.{expert}.0.weight"] for expert in receipt.selection.tokens])
-    # mu^2 is 2.345 at epsilon 8. The first step has 3 of its 84 units, and its gradient 0.34 x 0.95 of that.
-    assert noise.std() * 1000 / (0.01 * 1.8) == pytest.approx((2.345 * 3 / 84 * 0.34 * 0.95) ** -0.5, rel=0.08)
+    # mu^2 is 2.345 at epsilon 8. The first step has 5 of its 84 units, and its gradient 0.228 x 0.9 of that.
+    assert noise.std() * 1000 / (0.01 * 1.6) == pytest.approx((2.345 * 5 / 84 * 0.228 * 0.9) ** -0.5, rel=0.08)
     assert not deltas["stem.weight"].any()
-    assert cluster.run_command("status")["site_privacy"]["site-000"]["max_epsilon"] == receipt.max_epsilon == 1.2426
+    assert cluster.run_command("status")["site_privacy"]["site-000"]["max_epsilon"] == receipt.max_epsilon == 1.6394
     log = subprocess.check_output([cluster.binary, "site", "log", f"--config={cluster.get_site_config(0)}"], text=True)
-    assert "accepted (with noise; epsilon spent: up to 1.2426)" in log
+    assert "accepted (with noise; epsilon spent: up to 1.6394)" in log
 
 
 class StatefulModel(ClinicModel):
@@ -102,16 +102,18 @@ class StatefulModel(ClinicModel):
 
 def test_one_patient_moves_the_sums_by_at_most_the_bound(start_cluster, monkeypatch):
     cluster, exact_sums = start_cluster(StatefulModel(), "--backbone=shared"), []
-    compute_noisy_sums = PatientPasses.compute_noisy_sums
+    compute_noisy_sums, measurements = PatientPasses.compute_noisy_sums, []
 
     def record_sums(passes, charge, measurement, specs):
         """Record the gradient's pass in units of the noise's deviation times mu, and end the step uncharged."""
         if "gradient" not in specs:
             return compute_noisy_sums(passes, charge, measurement, specs)
         spy = Mock(costs=charge.costs, add_noise=Mock(return_value=(b"", 1)))
-        compute_noisy_sums(passes, spy, measurement, specs)
+        # The clipping norm follows from the noisy census, which is charged by itself.
+        measurements.append(measurement)
+        compute_noisy_sums(passes, spy, measurements[0], specs)
         values = b"".join(call.args[0].export_values() for call in spy.add_noise.mock_calls)
-        exact_sums.append(np.frombuffer(values, np.int64) / 2**30 / (0.34 * charge.costs[0] / 2**32) ** 0.5)
+        exact_sums.append(np.frombuffer(values, np.int64) / 2**30 / (0.228 * charge.costs[0] / 2**32) ** 0.5)
         raise KeyboardInterrupt
 
     monkeypatch.setattr(PatientPasses, "compute_noisy_sums", record_sums)
@@ -171,7 +173,7 @@ def test_invalid_arguments_are_refused_without_a_charge(cluster):
         ):
             with pytest.raises(moefed.InvalidInputError, match=expected):
                 take_step(site, invalid_patients, compute_loss)
-        assert take_step(site, patients).max_epsilon == 1.2426
+        assert take_step(site, patients).max_epsilon == 1.6394
 
 
 def test_campaigns_spend_their_shares_through_restarts_and_reverts_and_then_idle(cluster, model, monkeypatch):
@@ -238,10 +240,10 @@ def test_restore_and_next_study_refund_nothing(cluster, model, empty_nodes, tmp_
             return take_step(site, create_patients(150)).max_epsilon
 
     cluster.run_command("backup", "create", tmp_path / "first")
-    assert join_round(ClinicModel) == 1.2426
+    assert join_round(ClinicModel) == 1.6394
     empty_nodes()
     cluster.run_command("backup", "restore", tmp_path / "first")
-    assert join_round(ClinicModel) == 1.4522
+    assert join_round(ClinicModel) == 1.8022
     cluster.run_command("study", "finish")
     cluster.run_command("backup", "create", tmp_path / "last")
     save_model(ClinicModel(hidden_width=5), tmp_path / "next.safetensors")
@@ -251,7 +253,7 @@ def test_restore_and_next_study_refund_nothing(cluster, model, empty_nodes, tmp_
     )
     assert cluster.run_command("status")["site_privacy"]["site-000"]["charge_count"] == 2
     assert join_round(partial(ClinicModel, hidden_width=5)) > 1.9, (
-        "a new campaign's first step costs three times a later one"
+        "a new campaign's first step costs five times a later one"
     )
 
 

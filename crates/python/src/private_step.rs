@@ -101,12 +101,6 @@ impl Charge {
         self.access_charge(|charge| charge.costs.clone())
     }
 
-    /// The campaign has 42.
-    #[getter]
-    fn get_units(&self) -> PyResult<f64> {
-        self.access_charge(|charge| charge.units)
-    }
-
     /// Returns the least and the greatest cost that a patient can have. Neither depends on the patients.
     fn get_cost_range(&self) -> PyResult<(u64, u64)> {
         self.access_charge(|charge| (charge.min_cost, charge.max_cost))
@@ -121,14 +115,9 @@ impl Charge {
         self.access_charge(|charge| charge.campaign.estimates = estimates)
     }
 
-    /// The commit counts `count` further steps as taken, and leaves their units to the remaining ones.
-    fn skip_steps(&self, count: u32) -> PyResult<()> {
-        self.access_charge(|charge| charge.campaign.skip_steps(count))
-    }
-
     /// The commit ends the campaign's steps.
     fn end_campaign(&self) -> PyResult<()> {
-        self.access_charge(|charge| charge.campaign.skip_steps(u32::MAX))
+        self.access_charge(|charge| charge.campaign.end_steps())
     }
 
     /// Returns float32 values and the deviation of their noise.

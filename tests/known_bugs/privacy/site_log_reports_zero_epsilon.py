@@ -1,6 +1,6 @@
 """With `patient-budgets` lost, `moefed site log` states that no patient has spent more than epsilon 0.
 
-The same output lists a step with epsilon 1.2426, as do the receipt and the status. The control keeps the file.
+The same output lists a step with epsilon 1.6394, as do the receipt and the status. The control keeps the file.
 """
 
 import subprocess

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accountant::{Cost, compute_budget, compute_epsilon};
 use super::bounded_sum::BoundedSum;
-use super::campaign::{Campaign, ChargeKind, ChargeTerms, MAX_EXTRA_UNITS, advance_campaign};
+use super::campaign::{Campaign, ChargeKind, ChargeTerms, advance_campaign};
 use crate::site::state_directory::ignore_missing;
 use crate::{ClientError, Result};
 
@@ -108,8 +108,6 @@ pub struct Charge {
     pub max_cost: Cost,
     /// The cost of a patient who was in every earlier charge. It does not depend on the patients.
     pub min_cost: Cost,
-    /// `max_cost` in 42nds of the campaign's share of the budget.
-    pub units: f64,
     patients: Vec<u128>,
     previous_id: Option<Hash>,
     previous_max_spent_cost: Cost,
@@ -136,11 +134,10 @@ impl Charge {
     /// Multiplies every cost of a campaign's first step by `factor`, which must follow from noisy results alone. The
     /// sums that already have their noise then count as `1 / factor` of their shares.
     ///
-    /// A multiplied first step costs less than a patient's remaining budget.
+    /// A first step costs at most 5/42 of a patient's remaining budget, so no multiplied cost exceeds that budget.
     pub fn multiply_costs(&mut self, factor: u32) {
         assert_eq!(self.kind, ChargeKind::Step);
-        self.campaign.multiply_first_step(self.units, factor);
-        self.units *= f64::from(factor);
+        self.campaign.set_first_step_factor(factor);
         self.used_share /= f64::from(factor);
         let factor = Cost::from(factor);
         self.costs.iter_mut().chain([&mut self.max_cost]).for_each(|cost| *cost *= factor);
@@ -233,7 +230,6 @@ impl PatientBudgets {
                 terms.budget_share
             )));
         }
-        assert!(terms.extra_units <= MAX_EXTRA_UNITS, "extra_units is {}", terms.extra_units);
         let (record, budget) = (&self.record, compute_budget(self.config.get_epsilon(), self.config.get_delta()));
         let Some((campaign, rule)) = advance_campaign(record.campaign.as_ref(), terms, budget, get_unix_millis())
         else {
@@ -253,7 +249,6 @@ impl PatientBudgets {
             campaign,
             budget,
             max_cost: rule.max_cost,
-            units: rule.units,
             min_cost: compute_cost(record.max_spent_cost),
             patients,
             previous_id: record.charge_id,

@@ -14,11 +14,12 @@ use super::accountant::Cost;
 pub const CAMPAIGN_STEP_COUNT: u32 = 40;
 /// A campaign's share of the budget buys this many units of training, or as many evaluations.
 const UNIT_COUNT: u32 = 42;
-/// The first step also measures the site. Each later step costs an equal part of the units that are left.
-const FIRST_STEP_UNITS: f64 = 3.0;
+/// The first step also measures the site. The later steps divide the remaining units equally.
+const FIRST_STEP_UNITS: u32 = 5;
+/// The cost of a first step up to release 0.3.1.
+const BASE_FIRST_STEP_UNITS: u32 = 3;
 /// A small site may spend up to this multiple on its first step, to measure which experts it uses.
-const MAX_FIRST_STEP_FACTOR: u32 = 5;
-pub(super) const MAX_EXTRA_UNITS: u32 = 4;
+const MAX_FIRST_STEP_FACTOR: u32 = 3;
 const CAMPAIGN_INTERVAL_MS: u64 = 90 * 24 * 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -38,9 +39,6 @@ pub struct ChargeTerms {
     pub campaign_id: (Version, u32),
     pub budget_share: f64,
     pub period_ms: u64,
-    /// What a step spends on a further statistic, at the expense of the later steps.
-    #[serde(default)]
-    pub extra_units: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,35 +53,21 @@ pub struct Campaign {
     last_step: Option<(Version, u64)>,
     /// The noisy statistics of the steps so far, in the caller's format.
     pub estimates: String,
-    /// Release 0.3.1 stored what its first step cost beyond three units, instead of `spent_units`.
-    #[serde(default, skip_serializing)]
-    extra_census_units: u32,
-    /// The units of the steps so far. Absent in a record of release 0.3.1 or earlier.
+    /// What the first step cost beyond `BASE_FIRST_STEP_UNITS`.
     #[serde(default)]
-    spent_units: Option<f64>,
+    extra_census_units: u32,
 }
 
 impl Campaign {
-    fn get_spent_units(&self) -> f64 {
-        self.spent_units.unwrap_or_else(|| {
-            let Some(later_step_count) = self.step_count.checked_sub(1) else { return 0.0 };
-            let first_units = f64::from(3 + self.extra_census_units);
-            let later_units = (f64::from(UNIT_COUNT) - first_units) / f64::from(CAMPAIGN_STEP_COUNT - 1);
-            first_units + f64::from(later_step_count) * later_units
-        })
+    pub fn end_steps(&mut self) {
+        self.step_count = CAMPAIGN_STEP_COUNT;
     }
 
-    /// Counts `count` further steps as taken, and leaves their units to the remaining ones.
-    pub fn skip_steps(&mut self, count: u32) {
-        self.step_count = self.step_count.saturating_add(count).min(CAMPAIGN_STEP_COUNT);
-    }
-
-    /// Records that the first step, which costs `units`, is enlarged by `factor`.
-    pub(super) fn multiply_first_step(&mut self, units: f64, factor: u32) {
-        let max_units = f64::from(MAX_FIRST_STEP_FACTOR) * (FIRST_STEP_UNITS + f64::from(MAX_EXTRA_UNITS));
-        let total_units = units * f64::from(factor);
-        assert!(self.spent_units == Some(units) && (units..=max_units).contains(&total_units));
-        self.spent_units = Some(total_units);
+    /// Records that the first step costs `factor` times its usual units.
+    pub(super) fn set_first_step_factor(&mut self, factor: u32) {
+        let is_enlarged = BASE_FIRST_STEP_UNITS + self.extra_census_units > FIRST_STEP_UNITS;
+        assert!(self.step_count == 1 && !is_enlarged && (1..=MAX_FIRST_STEP_FACTOR).contains(&factor));
+        self.extra_census_units = factor * FIRST_STEP_UNITS - BASE_FIRST_STEP_UNITS;
     }
 }
 
@@ -92,7 +76,6 @@ impl Campaign {
 pub(super) struct CostRule {
     /// The cost of a patient who had spent nothing before the campaign.
     pub max_cost: Cost,
-    pub units: f64,
     share_of_remainder: f64,
 }
 
@@ -116,8 +99,6 @@ pub(super) fn advance_campaign(
         has_predecessor: current.is_some_and(|it| it.has_predecessor || it.step_count > 0),
         ..Campaign::default()
     });
-    let step_units = campaign.get_spent_units();
-    campaign.spent_units = Some(step_units);
     let (spent_units, units) = match terms.kind {
         ChargeKind::Step => {
             // A site that restarts after a refusal must not pay for the same round again.
@@ -126,17 +107,17 @@ pub(super) fn advance_campaign(
             if campaign.last_step.replace((terms.base_version, now_ms)).is_some_and(is_repeated) {
                 return None;
             }
-            let remaining_units = f64::from(UNIT_COUNT) - step_units;
-            let extra_units = f64::from(terms.extra_units).min(remaining_units / 2.0);
-            let units = extra_units
-                + match campaign.step_count {
-                    0 => FIRST_STEP_UNITS,
-                    CAMPAIGN_STEP_COUNT.. => return None,
-                    count => (remaining_units - extra_units) / f64::from(CAMPAIGN_STEP_COUNT - count),
-                };
             campaign.step_count += 1;
-            campaign.spent_units = Some(step_units + units);
-            (step_units, units)
+            if campaign.step_count == 1 {
+                campaign.set_first_step_factor(1);
+            }
+            let first_units = f64::from(BASE_FIRST_STEP_UNITS + campaign.extra_census_units);
+            let later_units = (f64::from(UNIT_COUNT) - first_units) / f64::from(CAMPAIGN_STEP_COUNT - 1);
+            match campaign.step_count {
+                1 => (0.0, first_units),
+                count @ ..=CAMPAIGN_STEP_COUNT => (first_units + f64::from(count - 2) * later_units, later_units),
+                _ => return None,
+            }
         }
         ChargeKind::Evaluation if campaign.evaluation_count >= UNIT_COUNT => return None,
         ChargeKind::Evaluation => {
@@ -146,7 +127,7 @@ pub(super) fn advance_campaign(
     };
     let [spent_share, share] = [spent_units, units].map(|it| terms.budget_share * it / f64::from(UNIT_COUNT));
     let max_cost = ((budget as f64 * share) as Cost).max(1);
-    Some((campaign, CostRule { max_cost, units, share_of_remainder: share / (1.0 - spent_share) }))
+    Some((campaign, CostRule { max_cost, share_of_remainder: share / (1.0 - spent_share) }))
 }
 
 #[cfg(test)]
@@ -159,7 +140,7 @@ mod tests {
     fn run_steps(campaign: &mut Option<Campaign>, number: u32, budget_share: f64, now_ms: u64, left: &mut Cost) -> u64 {
         for version in 0.. {
             let (kind, base_version, campaign_id) = (ChargeKind::Step, Version(version), (Version(0), number));
-            let terms = ChargeTerms { kind, base_version, campaign_id, budget_share, period_ms: 1000, extra_units: 0 };
+            let terms = ChargeTerms { kind, base_version, campaign_id, budget_share, period_ms: 1000 };
             let Some((next, rule)) = advance_campaign(campaign.as_ref(), terms, BUDGET, now_ms) else { return version };
             assert!(advance_campaign(Some(&next), terms, BUDGET, now_ms + 999).is_none());
             (*campaign, *left) = (Some(next), *left - rule.compute_cost(*left));
@@ -181,46 +162,15 @@ mod tests {
         }
     }
 
-    /// Returns the units of each step, after `prepare_step` has changed the campaign and chosen the extra units.
-    fn list_step_units(mut campaign: Campaign, prepare_step: impl Fn(&mut Campaign) -> u32) -> Vec<f64> {
-        let steps = (0..).map_while(|version| {
-            let (kind, base_version, campaign_id) = (ChargeKind::Step, Version(version), campaign.id);
-            let extra_units = prepare_step(&mut campaign);
-            let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 1, extra_units };
-            let rule;
-            (campaign, rule) = advance_campaign(Some(&campaign), terms, BUDGET, 0)?;
-            assert!((rule.max_cost as f64 / BUDGET as f64 - rule.units / 84.0).abs() < 1e-9);
-            Some(rule.units)
-        });
-        steps.collect()
-    }
-
-    fn assert_units(actual: &[f64], expected: &[f64]) {
-        assert_eq!(actual.len(), expected.len());
-        assert!(actual.iter().zip(expected).all(|(left, right)| (left - right).abs() < 1e-9), "{actual:?}");
-    }
-
     #[test]
-    fn skipped_steps_and_extra_units_keep_the_campaign_at_its_total() {
-        let units = list_step_units(Campaign::default(), |campaign| {
-            let is_second_step = campaign.step_count == 1;
-            campaign.skip_steps(if is_second_step { 9 } else { 0 });
-            u32::from(is_second_step)
-        });
-        let later_units = (41.0 - FIRST_STEP_UNITS) / 30.0;
-        assert_units(&units, &[&[FIRST_STEP_UNITS, later_units + 1.0][..], &[later_units; 29]].concat());
-        let units = list_step_units(Campaign::default(), |_| MAX_EXTRA_UNITS);
-        assert_units(&[units.iter().sum()], &[42.0]);
-    }
-
-    #[test]
-    fn campaign_of_release_0_3_1_continues_with_its_own_schedule() {
-        for (extra_census_units, later_units) in [(0, 1.0), (12, 27.0 / 39.0)] {
-            let fields = serde_json::json!({
-                "id": [0, 0], "started_at_ms": 0, "has_predecessor": false, "step_count": 10, "evaluation_count": 0,
-                "last_step": null, "estimates": "", "extra_census_units": extra_census_units,
-            });
-            assert_units(&list_step_units(serde_json::from_value(fields).unwrap(), |_| 0), &[later_units; 30]);
+    fn campaign_of_release_0_3_1_keeps_its_total() {
+        for extra_census_units in [0, 12] {
+            let mut campaign = Some(Campaign { step_count: 10, extra_census_units, ..Campaign::default() });
+            let first_units = f64::from(3 + extra_census_units);
+            let spent_units = first_units + 9.0 * (42.0 - first_units) / 39.0;
+            let mut left = (BUDGET as f64 * (1.0 - spent_units / 84.0)) as Cost;
+            assert_eq!(run_steps(&mut campaign, 0, 0.5, 0, &mut left), 30);
+            assert!(left.abs_diff(BUDGET / 2) < 100, "{left} differs from half of {BUDGET}");
         }
     }
 }

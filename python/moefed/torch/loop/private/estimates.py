@@ -1,8 +1,8 @@
-"""A site's noisy size, routing and mean inputs: each patient's vectors for them, and their averages over a campaign."""
+"""A site's noisy size, routing, errors and mean inputs, averaged over a campaign."""
 
 import json
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -20,8 +20,6 @@ Doubles: TypeAlias = NDArray[np.float64]
 
 LENGTH_BUCKETS = 4.0 ** np.arange(13)
 """A patient's routed tokens are divided between the two nearest of these, in shares that keep their mean."""
-NORM_BUCKETS = 0.1 * 0.01 ** np.arange(7)
-"""The lowest gradient norm of each bucket."""
 MIN_RECENT_GAIN = 0.15
 """The least weight of a step's measurement in the recent average, which detects a change of the routing."""
 COHORT_CHANGE_DEVIATIONS = 4.5
@@ -31,7 +29,7 @@ MIN_COUNT_DEVIATIONS = 2.5
 MIN_RECOUNT_DEVIATIONS = 3.5
 """Higher than `MIN_COUNT_DEVIATIONS`, because this test is repeated in every step."""
 MIN_BUCKET_DEVIATIONS = 2.0
-MIN_LENGTH_DEVIATIONS = 4.5
+MIN_RUN_DEVIATIONS = 4.5
 """An empty bucket that passed for the site's could multiply its weight by a million, so this threshold is high."""
 
 
@@ -49,8 +47,14 @@ def build_length_vector(token_count: int) -> NDArray[np.float32]:
     return vector
 
 
-def build_norm_vector(gradient_norm: float) -> NDArray[np.float32]:
-    return np.diff(gradient_norm >= NORM_BUCKETS, prepend=False).astype(np.float32)
+def remove_noise_buckets(values: Doubles, deviations: Doubles | float) -> Doubles:
+    """Keep each run of adjacent buckets of a histogram whose maximum or sum exceeds the noise."""
+    scores, counts = values / deviations, np.zeros(len(values))
+    indexes = np.flatnonzero(scores > MIN_BUCKET_DEVIATIONS)
+    for run in np.split(indexes, np.flatnonzero(np.diff(indexes) > 1) + 1):
+        if len(run) and max(scores[run].max(), scores[run].sum() / math.sqrt(len(run))) > MIN_RUN_DEVIATIONS:
+            counts[run] = values[run]
+    return counts
 
 
 class _Average(NamedTuple):
@@ -73,8 +77,14 @@ def _create_average(values: Any, deviations: Any) -> _Average:
     return _Average(np.array(values, float), np.full(len(values), deviations, float))
 
 
+def _is_pooled(name: str) -> bool:
+    return name.removeprefix("recent/").startswith(("errors", "head/"))
+
+
 class SiteEstimates:
     """Averages each statistic over the whole campaign. An element starts again when its recent average differs.
+
+    The statistics that the cluster pools do not start again, so that all of their elements have the same noise.
 
     Args:
         text: The result of `encode_json` at the campaign's previous step, or empty. Each field is a pair of values
@@ -116,7 +126,7 @@ class SiteEstimates:
         self._averages.pop("routing", None)
 
     def needs_recount(self) -> bool:
-        return "routing" not in self._averages or self.has_lost_patients()
+        return not self._averages.keys() >= {"routing", "errors"} or self.has_lost_patients()
 
     def add_measurements(self, sums: Mapping[str, NoisySum]) -> None:
         averages, measurements = self._averages, {name: _create_average(*it) for name, it in sums.items()}
@@ -125,7 +135,10 @@ class SiteEstimates:
             self._discard_counts()
         for name, latest in measurements.items():
             recent = averages.pop(f"recent/{name}", None)
-            if (previous := averages.get(name)) is not None:
+            if _is_pooled(name):
+                averages[f"recent/{name}"] = recent.add_measurement(latest, MIN_RECENT_GAIN) if recent else latest
+                latest = averages[name].add_measurement(latest, 0) if name in averages else latest
+            elif (previous := averages.get(name)) is not None:
                 recent = recent or previous
                 recent = _Average(
                     *np.where(recent.find_changes(latest), latest, recent.add_measurement(latest, MIN_RECENT_GAIN))
@@ -185,7 +198,7 @@ class SiteEstimates:
     def has_precise_lengths(self) -> bool:
         """Return whether a bucket with a third of the patients exceeds the noise."""
         deviation = np.median(self._averages["lengths"].deviations)
-        return bool(self.count_patients() / 3 > MIN_LENGTH_DEVIATIONS * deviation)
+        return bool(self.count_patients() / 3 > MIN_RUN_DEVIATIONS * deviation)
 
     def count_tokens(self, experts: Collection[int], reserved_experts: Collection[int]) -> dict[int, int]:
         """Return the tokens of `experts`. A count that may be noise is reduced, except for `reserved_experts`."""
@@ -197,31 +210,26 @@ class SiteEstimates:
         return {expert: max(1, round(counts[expert])) for expert in indexes}
 
     def _estimate_mean_length(self) -> float:
-        """Use each run of adjacent buckets that exceeds the noise. A site that is too small to measure gets 1."""
-        values, deviations = self._averages["lengths"]
-        scores, weights = values / deviations, np.zeros(len(values))
-        indexes = np.flatnonzero(scores > MIN_BUCKET_DEVIATIONS)
-        for run in np.split(indexes, np.flatnonzero(np.diff(indexes) > 1) + 1):
-            if len(run) and max(scores[run].max(), scores[run].sum() / math.sqrt(len(run))) > MIN_LENGTH_DEVIATIONS:
-                weights[run] = values[run]
+        """A site that is too small to measure gets 1."""
+        weights = remove_noise_buckets(*self._averages["lengths"])
         return float(np.average(LENGTH_BUCKETS, weights=weights)) if weights.any() else 1
 
-    def update_max_gradient_norm(self, norm: float, republished_version: int = 0) -> float:
-        """Return the campaign's greatest norm since `republished_version`, which may have replaced a harmful model.
+    def observe_revert(self, republished_version: int) -> None:
+        """Discard the gradients' statistics if `republished_version` is new: it may have replaced a harmful model."""
+        if "max_norm" not in self._averages or self._averages["max_norm"].values[1:].tolist() != [republished_version]:
+            self._averages = {name: average for name, average in self._averages.items() if not _is_pooled(name)}
+            self._averages["max_norm"] = _create_average([0, republished_version], 0)
 
-        A rate that rose near the site's optimum would favor that site.
-        """
-        previous = self._averages.get("max_norm")
-        if previous is not None and previous.values[1:].tolist() == [republished_version]:
-            norm = max(norm, float(previous.values[0]))
-        self._averages["max_norm"] = _create_average([norm, republished_version], 0)
-        return norm
+    def update_max_gradient_norm(self, norm: float) -> float:
+        """Return the greatest norm since the last revert. A rate that rose near the site's optimum would favor it."""
+        values = self._averages["max_norm"].values
+        values[0] = max(values[0], norm)
+        return float(values[0])
 
-    def find_min_gradient_norm(self) -> float:
-        """Return the norm below which a gradient is not scaled up, so that patients whom the model fits weigh less."""
-        scores = np.divide(*self._averages["norms"]) if "norms" in self._averages else np.zeros(1)
-        index = 0 if scores[0] > MIN_RECOUNT_DEVIATIONS else np.argmax(scores > MIN_LENGTH_DEVIATIONS)
-        return float(NORM_BUCKETS[index] / 10)
+    def get_sums(self, names: Iterable[str]) -> dict[str, NoisySum]:
+        """Return those of the averages `names` that have been measured."""
+        averages = {name: self._averages[name] for name in names if name in self._averages}
+        return {name: NoisySum(values, float(deviations.max())) for name, (values, deviations) in averages.items()}
 
     def find_mean_input(self, router_name: str) -> tuple[NDArray[np.float32], float] | None:
         """Return the direction of the mean of a router's normalized inputs, and its share of their squared norm."""

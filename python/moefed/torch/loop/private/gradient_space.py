@@ -1,5 +1,6 @@
 """The parameters of a private step, as one vector. They follow from the model and the chosen experts alone."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from typing import TypeAlias
@@ -13,6 +14,10 @@ from moefed.torch.model.adapters import Adapter
 from moefed.torch.model.binding import ModelBinding
 
 Floats: TypeAlias = NDArray[np.float32]
+
+
+def compute_norm(values: Tensor) -> float:
+    return float(values.to_dense().float().norm())
 
 
 class GradientSpace:
@@ -55,12 +60,19 @@ class GradientSpace:
         arrays = []
         for index, segments in self._segments.items():
             if (gradient := gradients[index]) is not None:
-                values = gradient.to_dense().ravel()
-                if adapter := self._adapters.get(self.parameters[index]):
-                    # Otherwise lora_alpha would set B's share of the norm beside the other tensors.
-                    values = values.float() / adapter.layer.scaling[adapter.name]
+                values = self._remove_adapter_scale(index, gradient).ravel()
                 arrays += [(offset, values[span].to("cpu", torch.float32).numpy()) for offset, span in segments]
         return arrays
+
+    def compute_gradient_norm(self, gradients: Sequence[Tensor | None]) -> float:
+        """Return the norm over all `parameters`, whichever experts are chosen."""
+        parts = (self._remove_adapter_scale(index, part) for index, part in enumerate(gradients) if part is not None)
+        return math.hypot(*map(compute_norm, parts))
+
+    def _remove_adapter_scale(self, index: int, gradient: Tensor) -> Tensor:
+        """Otherwise lora_alpha would set B's share of the norm beside the other tensors."""
+        adapter, values = self._adapters.get(self.parameters[index]), gradient.to_dense()
+        return values if adapter is None else values.float() / adapter.layer.scaling[adapter.name]
 
     def iterate_parts(self, vector: Floats) -> Iterator[tuple[str, Floats]]:
         """Yield the change of each trainable part that a change of the parameters by `vector` causes."""

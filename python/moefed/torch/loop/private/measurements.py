@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, ClassVar, NamedTuple, Protocol, TypeAlias
 
@@ -17,17 +17,23 @@ from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.metrics import convert_metrics
 from moefed.torch import _compat
-from moefed.torch.loop.private.estimates import build_length_vector, build_norm_vector
-from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
+from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector
+from moefed.torch.loop.private.estimates import build_length_vector
+from moefed.torch.loop.private.gradient_space import Floats, GradientSpace, compute_norm
+from moefed.torch.loop.private.output_errors import OutputErrors
+from moefed.torch.loop.private.scaling import Head, Scaling, build_head_vector, compute_mean_direction
 from moefed.torch.loop.private.worker_model import WorkerModel
 
-Vectors: TypeAlias = dict[str, list[tuple[int, Floats]]]
-"""For each sum, one patient's values with their offsets."""
+Segments: TypeAlias = list[tuple[int, Floats]]
+"""One patient's values with their offsets."""
+Vectors: TypeAlias = dict[str, Segments | tuple[Segments, float]]
+"""The segments of each sum, and optionally the weight that multiplies them once their norm is bounded."""
 MeasurePatient: TypeAlias = Callable[[Callable[[], Any]], Vectors]
 
 ONE = [(0, np.ones(1, np.float32))]
 MIN_GRADIENT = 1e-6
 """A gradient without a larger element may be only the rounding error of zero."""
+MAX_CLIPPED_SHARE = 0.25
 
 
 class SumSpec(NamedTuple):
@@ -54,42 +60,57 @@ class GradientMeasurement:
     experts: frozenset[int]
     router_names: tuple[str, ...] = ()
     """The routers whose mean input is measured."""
-    measures_norm: bool = False
+    heads: tuple[Head, ...] = ()
+    """The heads whose inputs are measured."""
+    scaling: Scaling = field(default_factory=Scaling)
+    clip_norm: float = math.inf
+    """A gradient's weight is the norm of its error over this, and at most 1."""
 
     def observe_model(self, model: WorkerModel, stack: ExitStack) -> MeasurePatient:
         binding, counter = model.binding, model.counter
-        space, inputs = GradientSpace(binding, self.experts), dict[str, list[tuple[int, Floats]]]()
+        space, inputs = GradientSpace(binding, self.experts), dict[str, Segments]()
         stack.enter_context(torch.enable_grad())
         # This may replay an earlier pass, which cannot run within `avoid_reentrant_checkpoints`.
         take_counts = stack.enter_context(counter.count_passes())
         stack.enter_context(_compat.avoid_reentrant_checkpoints())
 
-        def record_input(name: str, width: int, module: Module, arguments: tuple[Any, ...]) -> None:
-            if arguments and isinstance(tokens := arguments[0], Tensor) and tokens.shape[-1:] == (width,):
-                directions = torch.nn.functional.normalize(tokens.detach().reshape(-1, width).float())
-                inputs[name] = [(0, directions.mean(0).cpu().numpy())]
+        output_errors, scale_gradients = (
+            OutputErrors(model.module, stack),
+            self.scaling.bind_parameters(binding, space.parameters),
+        )
 
-        for name in self.router_names:
-            hook = partial(record_input, name, binding.get_current_tensor(name).shape[1])
-            stack.enter_context(binding.locations[name].module.register_forward_pre_hook(hook))
+        def record_input(
+            name: str, width: int, build_vector: Callable[[Tensor], Floats], _: Module, arguments: tuple[Any, ...]
+        ) -> None:
+            if arguments and isinstance(tokens := arguments[0], Tensor) and tokens.shape[-1:] == (width,):
+                inputs[name] = [(0, build_vector(tokens.detach().reshape(-1, width).float()))]
+
+        layers = [(name, name, compute_mean_direction) for name in self.router_names]
+        layers += [(head.statistic_name, head.weight_name, build_head_vector) for head in self.heads]
+        for name, part_name, build_vector in layers:
+            hook = partial(record_input, name, binding.get_current_tensor(part_name).shape[1], build_vector)
+            stack.enter_context(binding.locations[part_name].module.register_forward_pre_hook(hook))
 
         def measure_loss(compute_loss: Callable[[], Any]) -> Vectors:
             # The previous patient's pass may have ended with an exception.
             take_counts()
             inputs.clear()
+            output_errors.clear_outputs()
             if not isinstance(loss := compute_loss(), Tensor) or loss.numel() != 1:
                 result = f"shape {list(loss.shape)}" if isinstance(loss, Tensor) else f"type {type(loss).__name__}"
                 raise InvalidInputError(f"the result of compute_loss has {result}, expected a tensor with one element")
             if not loss.requires_grad:
                 raise InvalidInputError("the result of compute_loss has no gradient; check that it is not detached")
-            gradients = torch.autograd.grad(loss, space.parameters, allow_unused=True)
-            vectors: Vectors = {"patients": ONE, "gradient": space.list_segments(gradients)}
+            gradients, errors = output_errors.compute_gradients(loss, space.parameters)
+            error_norm = math.hypot(*map(compute_norm, errors)) if errors else space.compute_gradient_norm(gradients)
+            scale_gradients(gradients)
+            if math.isfinite(error_norm):
+                error_sums[:] += error_norm, max(0, error_norm - self.clip_norm)
+            vectors: Vectors = {"patients": ONE, "errors": [(0, build_error_vector(error_norm))]}
+            vectors["gradient"] = space.list_segments(gradients), error_norm / self.clip_norm
             if token_count := int((counts := take_counts()).sum()):
                 vectors["routing"] = [(0, counts.astype(np.float32))]
                 vectors["lengths"] = [(0, build_length_vector(token_count))]
-            if self.measures_norm:
-                norms = (it.to_dense().float().norm().item() for it in gradients if it is not None)
-                vectors["norms"] = [(0, build_norm_vector(math.hypot(*norms)))]
             vectors |= inputs
             is_zero = all(part is None or not (part.to_dense().abs() > MIN_GRADIENT).any() for part in gradients)
             tallies[:] += 1, token_count > 0, not np.isfinite(loss.item()), is_zero
@@ -108,8 +129,14 @@ class GradientMeasurement:
                 )
             elif error_type is None and patient_count > 1 and not routed_count:
                 LOGGER.warning("no patient's loss has a gradient through an expert, so the experts get only noise")
+            elif (clipped_share := error_sums[1] / max(error_sums[0], ERROR_BUCKETS[0])) > MAX_CLIPPED_SHARE:
+                LOGGER.warning(
+                    "clipping removed %.0f%% of the sum of the patients' errors, so this step weakens class weights "
+                    "and calibration. Too few patients have large errors to detect them under the noise",
+                    100 * clipped_share,
+                )
 
-        tallies = np.zeros(4, int)
+        tallies, error_sums = np.zeros(4, int), np.zeros(2)
         stack.push(log_tallies)
         return measure_loss
 

@@ -13,16 +13,18 @@ from moefed.receipts import Receipt, Status
 from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
-from moefed.torch.loop.private.measurements import GradientMeasurement, SumSpec, convert_to_parts, count_parameters
+from moefed.torch.loop.private.measurements import SumSpec, convert_to_parts, count_parameters
 from moefed.torch.loop.private.momentum import read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, PatientPasses
 from moefed.torch.loop.private.release import MIN_RESTART_SECONDS, ReleaseSchedule
+from moefed.torch.loop.private.scaling import Scaling
 from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.release_plan import ReleasePlan
 from moefed.torch.loop.upload_planner import Selection
 from moefed.upload import Upload
 
+MIN_GRADIENT_NORM = 1e-30
 AMPLE_BUDGET_SHARE = 0.2
 """If every patient has this share of the budget left, a low noisy count is that of a small site."""
 
@@ -77,7 +79,9 @@ class PrivateStep:
                 None,
             )
         expert_count = len(self._session.client.layout.experts)
-        census = Census(passes, charge, expert_count, experts, self._round_info.reserved_experts)
+        pooled_statistics = (self._charges.merged_noise or {}).get("statistics", {})
+        census = Census(passes, charge, expert_count, experts, self._round_info.reserved_experts, pooled_statistics)
+        census.estimates.observe_revert(self._round_info.republished_version)
 
         def charge_failure() -> None:
             if self.selection is not None:
@@ -123,8 +127,8 @@ class PrivateStep:
         experts = frozenset(plan.tokens)
         length = session.worker.call(count_parameters, experts)
         specs, gradient_share = census.divide_step()
-        specs["gradient"] = SumSpec(length, gradient_share, estimates.find_min_gradient_norm())
-        sums = passes.compute_noisy_sums(charge, GradientMeasurement(experts), specs)
+        specs["gradient"] = SumSpec(length, gradient_share, MIN_GRADIENT_NORM)
+        sums = passes.compute_noisy_sums(charge, measurement := census.create_measurement(experts), specs)
         gradient = sums.pop("gradient")
         estimates.add_measurements(sums)
         if estimates.has_lost_patients():
@@ -138,7 +142,7 @@ class PrivateStep:
                 charge if census.has_run else None,
             )
         try:
-            self._spool_step(charge, plan, estimates, settings, gradient)
+            self._spool_step(charge, plan, census, settings, measurement.scaling, gradient)
         except BaseException:
             # The gradient may be uncharged, and must not leave in a later step's momentum.
             session.update_rule = UpdateRule(layout)
@@ -205,18 +209,20 @@ class PrivateStep:
         self,
         charge: _native.Charge,
         plan: Selection,
-        estimates: SiteEstimates,
+        census: Census,
         settings: StepSettings,
+        scaling: Scaling,
         gradient_sum: NoisySum,
     ) -> None:
+        estimates = census.estimates
         session, noise, patient_count = self._session, self._charges.merged_noise or {}, estimates.count_patients()
         mean_gradient = np.divide(gradient_sum.values, patient_count, out=gradient_sum.values)
         gradient, noise_fractions = session.worker.call(convert_to_parts, frozenset(plan.tokens), mean_gradient)
         deviation, rule = gradient_sum.deviation / patient_count, session.update_rule
         variances = {name: deviation**2 * noise_fractions[name] for name in gradient}
-        norm = estimates.update_max_gradient_norm(
-            rule.estimate_gradient_norm(gradient, variances), self._round_info.republished_version
-        )
+        scaling.restore_body(gradient, variances)
+        norm = estimates.update_max_gradient_norm(rule.estimate_gradient_norm(gradient, variances))
+        scaling.restore_heads(gradient)
         rates = {
             it: settings.compute_rate(deviation, noise["experts"].get(str(it)), norm) for it in sorted(plan.tokens)
         }
@@ -224,7 +230,7 @@ class PrivateStep:
         series = self._round_info.first_version, settings.campaign, self._round_info.republished_version
         if rule.momentum.series != series and charge.step_number > 1:
             rule.momentum = read_momentum(session.client.state_directory, session.client.layout, series)
-        deltas = rule.compute_deltas(gradient, deviation, rates, shared_rate, estimates, series)
+        deltas = rule.compute_deltas(gradient, deviation * scaling.body_scale, rates, shared_rate, estimates, series)
         limit = self._round_info.max_abs_delta / 2
         tensors = [convert_delta(name, delta.clip(-limit, limit, out=delta)) for name, delta in deltas.items()]
         counts = self._count_tokens(estimates, tuple(rates))
@@ -235,7 +241,7 @@ class PrivateStep:
             ReleasePlan(self._version, self._schedule.window_seconds, self._planned_counts, [*counts.items()], [*rates])
         )
         self._charges.submission = self._client.prepare_private_step(
-            submission_input, charge, deviation, rule.deviation
+            submission_input, charge, deviation, rule.deviation, census.encode_statistics()
         )
         self.selection = selection
         remaining_seconds = (self._schedule.release_at or 0) - time.monotonic()

@@ -1,4 +1,4 @@
-"""Turns a site's noisy gradient into its deltas. journal/private-step.md has the measurements behind each choice."""
+"""Turns a site's noisy gradient into its deltas. journal/private-step*.md have the measurements behind each choice."""
 
 import math
 import numbers
@@ -15,12 +15,12 @@ from moefed.torch.loop.private.estimates import SiteEstimates
 from moefed.torch.loop.private.gradient_space import Floats
 from moefed.torch.loop.private.momentum import Momentum
 
-MOMENTUM = 0.8
-ROUTER_RATE_FACTOR = 0.3
+MOMENTUM = 0.6
+"""A higher one overshoots the intercept of a rare outcome."""
 MAX_OWN_NOISE_STEPS = 2.5
 """A site's own noise is at most this multiple of `noise_step`, and so is that of any weighted mean of sites."""
 MAX_DEFAULT_RATE = 40.0
-MAX_STEP_NORM = 0.2
+MAX_STEP_NORM = 1.2
 """Without `max_rate`, a gradient moves the parameters that one token uses by at most this norm, before momentum."""
 MAX_MEAN_INPUT_RATIO = 0.25
 """Along a layer's mean input, the step is damped as if that mean had at most this share of the inputs' variance."""
@@ -73,20 +73,19 @@ class UpdateRule:
     def estimate_gradient_norm(self, gradient: Mapping[str, Floats], variances: Mapping[str, float]) -> float:
         """Return an upper estimate of the norm without noise, over the gate and the steepest expert of each layer.
 
-        `variances` are those of the noise in each part of `gradient`, which is a mean of vectors of norm 1.
+        `variances` are those of the noise in each part of `gradient`, which is a mean of vectors of norm at most 1.
         """
 
         def measure_group(group: Group) -> tuple[float, float]:
             """Return an unbiased estimate of the squared norm, and its variance."""
             total = total_variance = 0.0
+            max_variance = max(variances.get(part.name, 0) for part in group.parts) if group.parts else 0
             for part in (it for it in group.parts if it.name in gradient):
                 values, variance = gradient[part.name], variances[part.name]
-                weight = ROUTER_RATE_FACTOR**2 if part.role == "router" else 1
-                total += weight * (float(np.square(values).sum(dtype=float)) - values.size * variance)
-                total_variance += 2 * values.size * weight**2 * variance * max_variance
+                total += float(np.square(values).sum(dtype=float)) - values.size * variance
+                total_variance += 2 * values.size * variance * max_variance
             return total, total_variance
 
-        max_variance = max(variances.values(), default=0)
         experts = list(map(measure_group, self._layout.experts))
         layers = {list_router_experts(router) for router in self.routers} or {range(len(experts))}
         groups = [measure_group(self._layout.gate), *(max(experts[it] for it in layer) for layer in layers)]
@@ -119,7 +118,7 @@ class UpdateRule:
                     continue
                 scale = np.array(rate, np.float32)
                 if part.role == "router":
-                    row_rates = [ROUTER_RATE_FACTOR * rates.get(expert, 0) for expert in list_router_experts(part)]
+                    row_rates = [rates.get(expert, 0) for expert in list_router_experts(part)]
                     scale = np.array(row_rates, np.float32).reshape(-1, *[1] * (len(part.shape) - 1))
                 step = -scale * gradient.pop(part.name)
                 velocities[part.name] = step + MOMENTUM * previous.pop(part.name, 0)

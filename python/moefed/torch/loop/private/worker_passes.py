@@ -16,7 +16,7 @@ from moefed import _native
 from moefed._state_files import LOGGER
 from moefed.torch.loop.private.channel import Encoded, EncodedError, encode_error
 from moefed.torch.loop.private.isolation import hold_evaluation_mode, list_statistic_modules, seed_generators
-from moefed.torch.loop.private.measurements import ONE, Measurement, MeasurePatient, SumSpec
+from moefed.torch.loop.private.measurements import ONE, Measurement, MeasurePatient, SumSpec, Vectors
 from moefed.torch.loop.private.model_state import ModelState
 from moefed.torch.loop.private.worker_model import WorkerModel, decode_function
 
@@ -65,7 +65,7 @@ def _add_patient(
     measure_patient: MeasurePatient,
     run_callback: Callable[[Any], Any],
 ) -> EncodedError | None:
-    vectors = {name: [(request.specs[name].length - 1, ONE[0][1])] for name in request.failure_names}
+    vectors: Vectors = {name: [(request.specs[name].length - 1, ONE[0][1])] for name in request.failure_names}
     error = patient.records if isinstance(patient.records, EncodedError) else None
     if isinstance(records := patient.records, Encoded):
         seed_generators(patient.seed)
@@ -75,7 +75,8 @@ def _add_patient(
             error = encode_error(exception)
         _exit_if_device_failed()
     for name in sums.keys() & vectors.keys():
-        sums[name].add_patient(patient.cost, vectors.pop(name))
+        segments, weight = vector if isinstance(vector := vectors.pop(name), tuple) else (vector, 1)
+        sums[name].add_patient(patient.cost, segments, weight)
     return error
 
 

@@ -1,0 +1,66 @@
+"""Finds a patient's error: the gradient of the loss in the model's outputs.
+
+It has the class weights and the residuals, but not the model's Jacobian, whose heavy tail makes clipping expensive.
+"""
+
+import dataclasses
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack
+
+import torch
+from torch import Tensor
+from torch.autograd.graph import GradientEdge, get_gradient_edge
+from torch.nn import Module
+
+SKIPPED_OPERATIONS = ("Sigmoid", "LogSigmoid", "Softmax", "LogSoftmax", "Squeeze", "View")
+"""The error is taken before these. In a log-probability, every patient's error would have the same norm."""
+
+
+def _iterate_outputs(result: object) -> Iterator[Tensor]:
+    """Yield the predictions in a model's result: its logits if it names them, and no scalar or named loss."""
+    if dataclasses.is_dataclass(result):
+        result = {field.name: getattr(result, field.name) for field in dataclasses.fields(result)}
+    elif isinstance(result, tuple) and hasattr(result, "_asdict"):
+        result = result._asdict()
+    if isinstance(result, Mapping):
+        names = ["logits"] if "logits" in result else [name for name in result if not str(name).endswith("loss")]
+        result = [result[name] for name in names]
+    if isinstance(result, list | tuple):
+        for element in result:
+            yield from _iterate_outputs(element)
+    elif isinstance(result, Tensor) and result.requires_grad and result.ndim > 0:
+        yield result
+
+
+def _find_logit_edge(output: Tensor) -> GradientEdge:
+    edge = get_gradient_edge(output)
+    while edge.node.name().removesuffix("Backward0").removesuffix("Backward1") in SKIPPED_OPERATIONS:
+        node, index = edge.node.next_functions[0]
+        assert node is not None
+        edge = GradientEdge(node, index)
+    return edge
+
+
+class OutputErrors:
+    """Observes the calls of `model` until `stack` ends."""
+
+    def __init__(self, model: Module, stack: ExitStack) -> None:
+        self._edges: dict[object, GradientEdge] = {}
+        stack.enter_context(model.register_forward_hook(self._record_outputs))
+
+    def _record_outputs(self, module: Module, arguments: object, result: object) -> None:
+        self._edges |= {edge[:2]: edge for edge in map(_find_logit_edge, _iterate_outputs(result))}
+
+    def clear_outputs(self) -> None:
+        self._edges.clear()
+
+    def compute_gradients(self, loss: Tensor, parameters: Sequence[Tensor]) -> tuple[list[Tensor | None], list[Tensor]]:
+        """Return the gradients in `parameters`, and those in the outputs of the calls since `clear_outputs`.
+
+        The second list is empty if the model returns only its loss, or if only its submodules were called.
+        """
+        self._edges.pop(_find_logit_edge(loss)[:2], None)
+        inputs = [*parameters, *self._edges.values()]
+        self._edges.clear()
+        gradients: list[Tensor | None] = list(torch.autograd.grad(loss, inputs, allow_unused=True))  # type: ignore[arg-type]
+        return gradients[: len(parameters)], [error for error in gradients[len(parameters) :] if error is not None]
