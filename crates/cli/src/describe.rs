@@ -98,6 +98,7 @@ pub fn describe_action(action: &AdminAction) -> String {
         }
         AdminAction::SetAccountState { name, state } => format!("set account {name} to {}", format_variant(state)),
         AdminAction::RotateToken { name, .. } => format!("rotate the token of {name}"),
+        AdminAction::ConfirmRestore => "confirm the restore".into(),
         AdminAction::AddNode { node } => format!("add node {}", node.name),
         AdminAction::DrainNode { name } => format!("drain node {name}"),
         AdminAction::RemoveNode { name } => format!("remove node {name}"),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::admin::{Account, AccountSpec, AccountState, Role};
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode, Hash, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -18,6 +18,9 @@ const MAX_ACCOUNT_COUNT: usize = 100_000;
 pub(crate) struct Accounts {
     by_name: BTreeMap<String, Account>,
     names_by_token: BTreeMap<Hash, String>,
+    /// The tokens that were revoked or replaced from feature level 5 on. None is ever removed, or valid again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revoked_token_hashes: BTreeSet<Hash>,
 }
 
 impl Accounts {
@@ -34,7 +37,7 @@ impl Accounts {
             if self.by_name.contains_key(&spec.name) || !names.insert(&spec.name) {
                 return Err(create_conflict(format!("account {} already exists", spec.name)));
             }
-            if self.names_by_token.contains_key(&spec.token_hash) || !token_hashes.insert(spec.token_hash) {
+            if self.is_token_used(&spec.token_hash) || !token_hashes.insert(spec.token_hash) {
                 return Err(create_conflict(format!("the token of account {} is already in use", spec.name)));
             }
         }
@@ -42,6 +45,18 @@ impl Accounts {
             self.insert_account(Account { spec: spec.clone(), state: AccountState::Active });
         }
         Ok(())
+    }
+
+    fn is_token_used(&self, token_hash: &Hash) -> bool {
+        self.names_by_token.contains_key(token_hash) || self.revoked_token_hashes.contains(token_hash)
+    }
+
+    /// Revokes the accounts that have one of these tokens. The caller ensures that an operator stays active.
+    pub fn revoke_tokens(&mut self, token_hashes: &BTreeSet<Hash>) {
+        for name in token_hashes.iter().filter_map(|token_hash| self.names_by_token.get(token_hash)) {
+            self.by_name.get_mut(name).expect("every token has an account").state = AccountState::Revoked;
+        }
+        self.revoked_token_hashes.extend(token_hashes);
     }
 
     fn insert_account(&mut self, account: Account) {
@@ -87,7 +102,7 @@ impl Accounts {
         if account.spec.token_hash == token_hash && account.state != AccountState::Revoked {
             return Ok(());
         }
-        if self.names_by_token.contains_key(&token_hash) {
+        if self.is_token_used(&token_hash) {
             return Err(create_conflict(format!("the new token of account {name} is already in use")));
         }
         self.names_by_token.remove(&account.spec.token_hash);
@@ -98,6 +113,26 @@ impl Accounts {
 }
 
 impl Ledger {
+    /// Applies `change` to account `name`, and records its token as revoked if the change has invalidated that.
+    pub(crate) fn change_account(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(&mut Accounts) -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        let token_hash = self.get_account(name)?.spec.token_hash;
+        change(&mut self.accounts)?;
+        if self.feature_level >= FeatureLevel::V5
+            && self.find_account_by_token(&token_hash).is_none_or(|account| account.state == AccountState::Revoked)
+        {
+            self.accounts.revoked_token_hashes.insert(token_hash);
+        }
+        Ok(())
+    }
+
+    pub fn get_revoked_token_hashes(&self) -> &BTreeSet<Hash> {
+        &self.accounts.revoked_token_hashes
+    }
+
     pub fn get_account(&self, name: &str) -> Result<&Account, ApiError> {
         self.accounts.get_account(name)
     }

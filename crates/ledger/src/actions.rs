@@ -142,8 +142,14 @@ impl Ledger {
                 self.release_expired_data();
             }
             AdminAction::AddAccounts { accounts } => self.accounts.add_accounts(accounts)?,
-            AdminAction::SetAccountState { name, state } => self.accounts.set_state(name, *state)?,
-            AdminAction::RotateToken { name, token_hash } => self.accounts.rotate_token(name, *token_hash)?,
+            AdminAction::SetAccountState { name, state } => {
+                self.check_state_changeable(name)?;
+                self.change_account(name, |accounts| accounts.set_state(name, *state))?;
+            }
+            AdminAction::RotateToken { name, token_hash } => {
+                self.change_account(name, |accounts| accounts.rotate_token(name, *token_hash))?;
+            }
+            AdminAction::ConfirmRestore => self.confirm_restore(time_ms),
             AdminAction::AddNode { node } => self.add_node(node)?,
             AdminAction::DrainNode { name } => self.retire_node(name, NodeState::Draining)?,
             AdminAction::RemoveNode { name } => self.retire_node(name, NodeState::Removing)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use moefed_protocol::backup::{Backup, LOST_RECORD, parse_version_key};
-use moefed_protocol::{ApiError, FeatureLevel, Hash, Receipt, RefusalReason, Version};
+use moefed_protocol::{ApiError, FeatureLevel, Hash, Receipt, RefusalReason, TimelineId, Version};
 use moefed_record::{RecordError, decode_message};
 
 use crate::archive::{
@@ -75,6 +75,8 @@ impl Ledger {
                 .filter(|_| self.feature_level >= FeatureLevel::V4)
                 .map(|(round, sites)| (*round, sites.clone()))
                 .collect(),
+            timeline_ids: self.timelines.random_ids.clone(),
+            revoked_token_hashes: self.get_revoked_token_hashes().clone(),
             known_nodes: self.list_known_nodes(),
             site_privacy: self.privacy.sites.clone(),
             site_sizes: (self.feature_level >= FeatureLevel::V3).then(|| self.site_sizes.clone()),
@@ -188,21 +190,26 @@ impl Ledger {
             round > backup_version || next_restore.is_some_and(|(_, saved_version)| round > *saved_version)
         };
         let mut histories: SiteHistories = decode_value(value)?;
-        histories.values_mut().for_each(|history| history.discard_rounds(is_discarded));
+        histories.values_mut().for_each(|history| history.discard_rounds(is_discarded, self.get_receipt_timeline()));
         Ok(encode_value(&histories))
     }
 }
 
 impl BaseHistory {
     /// Turns the receipts that depend on a discarded round into `stale_base` refusals: the model does not contain them.
-    fn discard_rounds(&mut self, is_round_discarded: impl Fn(Version) -> bool) {
+    fn discard_rounds(&mut self, is_round_discarded: impl Fn(Version) -> bool, timeline: Option<TimelineId>) {
         self.pending.clear();
         let is_discarded =
             |receipt: &Receipt| receipt.original.as_deref().unwrap_or(receipt).round.is_some_and(&is_round_discarded);
         self.refusals.extend(self.acknowledged.take_if(|receipt| is_discarded(receipt)));
         for receipt in self.refusals.iter_mut().filter(|receipt| is_discarded(receipt)) {
-            *receipt =
-                create_refusal(&receipt.site, receipt.submission_id, receipt.base_version, RefusalReason::StaleBase);
+            *receipt = create_refusal(
+                &receipt.site,
+                receipt.submission_id,
+                receipt.base_version,
+                RefusalReason::StaleBase,
+                timeline,
+            );
         }
     }
 }

@@ -36,6 +36,7 @@ mod staleness;
 mod state;
 mod study;
 mod submissions;
+mod timelines;
 mod version_series;
 
 pub use automatic_reservations::SMALL_SITE_FACTOR;

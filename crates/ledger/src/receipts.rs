@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Receipt, RefusalReason, SubmissionId, Verdict, Version};
+use moefed_protocol::{
+    ApiError, ErrorCode, FeatureLevel, Receipt, RefusalReason, SubmissionId, TimelineId, Verdict, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -48,7 +50,13 @@ pub enum SubmissionLookup {
     Archived,
 }
 
-pub(crate) fn create_refusal(site: &str, id: SubmissionId, base_version: Version, reason: RefusalReason) -> Receipt {
+pub(crate) fn create_refusal(
+    site: &str,
+    id: SubmissionId,
+    base_version: Version,
+    reason: RefusalReason,
+    timeline: Option<TimelineId>,
+) -> Receipt {
     Receipt {
         status: Verdict::Refused,
         submission_id: id,
@@ -60,11 +68,16 @@ pub(crate) fn create_refusal(site: &str, id: SubmissionId, base_version: Version
         outlier: None,
         encoding: None,
         max_epsilon: None,
+        timeline,
     }
 }
 
-pub(crate) fn create_duplicate_refusal(id: SubmissionId, original: Box<Receipt>) -> Receipt {
-    let refusal = create_refusal(&original.site, id, original.base_version, RefusalReason::Duplicate);
+pub(crate) fn create_duplicate_refusal(
+    id: SubmissionId,
+    original: Box<Receipt>,
+    timeline: Option<TimelineId>,
+) -> Receipt {
+    let refusal = create_refusal(&original.site, id, original.base_version, RefusalReason::Duplicate, timeline);
     Receipt { original: Some(original), ..refusal }
 }
 
@@ -82,14 +95,20 @@ impl BaseHistory {
     }
 
     /// Returns the refusal of `id` as a duplicate, if the site has an acknowledged submission for this base.
-    pub(crate) fn create_duplicate_refusal(&self, id: SubmissionId) -> Option<Receipt> {
-        Some(create_duplicate_refusal(id, Box::new(self.acknowledged.clone()?)))
+    pub(crate) fn create_duplicate_refusal(&self, id: SubmissionId, timeline: Option<TimelineId>) -> Option<Receipt> {
+        Some(create_duplicate_refusal(id, Box::new(self.acknowledged.clone()?), timeline))
     }
 
     /// Returns the verdict on a submission whose base is stale, given the site's archived history for that base.
-    pub fn decide_archived(&self, site: &str, id: SubmissionId, base_version: Version) -> Receipt {
-        let receipt = self.find_receipt(id).cloned().or_else(|| self.create_duplicate_refusal(id));
-        receipt.unwrap_or_else(|| create_refusal(site, id, base_version, RefusalReason::StaleBase))
+    pub fn decide_archived(
+        &self,
+        site: &str,
+        id: SubmissionId,
+        base_version: Version,
+        timeline: Option<TimelineId>,
+    ) -> Receipt {
+        let receipt = self.find_receipt(id).cloned().or_else(|| self.create_duplicate_refusal(id, timeline));
+        receipt.unwrap_or_else(|| create_refusal(site, id, base_version, RefusalReason::StaleBase, timeline))
     }
 
     /// Returns whether `refusal` is the duplicate of an archived base. Those have a limit of their own.
@@ -138,6 +157,16 @@ impl BaseHistory {
 }
 
 impl Ledger {
+    pub(crate) fn create_refusal(
+        &self,
+        site: &str,
+        id: SubmissionId,
+        base_version: Version,
+        reason: RefusalReason,
+    ) -> Receipt {
+        create_refusal(site, id, base_version, reason, self.get_receipt_timeline())
+    }
+
     /// Returns the oldest base whose histories are not in the archive. Every older base is stale for ever.
     pub fn get_min_base(&self) -> Version {
         self.min_base
@@ -176,11 +205,12 @@ impl Ledger {
     }
 
     pub(crate) fn refuse_pending_submissions(&mut self, min_base: Version, reason: RefusalReason) {
+        let timeline = self.get_receipt_timeline();
         for (site, histories) in &mut self.histories {
             for (base_version, history) in histories.range_mut(..min_base) {
                 for id in std::mem::take(&mut history.pending) {
                     self.submissions.remove(&id);
-                    history.refusals.push(create_refusal(site, id, *base_version, reason));
+                    history.refusals.push(create_refusal(site, id, *base_version, reason, timeline));
                     self.new_refusals.extend(history.refusals.last().cloned());
                 }
             }

@@ -2,6 +2,8 @@
 //!
 //! A restore publishes the backup's weights under a higher version than any site has seen, like a revert. Every earlier
 //! base is then stale. A receipt survives exactly if its round was published when the backup was taken.
+//!
+//! A restore without a timeline is an entry of a log from below feature level 5. Only those have later actions to repeat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use moefed_protocol::admin::{
 };
 use moefed_protocol::backup::{Restore, format_version_key};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
+use moefed_protocol::timeline::UnconfirmedRestore;
 use moefed_protocol::{ApiError, FeatureLevel, Hash, NodeSpec, RequiredLevel, Version};
 use moefed_record::encode_message;
 
@@ -29,6 +32,15 @@ fn has_later_level_3_settings(restore: &Restore) -> bool {
         _ => None,
     });
     last_settings.is_some_and(|settings| settings.get_required_level() >= FeatureLevel::V3)
+}
+
+/// Identifies a restore. A retry may have another version and timeline, and other accounts if it has a timeline.
+fn compute_restore_hash(restore: &Restore) -> Hash {
+    let mut backup = restore.backup.clone();
+    if restore.timeline.is_some() {
+        (backup.accounts, backup.revoked_token_hashes) = Default::default();
+    }
+    Hash::compute(&encode_message(&(&backup, &restore.nodes)))
 }
 
 impl Ledger {
@@ -78,13 +90,13 @@ impl Ledger {
             accounts: backup.accounts.iter().map(|account| account.spec.clone()).collect(),
             settings: backup.settings.upgrade_to(feature_level),
             previous_study: None,
+            timeline: None,
         };
         let mut ledger = Self::from_genesis(&genesis, feature_level)?;
         for account in &backup.accounts {
             ledger.accounts.set_state(&account.spec.name, account.state)?;
         }
-        // A retry may choose another version, and must still be recognized.
-        ledger.genesis_hash = Some(Hash::compute(&encode_message(&(backup, &restore.nodes))));
+        ledger.genesis_hash = Some(compute_restore_hash(restore));
         ledger.versions = [(version, published_hashes.into())].into();
         let mut deferred_keys = Vec::new();
         for retained_version in backup
@@ -137,8 +149,30 @@ impl Ledger {
             None => ledger.migrate_outlier_factor(),
         }
         restore.reverted_to.into_iter().for_each(|target| ledger.revert_sizes(target));
-        ledger.authorize_caller(restore.operator_token_hash)?;
+        ledger.timelines.random_ids = backup.timeline_ids.clone();
+        ledger.accounts.revoke_tokens(&backup.revoked_token_hashes);
+        let Some(timeline) = restore.timeline else {
+            return ledger.authorize_caller(restore.operator_token_hash).map(|()| ledger);
+        };
+        let operator = ledger.authenticate_token(&restore.operator_token_hash)?.spec.name.clone();
+        ledger.accounts.check_role(&operator, Role::Operator)?;
+        ledger.timelines.random_ids.insert(version, timeline);
+        ledger.timelines.unconfirmed_restore =
+            Some(UnconfirmedRestore { operator, backup_created_at_ms: backup.created_at_ms });
         Ok(ledger)
+    }
+
+    /// Applies the revocations of a repeated `restore`, which may be more than those of its first request.
+    fn revoke_further_tokens(&mut self, restore: &Restore) -> Result<(), ApiError> {
+        let Some(unconfirmed) = self.get_unconfirmed_restore() else { return Ok(()) };
+        let (name, token_hashes) = (&unconfirmed.operator, &restore.backup.revoked_token_hashes);
+        if token_hashes.contains(&self.get_account(name)?.spec.token_hash) {
+            let message =
+                format!("account {name} began this restore with a token that is now revoked: empty the nodes");
+            return Err(create_conflict(message));
+        }
+        self.accounts.revoke_tokens(token_hashes);
+        Ok(())
     }
 
     /// Makes `version` the latest one of a ledger that is not open yet, and every earlier base stale.
@@ -246,6 +280,8 @@ impl Ledger {
                 ..RoundRecord::default()
             };
             archive.push((format_round_key(restore.version), encode_value(&record)));
+        } else if restore.timeline.is_some() {
+            self.revoke_further_tokens(restore)?;
         } else if self.feature_level >= FeatureLevel::V4 && !self.is_open() {
             self.repeat_new_invalidations(restore, archive)?;
         }

@@ -7,7 +7,6 @@ use moefed_protocol::limits::MAX_STALENESS;
 use moefed_protocol::{ApiError, FeatureLevel, Receipt, RefusalReason, SubmissionId, Version};
 
 use crate::archive::{ArchiveRecords, SiteHistories};
-use crate::receipts::create_refusal;
 use crate::{Ledger, Outcome, Response};
 
 /// The limit on one site's entries in `archived_late_refusals`.
@@ -55,7 +54,7 @@ impl Ledger {
         time_ms: u64,
     ) -> Result<Receipt, ApiError> {
         let (refusal, feature_level) =
-            (create_refusal(site, id, base_version, RefusalReason::StaleBase), self.feature_level);
+            (self.create_refusal(site, id, base_version, RefusalReason::StaleBase), self.feature_level);
         let history = self.get_history_mut(site, base_version);
         history.record_derivable_refusal(refusal.clone(), feature_level, time_ms)?;
         history.has_unrecorded_stale_refusal |= history.find_receipt(id).is_none();

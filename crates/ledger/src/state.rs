@@ -22,9 +22,10 @@ use crate::manifests::ArchivedSubmission;
 use crate::outlier_window::OutlierWindow;
 use crate::placement::compute_initial_placement;
 use crate::privacy::PrivacyState;
-use crate::receipts::{create_duplicate_refusal, create_refusal};
+use crate::receipts::create_duplicate_refusal;
 use crate::reservations::FormerReservations;
 use crate::rounds::Revert;
+use crate::timelines::Timelines;
 use crate::version_series::VersionSeries;
 use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
 
@@ -90,6 +91,8 @@ pub struct Ledger {
     /// The keys of `restores` below `first_version` that are known to have begun a study.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) earlier_first_versions: BTreeSet<Version>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) timelines: Timelines,
     /// The records that the creation or a restore has yet to import.
     pub(crate) missing_archive_keys: BTreeSet<String>,
     /// The records that a restore imported as lost, each with its correct hash if the backup had that.
@@ -156,11 +159,10 @@ impl Ledger {
             Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, magnitude, time_ms)
             }
-            Operation::RecordStaleRefusal { site, id, base_version } => {
-                self.record_late_refusal(create_refusal(&site, id, base_version, RefusalReason::StaleBase), time_ms)
-            }
+            Operation::RecordStaleRefusal { site, id, base_version } => self
+                .record_late_refusal(self.create_refusal(&site, id, base_version, RefusalReason::StaleBase), time_ms),
             Operation::RecordDuplicateRefusal { id, original } => {
-                self.record_late_refusal(create_duplicate_refusal(id, original), time_ms)
+                self.record_late_refusal(create_duplicate_refusal(id, original, self.get_receipt_timeline()), time_ms)
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
             Operation::ExtendDeadline { round } => self.extend_deadline(round, time_ms),
@@ -222,6 +224,7 @@ impl Ledger {
         ledger.choose_voters();
         ledger.placement = compute_initial_placement(ledger.nodes.values().map(|node| &node.spec), stripe_count);
         genesis.previous_study.iter().try_for_each(|previous| ledger.continue_after_study(previous))?;
+        ledger.timelines.random_ids.extend(genesis.timeline.map(|id| (ledger.first_version, id)));
         Ok(ledger)
     }
 
@@ -274,7 +277,7 @@ impl Ledger {
             let message = format!("the token is unknown to cluster {}, or has been rotated", self.cluster_id);
             ApiError::new(ErrorCode::Unauthenticated, message)
         })?;
-        account.check_active().map(|()| account)
+        account.check_active().and_then(|()| self.check_restore_confirmed(account)).map(|()| account)
     }
 
     pub fn get_cluster_id(&self) -> &str {
@@ -295,8 +298,11 @@ impl Ledger {
     }
 }
 
-/// A retry may choose another first version, and must still be recognized.
+/// A retry may choose another first version and timeline, and must still be recognized. The repetition of a directory's
+/// first creation differs from it in `previous_study`.
 fn compute_genesis_hash(mut genesis: Genesis) -> Hash {
+    genesis.timeline = None;
+    genesis.previous_study.take_if(|previous| previous.is_new_cluster);
     genesis.previous_study.iter_mut().for_each(|previous| previous.next_first_version = Version(0));
     Hash::compute(&encode_message(&genesis))
 }

@@ -94,7 +94,9 @@ impl Ledger {
         }
         self.validate_manifest(&manifest)?;
         let history = self.get_history(site, base_version);
-        let lookup = if let Some(refusal) = history.and_then(|history| history.create_duplicate_refusal(id)) {
+        let lookup = if let Some(refusal) =
+            history.and_then(|history| history.create_duplicate_refusal(id, self.get_receipt_timeline()))
+        {
             let feature_level = self.feature_level;
             self.get_history_mut(site, base_version).record_derivable_refusal(
                 refusal.clone(),
@@ -109,7 +111,7 @@ impl Ledger {
         } else if self.is_finished || self.violates_reservations(&manifest) {
             let reason = if self.is_finished { RefusalReason::StudyFinished } else { RefusalReason::ReservedExpert };
             self.check_refusal_limit(site, base_version)?;
-            let refusal = create_refusal(site, id, base_version, reason);
+            let refusal = self.create_refusal(site, id, base_version, reason);
             self.get_history_mut(site, base_version).refusals.push(refusal.clone());
             SubmissionLookup::Decided(refusal)
         } else {
@@ -139,7 +141,7 @@ impl Ledger {
                 self.latest_version
             )));
         }
-        let refusal = create_refusal(site, id, base_version, RefusalReason::UnknownBase);
+        let refusal = self.create_refusal(site, id, base_version, RefusalReason::UnknownBase);
         self.get_history_mut(site, base_version).refusals.push(refusal.clone());
         Ok(refusal)
     }
@@ -147,18 +149,18 @@ impl Ledger {
     fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<Manifest>) -> Result<(), ApiError> {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.forget_unrecordable_submission(site, base_version);
-        let limit_check = self.check_refusal_limit(site, base_version);
+        let (limit_check, timeline) = (self.check_refusal_limit(site, base_version), self.get_receipt_timeline());
         let history = self.get_history_mut(site, base_version);
         let mut superseded_id = None;
         if history.pending.len() == MAX_PENDING_PER_BASE {
             limit_check?;
             let oldest_id = *superseded_id.insert(history.pending.remove(0));
-            history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded));
+            history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded, timeline));
         }
         history.pending.push(id);
         if let Some(superseded_id) = superseded_id {
             self.submissions.remove(&superseded_id);
-            self.new_refusals.push(create_refusal(site, superseded_id, base_version, RefusalReason::Superseded));
+            self.new_refusals.push(self.create_refusal(site, superseded_id, base_version, RefusalReason::Superseded));
         }
         let max_abs_delta = self.settings.max_abs_delta;
         let record = SubmissionRecord {
@@ -174,8 +176,8 @@ impl Ledger {
 
     fn refuse_outlier(&mut self, site: &str, id: SubmissionId, base_version: Version, outlier: Outlier) -> Response {
         self.check_refusal_limit(site, base_version)?;
+        let refusal = self.create_refusal(site, id, base_version, RefusalReason::Outlier);
         let history = self.get_history_mut(site, base_version);
-        let refusal = create_refusal(site, id, base_version, RefusalReason::Outlier);
         let refusal = Receipt { outlier: Some(Box::new(outlier)), ..refusal };
         history.pending.retain(|pending_id| *pending_id != id);
         history.refusals.push(refusal.clone());
@@ -234,16 +236,17 @@ impl Ledger {
                 .manifest
                 .get_noise()
                 .map(|noise| self.get_receipt_epsilon(site, noise.max_epsilon)),
+            timeline: self.get_receipt_timeline(),
         };
         let history = self.get_history_mut(site, base_version);
         history.acknowledged = Some(receipt.clone());
         let duplicate_ids: Vec<_> = history.pending.drain(..).filter(|pending_id| *pending_id != id).collect();
         for duplicate_id in &duplicate_ids {
-            history.refusals.extend(history.create_duplicate_refusal(*duplicate_id));
+            history.refusals.extend(history.create_duplicate_refusal(*duplicate_id, receipt.timeline));
         }
         for duplicate_id in &duplicate_ids {
             self.submissions.remove(duplicate_id);
-            self.new_refusals.push(create_refusal(site, *duplicate_id, base_version, RefusalReason::Duplicate));
+            self.new_refusals.push(self.create_refusal(site, *duplicate_id, base_version, RefusalReason::Duplicate));
         }
         Ok(Outcome::Submission(SubmissionLookup::Decided(receipt)))
     }

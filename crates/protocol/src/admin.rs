@@ -9,6 +9,7 @@
 //! | `POST /v1/actions` with an [`ActionRequest`] | operator | [`ActionRecord`] |
 //! | `GET /v1/actions` | operator, auditor | list of [`ActionRecord`] |
 //! | `GET /v1/accounts` | operator | list of [`AccountInfo`] |
+//! | `GET /v1/revoked-tokens` | operator | list of the hashes of revoked and replaced tokens |
 //! | `GET /v1/sites/{name}/receipts?from_version=V&to_version=V` | operator, auditor | list of [`crate::Receipt`] |
 //! | `GET /v1/rounds/{round}` | operator, auditor | [`crate::round::RoundRecord`] |
 //! | `GET /v1/submissions/{id}/manifest` | auditor | [`crate::Manifest`] |
@@ -24,7 +25,7 @@ use utoipa::ToSchema;
 
 use crate::layout::LayoutSpec;
 use crate::privacy::SitePrivacy;
-use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Receipt, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Receipt, Settings, TimelineId, Version};
 
 /// The name of the first operator's account.
 pub const OPERATOR_NAME: &str = "operator";
@@ -114,6 +115,9 @@ pub struct Genesis {
     /// Set for every study but the first. From feature level 3 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_study: Option<PreviousStudy>,
+    /// The node chooses it. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<TimelineId>,
 }
 
 /// What a study takes over from the finished one before it.
@@ -133,6 +137,12 @@ pub struct PreviousStudy {
     /// The keys of `restores` that began a study, and so discarded no published round. From feature level 4 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier_first_versions: BTreeSet<Version>,
+    /// From feature level 5 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_token_hashes: BTreeSet<Hash>,
+    /// There is no backup of the previous study, so `final_version` is only a lower bound. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_new_cluster: bool,
 }
 
 impl PreviousStudy {
@@ -200,6 +210,8 @@ pub enum AdminAction {
     RemoveNode {
         name: String,
     },
+    /// Lets a restored cluster serve every active account. From feature level 5 on.
+    ConfirmRestore,
 }
 
 impl AdminAction {
@@ -217,6 +229,7 @@ impl AdminAction {
             | Self::ResumeRounds => true,
             Self::CloseRound { .. }
             | Self::PauseRounds
+            | Self::ConfirmRestore
             | Self::AddNode { .. }
             | Self::DrainNode { .. }
             | Self::RemoveNode { .. } => false,

@@ -23,6 +23,7 @@ use utoipa::ToSchema;
 
 use crate::instructions::{RoutingInstructions, TrainingConfig};
 use crate::schedule::UploadSchedule;
+use crate::timeline::{Ancestry, UnconfirmedRestore};
 use crate::{ExpertIndex, FeatureLevel, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 
 /// Request header: the node applies the ledger up to this index before it handles the request.
@@ -103,6 +104,11 @@ pub struct RoundInfo {
     /// The keys of `restores` below `first_version` that are known to have begun a study. From feature level 4 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier_first_versions: BTreeSet<Version>,
+    /// Absent if a node of release 0.3.1 answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ancestry: Option<Ancestry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_restore: Option<UnconfirmedRestore>,
     /// The latest version that a revert or a restore published, or 0. Training on any earlier version is stale.
     #[serde(default)]
     pub republished_version: Version,
@@ -133,6 +139,10 @@ pub struct RoundInfo {
 }
 
 impl RoundInfo {
+    pub fn get_ancestry(&self) -> Ancestry {
+        self.ancestry.clone().unwrap_or_else(|| Ancestry::new(self.first_version, &self.restores, &BTreeMap::new()))
+    }
+
     pub fn get_duration(&self) -> Duration {
         self.duration_ms.map_or(self.settings.round_duration, Duration::from_millis)
     }

@@ -19,7 +19,7 @@ use crate::evaluation::BestVersion;
 use crate::layout::LayoutSpec;
 use crate::magnitude::SiteSizes;
 use crate::privacy::SitePrivacy;
-use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, Version};
+use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, TimelineId, Version};
 
 /// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
 pub const LOST_RECORD: &[u8] = b"lost";
@@ -92,6 +92,12 @@ pub struct Backup {
     /// instead of downloading them later, and a restore ignores them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open_metrics: BTreeMap<String, Vec<u8>>,
+    /// By initial version, the ids of the study's timelines that began at feature level 5 or later.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub timeline_ids: BTreeMap<Version, TimelineId>,
+    /// The tokens that were revoked or replaced. A restore revokes each account that has one. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_token_hashes: BTreeSet<Hash>,
 }
 
 impl Backup {
@@ -131,6 +137,9 @@ pub struct Restore {
     /// The correct hash of each record that is imported as a lost one, by which an intact copy is accepted later.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub damaged_records: BTreeMap<String, Hash>,
+    /// The node chooses it. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<TimelineId>,
 }
 
 impl Restore {

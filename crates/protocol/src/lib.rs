@@ -28,6 +28,7 @@ pub mod status;
 pub mod submission;
 pub mod tensor;
 mod tensor_set;
+pub mod timeline;
 pub mod weights_batch;
 
 pub use error::{ApiError, ErrorCode, quote_excerpt};
@@ -41,3 +42,4 @@ pub use settings::{GateWeighting, MergePolicy, Settings};
 pub use submission::{ChunkInfo, Encoding, Manifest, Receipt, RefusalReason, TokenCounts, Verdict};
 pub use tensor::{Dtype, TensorInfo, TensorRole};
 pub use tensor_set::TensorSet;
+pub use timeline::{Ancestry, TimelineId};

@@ -74,7 +74,7 @@ macro_rules! declare_scalars {
 }
 
 declare_scalars!(bool, u8, u32, u64, f32, f64, [[f64; 2]; 2], String, std::time::Duration);
-declare_scalars!(ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, TensorSet, TokenCounts, Version);
+declare_scalars!(ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, TensorSet, TimelineId, TokenCounts, Version);
 
 declare_field_levels!(Manifest {
     V1: [cluster_id, site, base_version, tokens, chunks, nonce],
@@ -140,11 +140,13 @@ declare_field_levels!(FitReport {
 declare_field_levels!(Genesis {
     V1: [cluster_id, layout, stripe_hashes, nodes, accounts, settings],
     V3: [previous_study],
+    V5: [timeline],
 });
 
 declare_field_levels!(PreviousStudy {
     V3: [final_version, restores, account_states, site_privacy],
     V4: [former_nodes, next_first_version, earlier_first_versions],
+    V5: [revoked_token_hashes, is_new_cluster],
 });
 
 declare_field_levels!(LayoutSpec { V1: [format, expert_count, striping, tensors, metadata], V2: [statistics, files] });
@@ -194,6 +196,7 @@ declare_variant_levels!(AdminAction {
         RemoveNode { name },
     ],
     V3: [FinishStudy],
+    V5: [ConfirmRestore],
 });
 
 declare_field_levels!(Backup {
@@ -220,12 +223,14 @@ declare_field_levels!(Backup {
         open_metrics,
         earlier_first_versions
     ],
+    V5: [timeline_ids, revoked_token_hashes],
 });
 
 declare_field_levels!(Restore {
     V1: [backup, nodes, version, operator_token_hash],
     V2: [known_version, reverted_to, later_actions, former_nodes],
     V4: [damaged_records],
+    V5: [timeline],
 });
 
 fn get_field_level<T: RequiredLevel + Default + PartialEq>(value: &T, level: FeatureLevel) -> FeatureLevel {

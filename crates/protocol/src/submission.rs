@@ -232,6 +232,9 @@ pub struct Receipt {
     /// For an acknowledged private step, the most that any of the site's patients can have spent with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_epsilon: Option<f64>,
+    /// The timeline that issued this receipt. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<crate::TimelineId>,
 }
 
 /// The ledger refuses a `max_epsilon` that is NaN.

@@ -60,6 +60,7 @@ impl Admin {
             accounts: spec.accounts,
             settings: spec.settings,
             previous_study,
+            timeline: None,
         };
         self.send_creation_request(&Request::post_json("/v1/cluster".into(), &genesis)).await?;
         self.import_file_blocks(model.get_file_blocks()).await?;

@@ -172,6 +172,7 @@ impl Admin {
             former_nodes: history.list_former_nodes(&nodes, backup.list_nodes().await?),
             damaged_records: backup.collect_record_hashes(&damage.record_keys),
             nodes,
+            timeline: None,
         };
         damage.versions.iter().for_each(|version| restore.backup.remove_version(*version));
         Ok((restore, damage))

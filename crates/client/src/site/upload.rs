@@ -97,6 +97,7 @@ impl Submitter {
             outlier: None,
             encoding: None,
             max_epsilon: None,
+            timeline: None,
         };
         self.record_receipt(submission, refusal).await
     }

@@ -48,6 +48,7 @@ pub fn create_genesis(node_count: u32, zone_count: u32, expert_count: u32) -> Ge
     let layout = ModelLayout::new(expert_count, tensors, striping).unwrap();
     let sites = (0..4).map(|index| create_account(&format!("site-{index}"), Role::Site));
     Genesis {
+        timeline: None,
         previous_study: None,
         cluster_id: "test".into(),
         stripe_hashes: vec![Hash::default(); layout.get_stripe_count()],
@@ -188,7 +189,12 @@ impl Harness {
                 let mut histories: SiteHistories =
                     encoded.map(|value| decode_value(value).unwrap()).unwrap_or_default();
                 let history = histories.remove(&manifest.site).unwrap_or_default();
-                Some(history.decide_archived(&manifest.site, manifest.compute_id(), manifest.base_version))
+                Some(history.decide_archived(
+                    &manifest.site,
+                    manifest.compute_id(),
+                    manifest.base_version,
+                    self.ledger.get_receipt_timeline(),
+                ))
             }
             _ => None,
         }

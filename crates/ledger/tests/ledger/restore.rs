@@ -14,6 +14,7 @@ const RESTORED_VERSION: u64 = 1001;
 
 pub fn create_restore(source: &Harness) -> Restore {
     Restore {
+        timeline: None,
         backup: source.ledger.create_backup(source.time_ms).unwrap(),
         nodes: source.ledger.iterate_nodes().map(|node| node.spec.clone()).collect(),
         version: Version(RESTORED_VERSION),
@@ -62,7 +63,7 @@ fn receipt_survives_a_restore_exactly_if_its_round_was_published() {
 }
 
 #[test]
-fn resumed_restore_repeats_each_new_invalidation_once_before_it_opens() {
+fn resumed_restore_at_level_4_repeats_each_new_invalidation_once_before_it_opens() {
     let mut restore = create_restore(&Harness::new());
     let mut harness = Harness::default();
     let set_state = |name: &str, state| AdminAction::SetAccountState { name: name.into(), state };
@@ -88,7 +89,7 @@ fn resumed_restore_repeats_each_new_invalidation_once_before_it_opens() {
             });
         }
         harness
-            .apply(Operation::RestoreCluster(Arc::new(restore.clone())).wrap_first_entry(FeatureLevel::LATEST))
+            .apply(Operation::RestoreCluster(Arc::new(restore.clone())).wrap_first_entry(FeatureLevel::V4))
             .unwrap();
         assert_eq!(harness.ledger.get_action_count(), restore.backup.action_count + restore.later_actions.len() as u64);
     }

@@ -42,6 +42,9 @@ pub(super) async fn rebuild_history(
                 outlier: None,
                 encoding: contribution.encoding,
                 max_epsilon: None,
+                timeline: context.ledger.read(|ledger| {
+                    ledger.get_receipt_timeline().and(ledger.get_ancestry().find_timeline(base_version))
+                }),
             };
             return Ok(Some(BaseHistory { acknowledged: Some(receipt), ..BaseHistory::default() }));
         }

@@ -76,6 +76,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(backup::download_record, backup::import_record))
         .routes(routes!(restore::restore_cluster))
         .routes(routes!(records::list_accounts))
+        .routes(routes!(records::list_revoked_tokens))
         .routes(routes!(records::list_receipts))
         .routes(routes!(records::list_own_receipts))
         .routes(routes!(records::get_round_record))

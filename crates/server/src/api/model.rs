@@ -138,6 +138,8 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         feature_level: Some(ledger.get_feature_level().into()),
         republished_version: ledger.get_republished_version(),
         restores: ledger.get_restores().clone(),
+        ancestry: Some(ledger.get_ancestry()),
+        unconfirmed_restore: ledger.get_unconfirmed_restore().cloned(),
         earlier_first_versions: ledger.get_earlier_first_versions().clone(),
         placement_epoch: ledger.get_placement().epoch,
         down_nodes: view.down_nodes.clone(),

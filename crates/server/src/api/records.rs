@@ -10,7 +10,7 @@ use moefed_ledger::{BaseHistory, Ledger};
 use moefed_protocol::admin::{AccountInfo, ActionRecord, AdminAction, ReceiptList, ReceiptPage};
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::submission::iterate_distinct_receipts;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, Manifest, StripeIndex, SubmissionId, Version};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -81,6 +81,16 @@ pub(super) async fn list_accounts(
             })
             .collect()
     })))
+}
+
+/// List the hashes of the tokens that were revoked or replaced
+#[utoipa::path(get, path = "/v1/revoked-tokens", tag = "operator", responses((status = 200, body = Vec<Hash>)))]
+pub(super) async fn list_revoked_tokens(
+    _: Caller<Operator>,
+    State(context): State<NodeContext>,
+) -> HttpResult<Json<Vec<Hash>>> {
+    context.ledger.wait_for_barrier().await?;
+    Ok(Json(context.ledger.read(|ledger| ledger.get_revoked_token_hashes().iter().copied().collect())))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -255,7 +255,8 @@ impl<'a> Submission<'a> {
 
     async fn decide_stale_base(&self) -> Result<Receipt, ApiError> {
         let history = self.read_archived_history().await?;
-        let receipt = history.decide_archived(self.site, self.id, self.base_version);
+        let timeline = self.context.ledger.read(Ledger::get_receipt_timeline);
+        let receipt = history.decide_archived(self.site, self.id, self.base_version, timeline);
         let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
         let operation = match receipt.original.clone() {
             Some(original) => Operation::RecordDuplicateRefusal { id, original },

@@ -150,7 +150,16 @@ fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
     let moefed_client::ClusterSpec { layout, nodes, accounts, settings } =
         build_cluster_spec(layout.clone(), list_node_specs(3, 0), ["a", "b", "c", "d"], settings);
     let stripe_hashes = weights.iter().map(|stripe| hash_weights(stripe)).collect();
-    Genesis { cluster_id: CLUSTER_ID.into(), layout, stripe_hashes, nodes, accounts, settings, previous_study: None }
+    Genesis {
+        timeline: None,
+        cluster_id: CLUSTER_ID.into(),
+        layout,
+        stripe_hashes,
+        nodes,
+        accounts,
+        settings,
+        previous_study: None,
+    }
 }
 
 /// Returns the future of the shard's handler for a peer's request.

@@ -112,6 +112,7 @@ fn backup_of_a_restored_cluster_is_restored_in_turn_after_an_interruption() {
         let (_, backup) = create_backup(&cluster).await;
         replace_all_disks(&cluster).await;
         let mut restore = moefed_protocol::backup::Restore {
+            timeline: None,
             backup: backup.get_ledger().clone(),
             nodes: cluster.options.list_node_specs(),
             version: Version(200),

@@ -157,6 +157,7 @@ fn cluster_opens_only_with_a_valid_genesis_and_all_its_weights() {
         let (node, spec, weights) = (cluster.get_node(0), cluster.create_spec(), vec![0; 1024]);
         let hash = Hash::compute(&weights);
         let genesis = Genesis {
+            timeline: None,
             previous_study: None,
             cluster_id: CLUSTER_ID.into(),
             stripe_hashes: vec![hash; spec.layout.get_stripe_count()],
@@ -217,6 +218,7 @@ fn manifest_for_every_expert_is_read_although_it_exceeds_the_limit_of_other_requ
         let moefed_client::ClusterSpec { layout, nodes, accounts, settings } = cluster.create_spec();
         let stripe_hashes = vec![Hash::default(); layout.get_stripe_count()];
         let genesis = Genesis {
+            timeline: None,
             cluster_id: CLUSTER_ID.into(),
             layout,
             stripe_hashes,

@@ -132,6 +132,7 @@ fn mutated_operator_requests_are_refused_or_applied() {
     run_seeds(async |cluster| {
         let (simulation, node, spec) = (&cluster.simulation, cluster.get_node(0), cluster.create_spec());
         let genesis = Genesis {
+            timeline: None,
             previous_study: None,
             cluster_id: CLUSTER_ID.into(),
             stripe_hashes: cluster.admin.get_stripe_hashes(Version(0)).await.unwrap(),
@@ -142,6 +143,7 @@ fn mutated_operator_requests_are_refused_or_applied() {
         };
         let backup = node.call_json("operator", "GET /v1/backup", ()).await.unwrap();
         let restore = Restore {
+            timeline: None,
             known_version: Version(0),
             reverted_to: Some(Version(0)),
             later_actions: cluster.admin.list_actions().await.unwrap(),

@@ -107,6 +107,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
     let submission_id = SubmissionId(Hash::compute(format!("{key:?}").as_bytes()));
     let base_version = sync.version;
     let receipt = Receipt {
+        timeline: None,
         status: Verdict::Accepted,
         submission_id,
         site: format!("site-{}", key.site),
