@@ -6,38 +6,54 @@ use std::time::Duration;
 
 use anyhow::Result;
 use moefed_client::{Admin, ClientError, ClientOptions};
-use moefed_platform::load_config;
-use moefed_protocol::admin::AdminAction;
-use moefed_protocol::config::AdminConfig;
-use moefed_protocol::{ErrorCode, Hash};
-use moefed_provision::{LockedDeployment, can_update_history, connect_admin};
+use moefed_platform::process::get_unix_millis;
+use moefed_protocol::ErrorCode;
+use moefed_protocol::admin::{ActionRecord, AdminAction};
+use moefed_provision::{Deployment, LoggedCommand};
 
 use crate::context::Context;
-use crate::describe::describe_action;
+use crate::describe::{describe_action, format_list};
 use crate::exit::{ExitStatus, get_exit_status};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest delay of a command's exit, if the cluster fails after the command's own requests.
-const HISTORY_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCOUNT_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The client that copies the cluster's new actions to its deployment directory once the command has ended.
+/// The client that copies the cluster's accounts to the deployment directory of its file once the command has ended.
 #[derive(Clone, Default)]
-pub struct HistoryClient(Arc<Mutex<Option<Admin>>>);
+pub struct AccountCopier(Arc<Mutex<Option<(Admin, PathBuf)>>>);
 
-impl HistoryClient {
-    pub fn replace_client(&self, client: Option<Admin>) -> Option<Admin> {
+impl AccountCopier {
+    pub fn replace_client(&self, client: Option<(Admin, PathBuf)>) -> Option<(Admin, PathBuf)> {
         std::mem::replace(&mut self.0.lock().expect("no holder of the lock panics"), client)
     }
 
     /// Does nothing if the command has failed with `error` and the cluster is not known to be available.
-    pub async fn update_history(&self, error: Option<&anyhow::Error>) {
-        if let Some(client) = self.replace_client(None)
-            && error
-                .is_none_or(|error| client.has_reached_ledger() && get_exit_status(error) != ExitStatus::Unavailable)
-        {
-            client.try_update_history(HISTORY_UPDATE_TIMEOUT).await;
+    pub async fn copy_accounts(&self, error: Option<&anyhow::Error>) {
+        let Some((client, config_path)) = self.replace_client(None) else { return };
+        if error.is_some_and(|error| !client.has_reached_ledger() || get_exit_status(error) == ExitStatus::Unavailable) {
+            return;
+        }
+        let copy = async {
+            let Some(deployment) = Deployment::open_writable_beside(&config_path)? else { return Ok(Vec::new()) };
+            deployment.copy_accounts(&client).await
+        };
+        match tokio::time::timeout(ACCOUNT_COPY_TIMEOUT, copy).await {
+            Ok(Ok(names)) if !names.is_empty() => tracing::warn!(
+                "the cluster accepts tokens that this directory has revoked: run `moefed account revoke` or \
+                 `rotate-token` for {}",
+                format_list(names)
+            ),
+            Ok(Err(error)) if !error.is::<ClientError>() => tracing::warn!("cannot record the accounts: {error:#}"),
+            result => tracing::debug!(?result, "the copy of the accounts has ended"),
         }
     }
+}
+
+/// Prints the record of an action that the command has executed.
+pub fn print_action(context: &Context, record: &ActionRecord) -> Result<ExitStatus> {
+    context.print_result(record, || format!("Recorded: {}.", describe_action(&record.action)))?;
+    Ok(ExitStatus::Success)
 }
 
 #[derive(clap::Args)]
@@ -50,8 +66,19 @@ pub struct AdminOptions {
 impl AdminOptions {
     pub fn connect(&self, context: &Context) -> Result<Admin> {
         let options = ClientOptions { timeout: context.timeout.unwrap_or(DEFAULT_TIMEOUT), ..ClientOptions::default() };
-        let client = connect_admin(&self.config, options)?;
-        context.history_client.replace_client(can_update_history(&self.config).then(|| client.clone()));
+        let client = Admin::connect(&self.config, options)?;
+        context.account_copier.replace_client(Some((client.clone(), self.config.clone())));
+        Ok(client)
+    }
+
+    /// Like [`Self::connect`] for a command that changes the cluster. It logs the command for `moefed backup confirm`.
+    pub fn connect_for_change(&self, context: &Context) -> Result<Admin> {
+        let client = self.connect(context)?;
+        if let Some(deployment) = Deployment::open_writable_beside(&self.config)? {
+            let arguments = Vec::from_iter(std::env::args_os().skip(1).map(|argument| argument.to_string_lossy().into_owned()));
+            let command = format!("moefed {}", arguments.join(" "));
+            deployment.log_command(&LoggedCommand { time_ms: get_unix_millis(), command })?;
+        }
         Ok(client)
     }
 
@@ -67,65 +94,13 @@ impl AdminOptions {
             matches!(code, Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden))
         };
         match (read(client.clone()).await.map_err(Into::into), client.restrict_to_auditor()) {
-            (Err(error), Some(auditor)) if is_refused(&error) => {
-                context.history_client.replace_client(can_update_history(&self.config).then(|| auditor.clone()));
-                read(auditor).await.map_err(Into::into)
-            }
+            (Err(error), Some(auditor)) if is_refused(&error) => read(auditor).await.map_err(Into::into),
             (result, _) => result,
         }
     }
 
-    /// Returns the client with which a command creates or restores the cluster on empty nodes.
-    pub async fn prepare_bootstrap_client(
-        &self,
-        context: &Context,
-        client: Admin,
-        deployment: &mut LockedDeployment,
-    ) -> Result<Admin> {
-        let mut client = self.resume_own_rotation(context, client, deployment).await?;
-        let Some(token_hash) = self.read_operator_token_hash()? else { return Ok(client) };
-        for token in deployment.list_bootstrap_candidates(token_hash)? {
-            let candidate = client.reconnect_with_token(&self.config, token)?;
-            client = client.with_bootstrap_candidate(candidate);
-        }
-        Ok(client)
-    }
-
-    fn read_operator_token_hash(&self) -> Result<Option<Hash>> {
-        Ok(load_config::<AdminConfig>(&self.config)?.operator_token.map(|token| token.compute_hash()))
-    }
-
-    /// Completes an interrupted rotation of the caller's token if a node accepts the new one, and returns the client to
-    /// use. It is for nodes without a ledger, on which `rotate-token` cannot be repeated.
-    async fn resume_own_rotation(
-        &self,
-        context: &Context,
-        client: Admin,
-        deployment: &mut LockedDeployment,
-    ) -> Result<Admin> {
-        let token_hash = self.read_operator_token_hash()?;
-        let caller = deployment.list_accounts().into_iter().find(|account| Some(account.token_hash) == token_hash);
-        let Some(caller) = caller else { return Ok(client) };
-        let Some(token) = deployment.read_pending_token(&caller.name)? else { return Ok(client) };
-        let rotated_client = client.reconnect_with_token(&self.config, token)?;
-        // The nodes may still be starting, and one that missed the rotation accepts the old token.
-        let is_accepted = tokio::select! {
-            _ = client.get_status() => false,
-            status = rotated_client.get_status() => status.is_ok(),
-        };
-        if !is_accepted && !rotated_client.is_token_accepted().await? {
-            return Ok(client);
-        }
-        let rotation = deployment.begin_rotation(&caller.name, caller.role)?;
-        deployment.complete_rotation(rotation)?;
-        context.history_client.replace_client(can_update_history(&self.config).then(|| rotated_client.clone()));
-        Ok(rotated_client)
-    }
-
     /// Executes `action` and prints its record.
     pub async fn execute_action(&self, context: &Context, action: AdminAction) -> Result<ExitStatus> {
-        let record = self.connect(context)?.execute(action).await?;
-        context.print_result(&record, || format!("Recorded: {}.", describe_action(&record.action)))?;
-        Ok(ExitStatus::Success)
+        print_action(context, &self.connect_for_change(context)?.execute(action).await?)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::admin_options::HistoryClient;
+use crate::admin_options::AccountCopier;
 use crate::logging::LogFormat;
 
 #[derive(clap::Args, Clone)]
@@ -21,7 +21,7 @@ pub struct Context {
     #[arg(long, global = true, value_enum, default_value_t, env = "MOEFED_LOG_FORMAT")]
     pub log_format: LogFormat,
     #[arg(skip)]
-    pub history_client: HistoryClient,
+    pub account_copier: AccountCopier,
 }
 
 impl Context {

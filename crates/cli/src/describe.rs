@@ -3,7 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use moefed_protocol::admin::AdminAction;
-use moefed_protocol::{Receipt, Settings};
+use moefed_client::ListedReceipt;
+use moefed_protocol::Settings;
 use serde::Serialize;
 
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
@@ -35,17 +36,18 @@ pub fn format_variant(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or("-").to_owned()
 }
 
-pub fn format_receipts(receipts: &[Receipt]) -> String {
-    let rows = receipts.iter().map(|receipt| {
+pub fn format_receipts(receipts: &[ListedReceipt]) -> String {
+    let rows = receipts.iter().map(|ListedReceipt { receipt, is_in_model }| {
         [
             receipt.base_version.to_string(),
             format_variant(receipt.status),
             format_optional(receipt.round),
             format_variant(receipt.reason),
+            if *is_in_model { "yes" } else { "no" }.into(),
             receipt.submission_id.to_string(),
         ]
     });
-    format_table(["BASE", "VERDICT", "ROUND", "REASON", "SUBMISSION"], rows)
+    format_table(["BASE", "VERDICT", "ROUND", "REASON", "IN_MODEL", "SUBMISSION"], rows)
 }
 
 pub fn format_reservations(settings: &Settings) -> String {

@@ -12,8 +12,6 @@ use moefed_protocol::{ModelLayout, StripeIndex, Version};
 struct ImportedModel {
     weights: Arc<dyn StripeSource>,
     file_blocks: Vec<Vec<u8>>,
-    /// The cluster id and the version of an exported model.
-    export_origin: Option<(String, Version)>,
 }
 
 impl StripeSource for ImportedModel {
@@ -24,19 +22,14 @@ impl StripeSource for ImportedModel {
     fn get_file_blocks(&self) -> &[Vec<u8>] {
         &self.file_blocks
     }
-
-    fn get_exported_version(&self, cluster_id: &str) -> Option<Version> {
-        self.export_origin.as_ref().filter(|(id, _)| id == cluster_id).map(|(_, version)| *version)
-    }
 }
 
 pub fn open_model(path: &Path, options: &LayoutOptions) -> Result<(ModelLayout, Arc<dyn StripeSource>)> {
     let checkpoint = Checkpoint::open(path)?;
     let (files, file_blocks) = read_model_files(path)?;
     let layout = ModelLayout::try_from(LayoutSpec { files, ..checkpoint.build_layout(options)?.get_spec().clone() })?;
-    let export_origin = checkpoint.get_export_origin();
     let weights = create_source(checkpoint, layout.clone().into());
-    Ok((layout, Arc::new(ImportedModel { weights, file_blocks, export_origin })))
+    Ok((layout, Arc::new(ImportedModel { weights, file_blocks })))
 }
 
 pub fn create_source(checkpoint: Checkpoint, layout: Arc<ModelLayout>) -> Arc<dyn StripeSource> {

@@ -18,8 +18,8 @@ mod transfer;
 mod weights;
 
 pub use admin::{
-    ActionLogCopy, Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares,
-    HistoryEntry, HistoryStore, OperatorHistory, SentAction, SiteShare,
+    Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares,
+    KnownAccounts, Predecessor, SiteShare, list_assigned_tokens,
 };
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
@@ -28,6 +28,7 @@ pub use privacy::{
     PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release, read_max_epsilon,
     read_privacy_log,
 };
+pub use receipts::ListedReceipt;
 pub use site::{
     AddressCheck, CheckReport, CheckStage, LinkCheck, PreparedSubmission, RETAINED_BASE_COUNT, ScreenedInput, Site,
     SubmissionInput, SyncOutcome, check_site, fetch_receipts, load_site_config, read_receipts,

@@ -1,13 +1,30 @@
-//! Reads a site's receipts from the cluster, page by page.
+//! Reads a site's receipts from the cluster, page by page, and says which of them the current model contains.
 
 use std::sync::Arc;
 
-use moefed_protocol::admin::{ReceiptList, ReceiptPage};
+use moefed_protocol::admin::ReceiptPage;
 use moefed_protocol::submission::iterate_distinct_receipts;
-use moefed_protocol::{Receipt, Version};
+use moefed_protocol::timeline::is_in_model;
+use moefed_protocol::{Ancestry, Receipt, Version};
+use serde::Serialize;
 
 use crate::Result;
 use crate::connection::{Connection, Request, build_path};
+
+/// A receipt, which never changes, with what a restore or another study can change.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ListedReceipt {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    /// See [`is_in_model`].
+    pub is_in_model: bool,
+}
+
+impl ListedReceipt {
+    pub fn new(receipt: Receipt, ancestry: &Ancestry) -> Self {
+        Self { is_in_model: is_in_model(&receipt, ancestry), receipt }
+    }
+}
 
 /// Returns the receipts whose base versions lie in the inclusive range, by base version.
 pub(crate) async fn fetch_receipt_pages(
@@ -18,15 +35,11 @@ pub(crate) async fn fetch_receipt_pages(
 ) -> Result<Vec<Receipt>> {
     let mut pages = Vec::new();
     loop {
-        // With `from_version`, a node of release 0.1.0 refuses a long range instead of truncating it.
         let parameters = [
             Some(format!("paged=true&from_version={}", from_version.unwrap_or_default())),
             to_version.map(|version| format!("to_version={version}")),
         ];
-        let page = match connection.request_json(Request::get(build_path(path, parameters))).await? {
-            ReceiptList::Page(page) => page,
-            ReceiptList::Unpaged(receipts) => ReceiptPage { receipts, next_to_version: None },
-        };
+        let page: ReceiptPage = connection.request_json(Request::get(build_path(path, parameters))).await?;
         pages.push(page.receipts);
         to_version = page.next_to_version;
         if to_version.is_none() {

@@ -2,7 +2,7 @@
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use moefed_platform::process::get_core_count;
-use moefed_protocol::{ModelLayout, StripeIndex, Version};
+use moefed_protocol::{ModelLayout, StripeIndex};
 
 use crate::ClientError;
 
@@ -29,11 +29,6 @@ pub trait StripeSource: Send + Sync {
     /// Returns, for a model that is imported, the blocks of the files that its layout lists.
     fn get_file_blocks(&self) -> &[Vec<u8>] {
         &[]
-    }
-
-    /// Returns the model's version if it is an export of the cluster with `cluster_id`.
-    fn get_exported_version(&self, _cluster_id: &str) -> Option<Version> {
-        None
     }
 }
 

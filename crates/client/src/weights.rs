@@ -61,7 +61,7 @@ pub(crate) async fn hold_version_during<T>(
         let request = Request::post(format!("/v1/versions/{version}/hold"));
         loop {
             sleep(HOLD_INTERVAL).await;
-            // Nodes of release 0.1.0 lack the endpoint, and `download` itself finds out if the version is released.
+            // `download` itself finds out if the version is released.
             if let Err(error) = connection.send_request(&request).await {
                 tracing::debug!(%version, %error, "cannot hold the version");
             }

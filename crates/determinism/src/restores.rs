@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{Admin, BackupDirectory, ClientOptions, HistoryEntry, OperatorHistory, Site, SubmissionInput};
+use moefed_client::{Admin, BackupDirectory, ClientOptions, ListedReceipt, Predecessor, Site, SubmissionInput, read_receipts};
 use moefed_platform::simulation::{
     DiskSnapshot, NetworkFaults, ProcessExit, SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation,
 };
@@ -56,7 +56,8 @@ struct RestoreRun {
     expected: ExpectedState,
     backups: Vec<(Arc<BackupDirectory>, ExpectedState)>,
     submissions: Vec<(SubmissionInput, Receipt)>,
-    history: OperatorHistory,
+    /// What the operator's directory would hold.
+    predecessor: Predecessor,
     /// Each with its node and the members of its incarnation.
     old_disks: Vec<(NodeSpec, Vec<NodeSpec>, DiskSnapshot)>,
     coverage: Coverage,
@@ -75,7 +76,7 @@ pub async fn run_restores(simulation: Simulation) -> Coverage {
         expected: ExpectedState { version: Version(0), weights, receipts: Vec::new() },
         backups: Vec::new(),
         submissions: Vec::new(),
-        history: OperatorHistory::default(),
+        predecessor: Predecessor::default(),
         old_disks: Vec::new(),
         coverage: Coverage::new(),
         simulation,
@@ -165,7 +166,7 @@ impl RestoreRun {
         let (first_index, count) =
             (choose_item(&self.simulation, &[0, 0, 1, 3]), choose_item(&self.simulation, &[3, 3, 4, 5]));
         self.members = test_cluster::list_node_specs(first_index + count, 0).split_off(first_index);
-        self.history.nodes.extend(self.members.clone());
+        self.predecessor.nodes.extend(self.members.clone());
         for node in self.members.clone() {
             self.disks[node.id.0 as usize].wipe();
             self.start_node(node, self.members.clone());
@@ -177,8 +178,8 @@ impl RestoreRun {
         self.processes.lock()[&(node.id.0 as usize)].clone()
     }
 
-    async fn execute_action(&mut self, action: AdminAction) {
-        self.history.entries.push(HistoryEntry::Unpositioned(self.open_admin().execute(action).await.unwrap()));
+    async fn execute_action(&self, action: AdminAction) {
+        self.open_admin().execute(action).await.unwrap();
     }
 
     async fn create_cluster(&mut self) {
@@ -218,7 +219,7 @@ impl RestoreRun {
         assert_eq!(record.version_hash, Some(self.expected.weights.compute_version_hash()), "P3: {record:?}");
     }
 
-    /// Takes a backup, and then does what the restore must discard or repeat.
+    /// Takes a backup, and then does what the restore must discard or keep.
     async fn use_cluster(&mut self) {
         self.run_round().await;
         let backup = self.open_admin().create_backup(Path::new("/backup"), self.simulation.create_disk()).await;
@@ -231,10 +232,10 @@ impl RestoreRun {
         if self.simulation.choose_bool(0.3) {
             self.count_event("revert after the backup");
             self.execute_action(AdminAction::RevertModel { version: Version(0) }).await;
-            self.backups.iter_mut().for_each(|(_, expected)| expected.weights = self.initial_weights.clone());
         }
         self.execute_action(AdminAction::SetAccountState { name: REVOKED_SITE.into(), state: AccountState::Revoked })
             .await;
+        self.predecessor.accounts.revoke_tokens(self.open_admin().list_revoked_tokens().await.unwrap());
     }
 
     async fn lose_cluster(&mut self) {
@@ -257,11 +258,17 @@ impl RestoreRun {
         let step_count = self.simulation.choose_index(300) as u64;
         self.get_process(&choose_item(&self.simulation, &self.members)).crash_after_steps(Some(step_count));
         let (admin, (backup, expected)) = (self.open_admin(), choose_item(&self.simulation, &self.backups));
-        let (restore, damage) = admin.plan_restore(&backup, self.members.clone(), &self.history).await.unwrap();
+        let accounts = self.predecessor.accounts.merge_backup(backup.get_ledger(), &backup.read_actions().await.unwrap());
+        let predecessor = Predecessor { accounts, ..self.predecessor.clone() };
+        let (restore, damage) = admin.plan_restore(&backup, self.members.clone(), &predecessor).await.unwrap();
         let version = admin.begin_restore(&restore, &damage).await.unwrap();
         admin.complete_restore(&backup, &damage).await.unwrap();
         assert!(version > self.expected.version.get_next(), "P4: {version} follows {}", self.expected.version);
-        self.history.entries.push(HistoryEntry::Restore(version));
+        self.predecessor.known_version = version;
+        for node in &self.members {
+            assert_eq!(read_version(&self.network, node, TRAINING_SITE).await, None, "an unconfirmed restore served a site");
+        }
+        self.execute_action(AdminAction::ConfirmRestore).await;
         self.expected = ExpectedState { version, ..expected };
         self.check_weights().await;
         for node in self.members.clone() {
@@ -314,7 +321,12 @@ impl RestoreRun {
     async fn check_receipts(&mut self) {
         for (input, first_receipt) in self.submissions.clone() {
             let receipt = self.submit_input(input, false).await;
-            if self.expected.receipts.contains(&first_receipt) {
+            let is_in_model = self.expected.receipts.contains(&first_receipt);
+            let listed = ListedReceipt { receipt: first_receipt.clone(), is_in_model };
+            let config = test_cluster::build_site_config(TRAINING_SITE, self.build_connection_config());
+            let stored = read_receipts(&config, self.site_disk.clone()).unwrap();
+            assert!(stored.contains(&listed), "P2: {listed:?} is not among the site's receipts {stored:?}");
+            if is_in_model {
                 assert_eq!(receipt, first_receipt, "P2: the receipt of a restored round changed");
             } else {
                 self.count_event("receipt of a discarded round");

@@ -118,8 +118,7 @@ pub struct Restore {
     /// zero or absent, the node chooses it.
     #[serde(default)]
     pub version: Version,
-    /// The caller's token. If no account has it, it replaces the token of the account `operator`, or of the first
-    /// active operator if that one is suspended or revoked.
+    /// The token of the active operator who completes and confirms the restore.
     pub operator_token_hash: Hash,
     /// The highest version that the caller knows to have been published.
     #[serde(default, skip_serializing_if = "crate::is_default")]
@@ -127,8 +126,7 @@ pub struct Restore {
     /// The version in the backup whose weights are published instead of the latest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reverted_to: Option<Version>,
-    /// The actions that followed the backup, oldest first. Those on accounts, settings, pins and the study's end are
-    /// repeated.
+    /// Actions to repeat, oldest first. Only the logs of releases before 0.4.0 have any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later_actions: Vec<ActionRecord>,
     /// The earlier nodes that are not in `nodes`. The restore is refused while one of them answers with a ledger.

@@ -245,12 +245,6 @@ impl Receipt {
     pub fn get_counted_round(&self) -> Option<Version> {
         self.original.as_deref().unwrap_or(self).round
     }
-
-    /// Makes this the `stale_base` refusal of a submission whose round a restore has discarded.
-    pub fn refuse_as_discarded(&mut self) {
-        (self.status, self.reason) = (Verdict::Refused, Some(RefusalReason::StaleBase));
-        (self.round, self.original) = (None, None);
-    }
 }
 
 /// Yields the first receipt of each submission. The ledger records a refusal again if its first record is archived.

@@ -1,9 +1,9 @@
 //! The configuration files that carry tokens: `admin.toml`, site kits, and the files of further accounts.
 //!
 //! A token is on disk before its hash reaches the inventory or the cluster, so no crash leaves an account whose token
-//! nobody holds. A file that was handed out and deleted is not written again; a rotation issues a new one.
+//! nobody holds. A file that was handed out and deleted is not written again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -15,23 +15,25 @@ use moefed_protocol::admin::{AccountSpec, AdminAction, OPERATOR_NAME, Role};
 use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, SiteConfig, Token};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyMode};
-use moefed_protocol::{ErrorCode, Hash};
+use moefed_protocol::Hash;
 
 use crate::authority::Listener;
 use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
 use crate::description::{Description, TrustAnchor};
-use crate::files::{format_toml, read_input, write_private_file, write_toml};
+use crate::files::{read_input, write_private_file, write_toml};
 use crate::{InputError, LockedDeployment, ensure_input};
 
 const AUDITOR_NAME: &str = "auditor";
 const CA_FILE: &str = "ca.pem";
 const SECRET_COMMENT: &str = "Holds a secret token. Keep it readable by its owner only, and keep ca.pem beside it.";
+const TOKEN_COMMENT: &str = "A secret token. Replace the line `token = ...` of the site's kit with this one.";
 
 /// A new token that is on disk and that the cluster may not know yet.
-pub struct PendingRotation {
+pub(crate) struct PendingRotation {
     pub account: AccountSpec,
-    pub token_path: PathBuf,
-    token: Token,
+    pub token: Token,
+    token_path: PathBuf,
+    writes_kit: bool,
 }
 
 impl LockedDeployment {
@@ -92,66 +94,24 @@ impl LockedDeployment {
             if mode == Some(PrivacyMode::Public) {
                 (config.privacy.min_records, config.privacy.min_positions_per_width) = (None, None);
             }
-            self.write_kit(name, &config)?;
+            write_toml(&path, SECRET_COMMENT, &config)?;
         }
         Ok(())
     }
 
-    /// Returns the path of the copy of a kit's `[privacy]` section, which remains after the kit is deleted.
-    fn get_privacy_path(&self, name: &str) -> PathBuf {
-        self.directory.join("authority/privacy").join(format!("{name}.toml"))
-    }
-
-    pub fn read_site_privacy(&self, name: &str) -> Result<PrivacyConfig> {
-        let (kit_path, copy_path) = (get_site_config_path(&self.directory, name), self.get_privacy_path(name));
-        if kit_path.try_exists()? {
-            return Ok(load_config::<SiteConfig>(kit_path)?.privacy);
-        }
-        Ok(if copy_path.try_exists()? { load_config(copy_path)? } else { PrivacyConfig::default() })
-    }
-
-    fn write_privacy_copy(&self, name: &str, privacy: &PrivacyConfig) -> Result<()> {
-        let copy_path = self.get_privacy_path(name);
-        let has_copy = copy_path.try_exists().with_context(|| format!("cannot read {copy_path:?}"))?;
-        let stored = if has_copy { load_config(&copy_path).ok() } else { Some(PrivacyConfig::default()) };
-        if stored.as_ref() != Some(privacy) {
-            let content = format_toml("The [privacy] section for a rotation after the kit is deleted.", privacy)?;
-            write_private_file(&copy_path, content)?;
-        }
-        Ok(())
-    }
-
-    /// Copies the `[privacy]` section of each readable kit, which the operator may have edited. A failure does not block
-    /// the command, which may need no copy.
-    pub(crate) fn update_privacy_copies(&self) {
-        for name in self.inventory.accounts.keys() {
-            if let Ok(kit) = load_config::<SiteConfig>(get_site_config_path(&self.directory, name))
-                && let Err(error) = self.write_privacy_copy(name, &kit.privacy)
-            {
-                tracing::warn!(site = name, "cannot copy the kit's [privacy] section: {error:#}");
-            }
-        }
-    }
-
-    /// The site's kit may differ from the directory's copies, so its declared mode applies if stricter.
+    /// The site may have made its own copy of the kit stricter, and may be sent this one.
     async fn apply_declared_privacy_mode(&self, client: &Admin, name: &str) -> Result<()> {
-        let privacy = self.read_site_privacy(name)?;
-        if privacy.get_mode() == PrivacyMode::Differential {
+        let Some(mode) = self.read_privacy_mode(name)?.filter(|mode| *mode != PrivacyMode::Differential) else {
             return Ok(());
-        }
+        };
         let declared_mode = client.get_status().await?.site_privacy.get(name).map(|declared| declared.mode);
-        match declared_mode.filter(|mode| *mode < privacy.get_mode()) {
-            None => Ok(()),
-            mode if get_site_config_path(&self.directory, name).try_exists()? => {
-                self.set_privacy_mode(&[name.into()], mode)
-            }
-            mode => self.write_privacy_copy(name, &PrivacyConfig { mode, ..privacy }),
-        }
+        self.set_privacy_mode(&[name.into()], declared_mode.filter(|declared_mode| *declared_mode < mode))
     }
 
-    fn write_kit(&self, name: &str, config: &SiteConfig) -> Result<()> {
-        self.write_privacy_copy(name, &config.privacy)?;
-        write_toml(&get_site_config_path(&self.directory, name), SECRET_COMMENT, config)
+    /// Returns `None` if the directory lacks the site's kit.
+    pub fn read_privacy_mode(&self, name: &str) -> Result<Option<PrivacyMode>> {
+        let path = get_site_config_path(&self.directory, name);
+        Ok(path.try_exists()?.then(|| load_config::<SiteConfig>(path)).transpose()?.map(|kit| kit.privacy.get_mode()))
     }
 
     /// Gives the current connection to each account's file that can no longer connect, and returns those accounts.
@@ -262,26 +222,30 @@ impl LockedDeployment {
         Ok(())
     }
 
-    /// Replaces the token of `name` in the cluster and in the account's file. Returns the file's path.
-    pub async fn rotate_token(&mut self, client: &Admin, name: &str, role: Role) -> Result<PathBuf> {
-        let is_resumed = self.read_pending_token(name)?.is_some();
-        self.apply_declared_privacy_mode(client, name).await?;
-        let send_rotation = |token_hash| client.execute(AdminAction::RotateToken { name: name.into(), token_hash });
-        let mut rotation = self.begin_rotation(name, role)?;
-        let mut result = send_rotation(rotation.account.token_hash).await;
-        if is_resumed && result.as_ref().is_err_and(|error| error.get_api_code() == Some(ErrorCode::Conflict)) {
-            // The interrupted rotation took effect, and its token has been revoked since.
-            fs::remove_file(&rotation.token_path)?;
-            rotation = self.begin_rotation(name, role)?;
-            result = send_rotation(rotation.account.token_hash).await;
-        }
-        result.with_context(|| {
-            format!(
-                "the rotation may have taken effect: repeat the command; the new token is in {:?} until it succeeds",
-                rotation.token_path
-            )
-        })?;
-        self.complete_rotation(rotation)
+    /// Replaces the token of `name` in the cluster, or completes an interrupted rotation. Returns the account's role and
+    /// the file that has the token. A site without a kit in this directory gets one only if `writes_kit`.
+    pub async fn rotate_token(&mut self, client: &Admin, name: &str, writes_kit: bool) -> Result<(Role, PathBuf)> {
+        let send_rotation = async || {
+            let accounts = self.read_record()?.accounts;
+            let account = accounts.find_account(name).ok_or_else(|| InputError(format!("no account is named {name:?}")))?;
+            if account.spec.role == Role::Site {
+                self.apply_declared_privacy_mode(client, name).await?;
+            }
+            let rotation = self.begin_rotation(name, account.spec.role, accounts.get_revoked_token_hashes())?;
+            let action = AdminAction::RotateToken { name: name.into(), token_hash: rotation.account.token_hash };
+            client.execute(action).await.with_context(|| {
+                format!(
+                    "the rotation may have taken effect: repeat the command; the new token is in {:?} until it succeeds",
+                    rotation.token_path
+                )
+            })?;
+            Ok(PendingRotation { writes_kit, ..rotation })
+        };
+        let revoked_hashes = self.read_record()?.accounts.get_revoked_token_hashes().clone();
+        let pending_hash = self.read_pending_token(name)?.map(|token| token.compute_hash());
+        let new_hash = pending_hash.filter(|hash| !revoked_hashes.contains(hash));
+        let rotation = self.invalidate_token(client, name, new_hash, send_rotation).await?;
+        Ok((rotation.account.role, self.complete_rotation(&rotation)?))
     }
 
     fn get_pending_token_path(&self, name: &str) -> Result<PathBuf> {
@@ -295,28 +259,35 @@ impl LockedDeployment {
         Ok(if path.try_exists()? { Some(Token(fs::read_to_string(path)?)) } else { None })
     }
 
-    /// Stores a new token for `name`, or returns the token of an interrupted rotation.
-    pub fn begin_rotation(&self, name: &str, role: Role) -> Result<PendingRotation> {
+    /// Stores a new token for `name`, or returns that of an interrupted rotation unless it is in `revoked_hashes`.
+    pub(crate) fn begin_rotation(&self, name: &str, role: Role, revoked_hashes: &BTreeSet<Hash>) -> Result<PendingRotation> {
         let token_path = self.get_pending_token_path(name)?;
         // The inputs of the account's file must be readable before the cluster invalidates the old token.
         self.read_token(name, role)?;
-        if role == Role::Site {
-            self.write_privacy_copy(name, &self.read_site_privacy(name)?)?;
-        }
         self.prepare_connection(get_parent_directory(&self.get_credentials_path(name, role)), role)
             .context("the rotation was not sent (if the directory has moved, run `moefed cluster provision` again)")?;
-        let token = self.read_pending_token(name)?.unwrap_or_else(generate_token);
+        let pending_token = self.read_pending_token(name)?.filter(|token| !revoked_hashes.contains(&token.compute_hash()));
+        let token = pending_token.unwrap_or_else(generate_token);
         write_private_file(&token_path, &token.0)?;
         let account = AccountSpec { name: name.into(), role, token_hash: token.compute_hash() };
-        Ok(PendingRotation { account, token_path, token })
+        Ok(PendingRotation { account, token_path, token, writes_kit: false })
     }
 
     /// Puts the token into the account's file, once the cluster has accepted it. Returns the file's path.
-    pub fn complete_rotation(&mut self, rotation: PendingRotation) -> Result<PathBuf> {
-        let PendingRotation { account, token_path, token } = rotation;
-        let path = self.get_credentials_path(&account.name, account.role);
-        self.write_token(&path, &account.name, account.role, token)?;
-        self.deployment.inventory.accounts.insert(account.name.clone(), account);
+    ///
+    /// The directory cannot know what a site has changed in a kit that was handed out and deleted, so that site gets a
+    /// file with only the token's line.
+    pub(crate) fn complete_rotation(&mut self, rotation: &PendingRotation) -> Result<PathBuf> {
+        let PendingRotation { account, token_path, token, writes_kit } = rotation;
+        self.update_record(|record| record.accounts.record_token(account.clone()))?;
+        let mut path = self.get_credentials_path(&account.name, account.role);
+        if account.role == Role::Site && !writes_kit && !path.try_exists()? {
+            path.set_extension("token");
+            write_toml(&path, TOKEN_COMMENT, &BTreeMap::from([("token", token)]))?;
+        } else {
+            self.write_token(&path, &account.name, account.role, token.clone())?;
+        }
+        self.deployment.inventory.accounts.insert(account.name.clone(), account.clone());
         self.save_inventory()?;
         fs::remove_file(token_path)?;
         Ok(path)
@@ -341,16 +312,12 @@ impl LockedDeployment {
         let connection = self.prepare_connection(get_parent_directory(path), role)?;
         if role == Role::Site {
             let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
-            let default_directory = PathBuf::from(format!("{name}.state"));
-            // The site's receipts and budgets are in the directory that its kit names.
-            let state_directory = match load_config::<SiteConfig>(path) {
-                Ok(kit) if kit.state_directory != default_directory => kit.state_directory,
-                _ => parent.join(default_directory),
-            };
-            let privacy = self.read_site_privacy(name)?;
-            let config =
-                SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
-            return self.write_kit(name, &config);
+            let (state_directory, privacy) = (parent.join(format!("{name}.state")), PrivacyConfig::default());
+            let mut config = SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
+            if path.try_exists()? {
+                config = SiteConfig { token: config.token, ..load_config(path)? };
+            }
+            return write_toml(path, SECRET_COMMENT, &config);
         }
         let mut config = AdminConfig { format, cluster_id, operator_token: None, auditor_token: None, connection };
         if path.try_exists()? {
@@ -389,11 +356,6 @@ impl LockedDeployment {
         let ca_file = ca_pem.map(|_| CA_FILE.into());
         Ok(ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() })
     }
-}
-
-/// Returns the hash of a new token that is stored nowhere.
-pub fn generate_unused_token_hash() -> Hash {
-    generate_token().compute_hash()
 }
 
 /// Returns 256 random bits. The prefix lets secret scanners recognize a token.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! admin.toml, ca.pem             the first operator and auditor
-//! authority/                     the authorities' keys, the inventory, and the history of actions
+//! authority/                     the authorities' keys, the inventory, and the record of accounts and commands
 //! nodes/NAME/                    everything that one node needs
 //! sites/NAME.toml, ca.pem        one site's kit is its TOML file and ca.pem
 //! accounts/NAME.toml, ca.pem     further operators and auditors
@@ -13,19 +13,18 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use moefed_client::{Admin, ClusterSpec, StripeSource};
 use moefed_platform::file_system::get_parent_directory;
 use moefed_protocol::admin::{AccountSpec, Role};
-use moefed_protocol::{ErrorCode, ModelLayout, NodeId, NodeSpec, Version};
+use moefed_protocol::{NodeId, NodeSpec};
 use serde::Serialize;
 
 use crate::authority::{Authority, Listener};
 use crate::description::NodeDescription;
-use crate::files::{create_private_directory, write_private_file};
+use crate::files::create_private_directory;
 use crate::inventory::{Inventory, get_inventory_path};
 use crate::node_files::check_new_node_certificates;
 use crate::{Description, ensure_input};
@@ -81,12 +80,19 @@ impl Deployment {
         Self::open(&find_deployment_directory(admin_config_path))
     }
 
-    /// Waits for any other command that is changing the directory, and reads it again, including edited kits.
+    /// Returns `None` for a file that is in no deployment directory, or in one that this user cannot write.
+    pub fn open_writable_beside(admin_config_path: &Path) -> Result<Option<Self>> {
+        let directory = find_deployment_directory(admin_config_path);
+        let metadata = get_authority_directory(&directory).metadata();
+        // The owner could not read the files of any other user but root.
+        let is_writable = metadata.is_ok_and(|metadata| [0, metadata.uid()].contains(&rustix::process::geteuid().as_raw()));
+        (is_writable && Self::is_provisioned(&directory)).then(|| Self::open(&directory)).transpose()
+    }
+
+    /// Waits for any other command that is changing the directory, and reads it again.
     pub fn lock(self) -> Result<LockedDeployment> {
         let lock = lock_directory(&self.directory)?;
-        let locked = LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock };
-        locked.update_privacy_copies();
-        Ok(locked)
+        Ok(LockedDeployment { deployment: Self::open(&self.directory)?, _lock: lock })
     }
 
     pub(crate) fn load_authority(&self, listener: Listener) -> Result<Authority> {
@@ -95,42 +101,6 @@ impl Deployment {
 
     pub fn is_initialized(directory: &Path) -> bool {
         get_initialized_marker_path(directory).exists()
-    }
-
-    /// Creates the cluster on running, empty nodes, and returns the version of `model`. It resumes an interrupted call.
-    ///
-    /// If the directory has had a cluster, the new one continues it like a next study: it keeps the accounts' states and
-    /// tokens, refuses the former nodes, and begins above every earlier version.
-    pub async fn initialize_cluster(
-        &self,
-        admin: &Admin,
-        layout: ModelLayout,
-        model: Arc<dyn StripeSource>,
-    ) -> Result<Version> {
-        let (settings, mut history) = (self.inventory.description.settings.clone(), self.read_history()?);
-        let spec = ClusterSpec { layout, nodes: self.list_nodes(), accounts: self.list_accounts(), settings };
-        let mut first_version = Version(0);
-        history.remove_unsent_actions();
-        if Self::is_initialized(&self.directory) || !history.is_empty() {
-            match admin.recreate_cluster(&history, spec.clone(), model.clone()).await {
-                // This call may repeat the one that created the cluster on these nodes.
-                Err(error)
-                    if error.get_api_code() == Some(ErrorCode::Conflict)
-                        && !admin.get_status().await?.experts.is_empty() =>
-                {
-                    if let incarnation @ Version(1..) = history.get_restored_version() {
-                        history.truncate_at(incarnation);
-                        return Ok(admin.recreate_cluster(&history, spec, model).await?);
-                    }
-                }
-                result => first_version = result?,
-            }
-        }
-        match first_version {
-            Version(0) => admin.create_cluster(spec, model).await?,
-            version => self.record_restore(version)?,
-        }
-        write_private_file(&get_initialized_marker_path(&self.directory), "").map(|()| first_version)
     }
 
     pub fn get_cluster_id(&self) -> &str {
@@ -233,7 +203,7 @@ impl LockedDeployment {
 
 /// Returns the directory that holds `admin_config_path` or its link target, either directly or in its `accounts`
 /// subdirectory. If none of them is provisioned, it returns the path's parent.
-pub(crate) fn find_deployment_directory(admin_config_path: &Path) -> PathBuf {
+fn find_deployment_directory(admin_config_path: &Path) -> PathBuf {
     let paths = [admin_config_path.to_owned()].into_iter().chain(admin_config_path.canonicalize());
     let mut directories = paths.map(|path| {
         let directory = get_parent_directory(&path);
@@ -260,7 +230,7 @@ pub(crate) fn get_authority_directory(directory: &Path) -> PathBuf {
     directory.join("authority")
 }
 
-fn get_initialized_marker_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_initialized_marker_path(directory: &Path) -> PathBuf {
     get_authority_directory(directory).join("initialized")
 }
 

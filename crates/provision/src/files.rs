@@ -2,12 +2,13 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown, lchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown, lchown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use moefed_platform::file_system::get_parent_directory;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 use crate::InputError;
@@ -19,6 +20,10 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
 
 pub fn read_input(path: &Path) -> Result<Vec<u8>> {
     Ok(fs::read(path).map_err(|error| InputError(format!("cannot read {path:?}: {error}")))?)
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_slice(&read_input(path)?).with_context(|| format!("invalid record {path:?}"))
 }
 
 /// Returns the owner and the group that a new entry of `directory` must get: its own if this process is root.
@@ -62,6 +67,22 @@ pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> 
         Ok(File::open(directory)?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Like [`write_private_file`] for a log. Concurrent calls lose nothing.
+pub fn append_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let directory = get_parent_directory(path);
+    create_inherited_directory(directory)?;
+    let append = || -> Result<()> {
+        let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
+        if let Some((user_id, group_id)) = get_inherited_owner(directory)? {
+            fchown(&file, Some(user_id), Some(group_id))?;
+        }
+        file.write_all(content.as_ref())?;
+        file.sync_all()?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    append().with_context(|| format!("cannot write {path:?}"))
 }
 
 pub fn format_toml(comment: &str, value: &impl Serialize) -> Result<String> {

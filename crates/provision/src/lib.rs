@@ -1,25 +1,27 @@
 //! Turns a description of a cluster into the files that its nodes, operators and sites need, and runs local clusters.
 
 mod authority;
+mod bootstrap;
 mod child_guard;
+mod cluster_record;
 mod credentials;
 pub mod deployment;
 pub mod description;
 mod description_path;
 mod files;
-mod history;
 mod inventory;
+mod legacy_history;
 pub mod local_cluster;
 mod node_files;
 mod node_process;
 mod ports;
 pub mod site_list;
 
+pub use bootstrap::Bootstrap;
 pub use child_guard::ChildGuard;
-pub use credentials::generate_unused_token_hash;
+pub use cluster_record::LoggedCommand;
 pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
-pub use history::{can_update_history, connect_admin};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node_process::NodeProcess;
 pub use ports::PortReservation;

@@ -109,8 +109,9 @@ impl LocalCluster {
 
     /// Creates the cluster with `model` as version 0.
     pub async fn initialize(&self, layout: ModelLayout, model: Arc<dyn StripeSource>) -> Result<()> {
-        let (deployment, admin) = (Deployment::open(&self.directory)?, self.connect_admin()?);
-        self.watch_nodes(async { deployment.initialize_cluster(&admin, layout, model).await.map(drop) }).await
+        let (mut deployment, admin) = (Deployment::open(&self.directory)?.lock()?, self.connect_admin()?);
+        let config_path = self.get_admin_config_path();
+        self.watch_nodes(async { deployment.initialize_cluster(&admin, &config_path, layout, model).await.map(drop) }).await
     }
 
     /// Fails if a node exits by itself meanwhile.
@@ -157,7 +158,7 @@ impl LocalCluster {
 
     pub fn connect_admin(&self) -> Result<Admin> {
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
-        crate::connect_admin(&self.get_admin_config_path(), options)
+        Ok(Admin::connect(&self.get_admin_config_path(), options)?)
     }
 
     pub fn get_admin_config_path(&self) -> PathBuf {

@@ -3,14 +3,14 @@
 use std::path::Path;
 
 use anyhow::Result;
-use moefed_client::OperatorHistory;
 use moefed_platform::https::tls::{is_valid_identity, parse_certificates};
 use moefed_platform::load_config;
 use moefed_protocol::Hash;
-use moefed_protocol::admin::{AccountState, OPERATOR_NAME, Role, find_bootstrap_operator};
-use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE, Token};
+use moefed_protocol::admin::{OPERATOR_NAME, find_bootstrap_operator};
+use moefed_protocol::config::{ConfigFormat, NodeConfig, REMOVED_NODES_FILE};
 
 use crate::authority::Listener;
+use crate::cluster_record::ClusterRecord;
 use crate::deployment::{DEFAULT_VALID_DAYS, get_node_directory};
 use crate::description::{Description, ExternalCertificate, NodeDescription};
 use crate::files::{format_toml, read_input, write_private_file, write_toml};
@@ -42,24 +42,18 @@ pub(crate) fn check_new_node_certificates(directory: &Path, description: &Descri
 }
 
 impl Deployment {
-    /// Returns the history without the unconfirmed rotations whose tokens the accounts' files lack.
-    fn read_history_of_stored_tokens(&self) -> Result<OperatorHistory> {
-        let mut history = self.read_history()?;
-        history.remove_unconfirmed_rotations(|name, token_hash| {
-            self.inventory.accounts.get(name).is_none_or(|account| account.token_hash != token_hash)
-        });
-        Ok(history)
-    }
-
-    fn choose_bootstrap_token(&self) -> Result<Hash> {
-        let accounts = self.read_history_of_stored_tokens()?.list_accounts(self.list_accounts());
+    /// An action without a response does not count, because the nodes may not have it.
+    fn choose_bootstrap_token(&self, record: &ClusterRecord) -> Hash {
+        let mut accounts = record.accounts.clone();
+        accounts.add_missing_accounts(self.list_accounts());
+        let accounts = accounts.list_accounts();
         let operator = find_bootstrap_operator(&accounts).map(|account| &account.spec);
-        Ok(operator.unwrap_or(&self.inventory.accounts[OPERATOR_NAME]).token_hash)
+        operator.unwrap_or(&self.inventory.accounts[OPERATOR_NAME]).token_hash
     }
 
     /// Replaces a `bootstrap_token_hash` that is no longer valid in each `node.toml` that the directory has.
-    pub(crate) fn update_bootstrap_token(&self) -> Result<()> {
-        let token_hash = toml::Value::try_from(self.choose_bootstrap_token()?)?;
+    pub(crate) fn update_bootstrap_token(&self, record: &ClusterRecord) -> Result<()> {
+        let token_hash = toml::Value::try_from(self.choose_bootstrap_token(record))?;
         for node in self.list_nodes() {
             let path = get_node_directory(&self.directory, &node.name).join("node.toml");
             if path.try_exists()? {
@@ -74,30 +68,9 @@ impl Deployment {
 }
 
 impl LockedDeployment {
-    /// Returns the other operators' tokens that empty nodes may accept instead of the one with `caller_hash`.
-    ///
-    /// After a suspension or a revocation without a response, a node's bootstrap token depends on whether the action took
-    /// effect and on when `node.toml` was provisioned. A `node.toml` from while the caller was inactive names another
-    /// operator too. Only operators that no confirmed action has deactivated count.
-    pub fn list_bootstrap_candidates(&self, caller_hash: Hash) -> Result<Vec<Token>> {
-        let mut history = self.read_history_of_stored_tokens()?;
-        let unconfirmed_names = history.remove_unconfirmed_state_changes();
-        let mut operators = history.list_accounts(self.list_accounts());
-        operators.retain(|account| (account.spec.role, account.state) == (Role::Operator, AccountState::Active));
-        let caller = operators.iter().find(|account| account.spec.token_hash == caller_hash);
-        let Some(caller_name) = caller.map(|account| &account.spec.name) else { return Ok(Vec::new()) };
-        let is_reinstated = find_bootstrap_operator(&operators) == caller && history.has_deactivation(caller_name);
-        let names = operators.iter().map(|account| &account.spec.name).filter(|name| {
-            *name != caller_name
-                && (is_reinstated || unconfirmed_names.contains(*name) || unconfirmed_names.contains(caller_name))
-        });
-        // The caller's own token may suffice, so an unreadable file is no error.
-        Ok(names.filter_map(|name| self.read_token(name, Role::Operator).ok()?).collect())
-    }
-
     pub(crate) fn write_node_files(&self) -> Result<()> {
         let peer_ca_pem = self.load_authority(Listener::Peer)?.certificate_pem;
-        let bootstrap_token_hash = self.choose_bootstrap_token()?;
+        let bootstrap_token_hash = self.choose_bootstrap_token(&self.read_record()?);
         let nodes = &self.inventory.description.nodes;
         let removed_names = self.inventory.nodes.keys().filter(|name| nodes.iter().all(|node| node.name != **name));
         let removed_lines: String = removed_names.flat_map(|name| [name, "\n"]).collect();

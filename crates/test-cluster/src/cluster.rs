@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use moefed_client::{
-    Admin, BackupDirectory, ClientOptions, ClusterSpec, OperatorHistory, Site, StripeSource, list_model_stripes,
+    Admin, BackupDirectory, ClientOptions, ClusterSpec, KnownAccounts, Predecessor, Site, StripeSource, list_model_stripes,
 };
 use moefed_platform::simulation::{Simulation, run_simulation};
 use moefed_protocol::admin::AdminAction;
@@ -138,17 +138,18 @@ impl TestCluster {
         self.wait_until_ready().await;
     }
 
-    /// Restores `backup` as an operator who has recorded nothing since. Without `version`, the node chooses it.
+    /// Restores and confirms `backup` as an operator who has recorded nothing since. Without `version`, the node chooses it.
     pub async fn restore_backup(
         &self,
         backup: &BackupDirectory,
         version: Option<Version>,
     ) -> moefed_client::Result<Version> {
-        let (mut restore, damage) =
-            self.admin.plan_restore(backup, self.options.list_node_specs(), &OperatorHistory::default()).await?;
+        let predecessor = read_predecessor(backup).await;
+        let (mut restore, damage) = self.admin.plan_restore(backup, self.options.list_node_specs(), &predecessor).await?;
         restore.version = version.unwrap_or_default();
         let version = self.admin.begin_restore(&restore, &damage).await?;
-        self.admin.complete_restore(backup, &damage).await.map(|()| version)
+        self.admin.complete_restore(backup, &damage).await?;
+        self.admin.execute(AdminAction::ConfirmRestore).await.map(|_| version)
     }
 
     pub async fn disable_version_history(&self) {
@@ -270,4 +271,10 @@ impl TestCluster {
             assert_eq!(Hash::compute(bytemuck::cast_slice(&weights)), hashes[stripe.to_usize()], "stripe {stripe}");
         }
     }
+}
+
+/// Returns what an operator who has only `backup` knows of its cluster.
+pub async fn read_predecessor(backup: &BackupDirectory) -> Predecessor {
+    let accounts = KnownAccounts::default().merge_backup(backup.get_ledger(), &backup.read_actions().await.unwrap());
+    Predecessor { accounts, ..Predecessor::default() }
 }

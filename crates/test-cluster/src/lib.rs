@@ -14,7 +14,7 @@ mod site;
 mod status;
 mod workload;
 
-pub use cluster::{ClusterOptions, TestCluster, get_test_seed, run_with_cluster};
+pub use cluster::{ClusterOptions, TestCluster, get_test_seed, read_predecessor, run_with_cluster};
 pub use config::*;
 pub use hosts::{HostedNode, Hosts};
 pub use link::{Fault, TestLink};

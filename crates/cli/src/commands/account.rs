@@ -7,13 +7,13 @@ use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use moefed_client::{Admin, ClientError};
 use moefed_protocol::ErrorCode;
-use moefed_protocol::admin::{AccountSpec, AccountState, AdminAction, Role};
+use moefed_protocol::admin::{AccountState, AdminAction, Role};
 use moefed_protocol::privacy::PrivacyMode;
 use moefed_provision::site_list::read_site_names;
-use moefed_provision::{Deployment, LockedDeployment, generate_unused_token_hash};
+use moefed_provision::{Deployment, LockedDeployment};
 use serde_json::json;
 
-use crate::admin_options::AdminOptions;
+use crate::admin_options::{AdminOptions, print_action};
 use crate::context::Context;
 use crate::describe::{format_table, format_variant};
 use crate::exit::{ExitStatus, create_error};
@@ -36,9 +36,7 @@ pub enum AccountCommand {
     /// Invalidate an account's token for good
     #[command(after_help = "Example:\n  moefed account revoke st-marys --config admin.toml")]
     Revoke(AccountArguments),
-    /// Replace an account's token and rewrite its file; the old token stops working at once
-    #[command(after_help = "Example:\n  moefed account rotate-token st-marys --config admin.toml")]
-    RotateToken(AccountArguments),
+    RotateToken(RotateCommand),
 }
 
 #[derive(clap::Args)]
@@ -47,6 +45,17 @@ pub struct AccountArguments {
     admin: AdminOptions,
     /// The name of a site, an operator or an auditor
     name: String,
+}
+
+/// Replace an account's token; the old one stops working at once
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  moefed account rotate-token st-marys --config admin.toml")]
+pub struct RotateCommand {
+    #[command(flatten)]
+    account: AccountArguments,
+    /// For a site that has lost its kit: write one in the mode differential, unless this directory still has it
+    #[arg(long)]
+    new_kit: bool,
 }
 
 /// Write credentials for new accounts and register them; existing accounts are left unchanged
@@ -79,7 +88,7 @@ impl AccountCommand {
             Self::Suspend(account) => account.set_state(context, AccountState::Suspended).await,
             Self::Resume(account) => account.set_state(context, AccountState::Active).await,
             Self::Revoke(account) => account.set_state(context, AccountState::Revoked).await,
-            Self::RotateToken(account) => account.rotate_token(context).await,
+            Self::RotateToken(command) => command.run(context).await,
         }
     }
 }
@@ -92,17 +101,10 @@ impl AddCommand {
         if let Some(path) = &self.from_csv {
             self.names.extend(read_site_names(path)?);
         }
-        let client = self.admin.connect(context)?;
+        let client = self.admin.connect_for_change(context)?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let mut new_names: BTreeSet<_> = self.names.into_iter().collect();
-        let create_spec = |name: &String| AccountSpec {
-            name: name.clone(),
-            role: self.role,
-            token_hash: generate_unused_token_hash(),
-        };
-        let attempt = AdminAction::AddAccounts { accounts: new_names.iter().map(create_spec).collect() };
-        let existing_accounts = client.record_attempt(attempt, client.list_accounts()).await?;
-        for account in existing_accounts.into_iter().filter(|account| account.role == self.role) {
+        for account in client.list_accounts().await?.into_iter().filter(|account| account.role == self.role) {
             new_names.remove(&account.name);
         }
         let names = Vec::from_iter(new_names.clone());
@@ -111,7 +113,7 @@ impl AddCommand {
         let mut accounts = deployment.list_accounts();
         accounts.retain(|account| new_names.contains(&account.name));
         for batch in accounts.chunks(ACCOUNTS_PER_REQUEST) {
-            client.execute(AdminAction::AddAccounts { accounts: batch.to_vec() }).await?;
+            deployment.add_accounts(&client, batch).await?;
         }
         context.print_result(&json!({"added_accounts": new_names}), || {
             if new_names.is_empty() {
@@ -127,63 +129,53 @@ impl AddCommand {
 
 impl AccountArguments {
     async fn set_state(self, context: &Context, state: AccountState) -> Result<ExitStatus> {
-        self.admin.execute_action(context, AdminAction::SetAccountState { name: self.name, state }).await
+        let Some(deployment) = Deployment::open_writable_beside(&self.admin.config)? else {
+            return self.admin.execute_action(context, AdminAction::SetAccountState { name: self.name, state }).await;
+        };
+        let client = self.admin.connect_for_change(context)?;
+        print_action(context, &deployment.set_account_state(&client, &self.name, state).await?)
     }
+}
 
-    async fn rotate_token(self, context: &Context) -> Result<ExitStatus> {
-        let name = &self.name;
-        let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
-        let client = self.admin.connect(context)?;
-        let resumed_token = deployment.read_pending_token(name)?;
-        let (role, path) = self.run_rotation(&mut deployment, &client).await?;
-        // The token of an earlier command may have been in use, so it may be the one that this command must invalidate.
-        if let Some(token) = resumed_token {
-            let mut result = self.run_rotation(&mut deployment, &client).await;
-            if role == Role::Operator && get_api_code(&result) == Some(ErrorCode::Unauthenticated) {
-                let client = client.reconnect_with_token(&self.admin.config, token)?;
-                result = self.run_rotation(&mut deployment, &client).await;
-            }
-            result?;
+impl RotateCommand {
+    async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let AccountArguments { admin, name } = &self.account;
+        let mut deployment = Deployment::open_beside(&admin.config)?.lock()?;
+        let mut client = admin.connect_for_change(context)?;
+        // The token of an interrupted rotation may have been in use, so it may be the one that must be invalidated.
+        if deployment.read_pending_token(name)?.is_some() {
+            self.rotate_token(&mut deployment, &client).await?;
+            client = admin.connect(context)?;
         }
+        let (role, path) = self.rotate_token(&mut deployment, &client).await?;
         let mut text = format!("The new token of {name} is in {}. The old one no longer works.", path.display());
         let mut report = json!({"name": name, "file": path});
         if role == Role::Site {
-            let mode = deployment.read_site_privacy(name)?.get_mode();
-            text += &format!(" The kit's privacy mode is {mode}.");
-            report["privacy_mode"] = json!(mode);
+            text += " The site replaces the `token` line of its kit.";
+            if let Some(mode) = deployment.read_privacy_mode(name)? {
+                text += &format!(" This directory's kit has the privacy mode {mode}.");
+                report["privacy_mode"] = json!(mode);
+            }
         }
         context.print_result(&report, || text)?;
         Ok(ExitStatus::Success)
     }
 
-    /// Completes an interrupted rotation, or else performs a new one.
-    async fn run_rotation(&self, deployment: &mut LockedDeployment, client: &Admin) -> Result<(Role, PathBuf)> {
-        let result = rotate_account_token(deployment, client, &self.name).await;
-        // A rotation of the caller's own token whose response was lost leaves only the pending token valid.
+    /// An interrupted rotation of the caller's own token may have left only the pending token valid.
+    async fn rotate_token(&self, deployment: &mut LockedDeployment, client: &Admin) -> Result<(Role, PathBuf)> {
+        let AccountArguments { admin, name } = &self.account;
+        let result = deployment.rotate_token(client, name, self.new_kit).await;
         if get_api_code(&result) == Some(ErrorCode::Unauthenticated)
-            && let Some(token) = deployment.read_pending_token(&self.name)?
+            && let Some(token) = deployment.read_pending_token(name)?
         {
-            let client = client.reconnect_with_token(&self.admin.config, token)?;
-            let resumed_result = rotate_account_token(deployment, &client, &self.name).await;
+            let client = client.reconnect_with_token(&admin.config, token)?;
+            let resumed_result = deployment.rotate_token(&client, name, self.new_kit).await;
             if !matches!(get_api_code(&resumed_result), Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden)) {
                 return resumed_result;
             }
         }
         result
     }
-}
-
-async fn rotate_account_token(
-    deployment: &mut LockedDeployment,
-    client: &Admin,
-    name: &str,
-) -> Result<(Role, PathBuf)> {
-    // No token has this hash. A restore that applies the attempt invalidates the old token, and asks for a rotation.
-    let attempt = AdminAction::RotateToken { name: name.into(), token_hash: generate_unused_token_hash() };
-    let account =
-        client.record_attempt(attempt, client.list_accounts()).await?.into_iter().find(|account| account.name == name);
-    let account = account.ok_or_else(|| create_error(ExitStatus::BadInput, format!("no account is named {name:?}")))?;
-    Ok((account.role, deployment.rotate_token(client, name, account.role).await?))
 }
 
 fn get_api_code<T>(result: &Result<T>) -> Option<ErrorCode> {

@@ -10,6 +10,7 @@ use moefed_client::{Admin, BackupDirectory, BackupOutcome};
 use moefed_platform::OsFileSystem;
 use serde_json::json;
 
+use super::confirm::ConfirmCommand;
 use super::restore::RestoreCommand;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
@@ -48,6 +49,7 @@ pub enum BackupCommand {
         directory: PathBuf,
     },
     Restore(RestoreCommand),
+    Confirm(ConfirmCommand),
 }
 
 impl BackupCommand {
@@ -76,6 +78,7 @@ impl BackupCommand {
                 print_contents(context, &backup, None)?;
             }
             Self::Restore(command) => command.run(context).await?,
+            Self::Confirm(command) => return command.run(context).await,
         }
         Ok(ExitStatus::Success)
     }
@@ -120,11 +123,14 @@ async fn repair_records(context: &Context, client: &Admin, backup: &BackupDirect
 /// `added_bytes` is absent for a backup that was verified, not created.
 fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Option<u64>) -> Result<()> {
     let (ledger, lost_keys) = (backup.get_ledger(), backup.list_lost_records());
+    // Like the status, this counts the best version as pinned.
+    let mut pinned_versions = ledger.pinned_versions.clone();
+    pinned_versions.extend(ledger.best_version.as_ref().map(|best| best.version));
     let contents = json!({
         "cluster_id": ledger.cluster_id,
         "created_at_ms": ledger.created_at_ms,
         "version": ledger.version,
-        "pinned_versions": ledger.pinned_versions,
+        "pinned_versions": pinned_versions,
         "lost_records": lost_keys,
         "lost_versions": backup.get_lost_versions(),
     });
@@ -144,7 +150,7 @@ fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Opti
             if added_bytes.is_some() { "Saved" } else { "Verified" },
             ledger.version,
             ledger.cluster_id,
-            ledger.pinned_versions.len(),
+            pinned_versions.len(),
             ledger.accounts.len(),
             ledger.archive_keys.len() - lost_keys.len()
         )

@@ -179,12 +179,11 @@ async fn initialize_cluster(
     options: &LayoutOptions,
 ) -> Result<ExitStatus> {
     let client = admin.connect(context)?;
-    let deployment = Deployment::open_beside(&admin.config)?;
+    let mut deployment = Deployment::open_beside(&admin.config)?.lock()?;
     let (layout, model) = open_model(model_path, options)?;
-    let client = admin.prepare_bootstrap_client(context, client, &mut deployment.lock()?).await?;
-    let deployment = Deployment::open_beside(&admin.config)?;
-    let (cluster_id, expert_count) = (deployment.get_cluster_id(), layout.get_expert_count());
-    let version = deployment.initialize_cluster(&client, layout, model).await?;
+    let expert_count = layout.get_expert_count();
+    let version = deployment.initialize_cluster(&client, &admin.config, layout, model).await?;
+    let cluster_id = deployment.get_cluster_id();
     context.print_result(
         &json!({"cluster_id": cluster_id, "version": version, "expert_count": expert_count}),
         || {

@@ -6,6 +6,7 @@ mod backup;
 mod cluster;
 mod cluster_shape;
 mod completions;
+mod confirm;
 mod demo;
 mod experts;
 mod local_cluster;
@@ -117,7 +118,7 @@ impl Command {
 fn block_on_command(context: &Context, command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
     block_on(async {
         let result = command.await;
-        context.history_client.update_history(result.as_ref().err()).await;
+        context.account_copier.copy_accounts(result.as_ref().err()).await;
         result
     })
 }

@@ -1,7 +1,7 @@
 //! `moefed receipts` and `moefed actions`: the ledger's permanent records.
 
 use anyhow::Result;
-use moefed_client::Admin;
+use moefed_client::{Admin, ListedReceipt};
 use moefed_protocol::Version;
 use serde_json::json;
 
@@ -35,8 +35,11 @@ pub struct ActionsCommand {
 
 impl ReceiptsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let list_receipts =
-            async |client: Admin| client.list_receipts(&self.site, self.from_version, self.to_version).await;
+        let list_receipts = async |client: Admin| {
+            let receipts = client.list_receipts(&self.site, self.from_version, self.to_version).await?;
+            let ancestry = client.get_round().await?.get_ancestry();
+            anyhow::Ok(Vec::from_iter(receipts.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry))))
+        };
         let receipts = self.admin.read_with_either_role(context, list_receipts).await?;
         context.print_result(&json!({"receipts": receipts}), || format_receipts(&receipts))?;
         Ok(ExitStatus::Success)

@@ -24,7 +24,7 @@ impl StatusCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let status = self.admin.connect(context)?.get_status().await?;
         if status.ledger_leader.is_none() {
-            context.history_client.replace_client(None);
+            context.account_copier.replace_client(None);
         }
         context.print_result(&status, || format_status(&status))?;
         Ok(ExitStatus::Success)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use moefed_checkpoint::LayoutOptions;
-use moefed_client::{BackupDirectory, ClusterSpec};
+use moefed_client::BackupDirectory;
 use moefed_platform::OsFileSystem;
 use moefed_provision::Deployment;
 use serde_json::json;
@@ -44,12 +44,11 @@ impl StartCommand {
         let client = self.admin.connect(context)?;
         let backup = BackupDirectory::open(&self.after, Arc::new(OsFileSystem)).await?;
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
-        let client = self.admin.prepare_bootstrap_client(context, client, &mut deployment).await?;
         let (layout, model) = open_model(&self.model, &self.layout)?;
-        let (expert_count, settings) = (layout.get_expert_count(), deployment.get_description().settings.clone());
-        let spec = ClusterSpec { layout, nodes: deployment.list_nodes(), accounts: Vec::new(), settings };
-        let version = client.start_next_study(&backup, &deployment.read_history()?, spec, model).await?;
-        deployment.record_restore(version)?;
+        let (expert_count, spec) = (layout.get_expert_count(), deployment.build_cluster_spec(layout));
+        let bootstrap = deployment.prepare_bootstrap(&client, &self.admin.config, Some(&backup)).await?;
+        let version = bootstrap.client.start_next_study(&backup, &bootstrap.predecessor, spec, model).await?;
+        deployment.complete_bootstrap(&bootstrap, version)?;
         context.print_result(&json!({"version": version, "expert_count": expert_count}), || {
             format!(
                 "The study is open at version {version}, with {expert_count} experts and the settings of the cluster's \
@@ -64,7 +63,7 @@ impl StudyCommand {
         match self {
             Self::Start(command) => command.run(context).await?,
             Self::Finish(admin) => {
-                let version = admin.connect(context)?.finish_study().await?;
+                let version = admin.connect_for_change(context)?.finish_study().await?;
                 context.print_result(&json!({"version": version}), || {
                     format!("The study is finished at version {version}.")
                 })?;

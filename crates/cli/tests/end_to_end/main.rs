@@ -10,7 +10,6 @@ mod deployment;
 mod faults;
 mod limits;
 mod monitoring;
-mod operator_history;
 mod proxies;
 mod repeated_commands;
 mod restore;

@@ -46,17 +46,15 @@ impl Admin {
         }
     }
 
-    /// Fails if a node is below `min_level`, and so ignores the fields of a creation request that `operation` needs.
-    pub(super) async fn require_feature_level(&self, min_level: FeatureLevel, operation: &str) -> Result<()> {
+    /// Fails if a node of an earlier release would ignore the revoked tokens in the request of `operation`.
+    pub(super) async fn require_current_nodes(&self, operation: &str) -> Result<()> {
         let connection = self.select_bootstrap_connection().await?;
         let status: ClusterStatus = connection.request_json(Request::get("/v1/status".into())).await?;
-        let min_level = Some(min_level.into());
+        let min_level = Some(FeatureLevel::V5.into());
         let Some(node) = status.nodes.iter().find(|node| node.is_reachable && node.feature_level < min_level) else {
             return Ok(());
         };
-        let release = if node.feature_level < Some(FeatureLevel::V2.into()) { "0.1.0" } else { "0.2.0" };
-        let message =
-            format!("node {} runs release {release}, which cannot {operation}: upgrade every node first", node.name);
+        let message = format!("node {} runs a release before 0.4.0: upgrade every node before {operation}", node.name);
         Err(ApiError::new(ErrorCode::Conflict, message).into())
     }
 }

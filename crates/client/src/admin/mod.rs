@@ -1,17 +1,16 @@
-//! The client of operators and auditors. Its only state on disk is the optional history.
+//! The client of operators and auditors. It has no state on disk.
 
 mod audit;
 mod backup;
 mod bootstrap;
-mod history;
-mod later_actions;
+mod known_accounts;
 mod model;
 mod model_files;
-mod recording;
 mod restore;
 mod round_export;
 mod study;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -25,15 +24,15 @@ use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::status::ClusterStatus;
-use moefed_protocol::{ErrorCode, ModelLayout, Receipt, Settings, Version};
+use moefed_protocol::{ErrorCode, Hash, ModelLayout, Receipt, Settings, Version};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub use self::audit::{AuditReport, ExpertShares, SiteShare};
 pub use self::backup::{BackupDamage, BackupDirectory, BackupOutcome};
-pub use self::history::{ActionLogCopy, HistoryEntry, OperatorHistory, SentAction};
+pub use self::known_accounts::{KnownAccounts, list_assigned_tokens};
 pub use self::model::ClusterSpec;
-pub use self::recording::HistoryStore;
+pub use self::study::Predecessor;
 use crate::connection::{Connection, Request, create_transport, parse_json};
 use crate::evaluations::fetch_evaluations;
 use crate::receipts::fetch_receipt_pages;
@@ -46,7 +45,6 @@ pub struct Admin {
     /// Either of the two, for the endpoints that both roles may use.
     reader: Arc<Connection>,
     layout: Arc<OnceCell<Arc<ModelLayout>>>,
-    history: Option<Arc<dyn HistoryStore>>,
     /// See [`Self::with_bootstrap_candidate`].
     bootstrap_candidates: Vec<Arc<Connection>>,
 }
@@ -57,11 +55,10 @@ impl Admin {
         Self::connect_with_config(load_config(config_path)?, config_path, options)
     }
 
-    /// Like [`Self::connect`] with this client's options and history, but with `token` as the `operator_token`.
+    /// Like [`Self::connect`] with this client's options, but with `token` as the `operator_token`.
     pub fn reconnect_with_token(&self, config_path: &Path, token: Token) -> Result<Self> {
         let config = AdminConfig { operator_token: Some(token), ..load_config(config_path)? };
-        let client = Self::connect_with_config(config, config_path, self.reader.options.clone())?;
-        Ok(Self { history: self.history.clone(), ..client })
+        Self::connect_with_config(config, config_path, self.reader.options.clone())
     }
 
     fn connect_with_config(mut config: AdminConfig, config_path: &Path, options: ClientOptions) -> Result<Self> {
@@ -78,7 +75,7 @@ impl Admin {
         let operator = config.operator_token.as_ref().map(connect).transpose()?;
         let auditor = config.auditor_token.as_ref().map(connect).transpose()?;
         let reader = require_token(operator.as_ref().or(auditor.as_ref()), "operator_token or auditor_token")?.clone();
-        Ok(Self { operator, auditor, reader, layout: Arc::default(), history: None, bootstrap_candidates: Vec::new() })
+        Ok(Self { operator, auditor, reader, layout: Arc::default(), bootstrap_candidates: Vec::new() })
     }
 
     fn get_operator(&self) -> Result<&Arc<Connection>> {
@@ -122,13 +119,6 @@ impl Admin {
             }
         }
         Ok(best_status)
-    }
-
-    /// Asks each node once, and returns whether one accepts the `operator_token`. The node needs no ledger.
-    pub async fn is_token_accepted(&self) -> Result<bool> {
-        let request = Request::get("/v1/status".into());
-        let mut statuses = std::pin::pin!(self.get_operator()?.request_from_all::<ClusterStatus>(&request));
-        Ok(statuses.next().await.is_some())
     }
 
     pub async fn get_round(&self) -> Result<RoundInfo> {
@@ -186,9 +176,7 @@ impl Admin {
         &self,
         update: impl Fn(Settings) -> Result<Settings, E>,
     ) -> Result<Settings, E> {
-        // The new settings depend on the current ones, so the attempt has the defaults as a placeholder.
-        let attempt = AdminAction::UpdateSettings { settings: Settings::default() };
-        let mut current = self.record_attempt(attempt, self.get_round()).await?.settings;
+        let mut current = self.get_round().await?.settings;
         loop {
             let settings = update(current.clone())?;
             let action = AdminAction::UpdateSettings { settings: settings.clone() };
@@ -205,8 +193,8 @@ impl Admin {
     }
 
     async fn send_action(&self, action: AdminAction, expected_settings: Option<Box<Settings>>) -> Result<ActionRecord> {
-        self.record_and_send_action(ActionRequest { request_id: generate_random_u64(), action, expected_settings })
-            .await
+        let request = ActionRequest { request_id: generate_random_u64(), action, expected_settings };
+        self.get_operator()?.request_json(Request::post_json("/v1/actions".into(), &request)).await
     }
 
     /// Lets a majority of voters resume without the rest. The caller asserts that no disk was rolled back.
@@ -235,6 +223,15 @@ impl Admin {
 
     pub async fn list_accounts(&self) -> Result<Vec<AccountInfo>> {
         self.get_operator()?.request_json(Request::get("/v1/accounts".into())).await
+    }
+
+    /// Returns the hashes of the tokens that were revoked or replaced from feature level 5 on.
+    pub async fn list_revoked_tokens(&self) -> Result<BTreeSet<Hash>> {
+        match self.get_operator()?.request_json(Request::get("/v1/revoked-tokens".into())).await {
+            // Nodes of release 0.3.1 lack the endpoint.
+            Err(error) if error.get_api_code() == Some(ErrorCode::NotFound) => Ok(BTreeSet::new()),
+            result => result,
+        }
     }
 
     /// Returns the receipts of `site` whose base versions lie in the inclusive range.

@@ -1,6 +1,7 @@
-//! Creates a cluster from a backup and from the actions that the operator has recorded since.
+//! Creates a cluster from a backup. Only the accounts come from elsewhere too.
 //!
-//! The steps are plan, begin and complete. After an interruption, the same three calls finish the restore.
+//! The steps are plan, begin and complete. After an interruption, the same three calls finish the restore. The cluster
+//! then serves other accounts once the caller executes [`AdminAction::ConfirmRestore`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,25 +12,17 @@ use moefed_protocol::admin::{ActionRecord, AdminAction};
 use moefed_protocol::api::LOG_INDEX_HEADER;
 use moefed_protocol::backup::{Backup, Restore, RestoreOutcome, create_running_node_error};
 use moefed_protocol::evaluation::MAX_REPORT_AGE;
-use moefed_protocol::{ErrorCode, FeatureLevel, NodeSpec, Version};
+use moefed_protocol::{NodeSpec, Version};
 
-use super::history::{get_action_id, get_added_node, get_incarnation, select_effective_actions};
-use super::later_actions::LaterAction;
-use super::{Admin, BackupDamage, BackupDirectory, OperatorHistory};
+use super::{Admin, BackupDamage, BackupDirectory, Predecessor};
 use crate::connection::{Request, parse_json};
 use crate::{ClientError, Result};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// About 7 MB of JSON. Nodes before release 0.3.1 need every hash in the request, so fewer are not deferred.
+/// About 7 MB of JSON. More hashes than these are imported as records.
 const MAX_INLINE_HASH_COUNT: usize = 100_000;
 
 impl BackupDirectory {
-    /// Returns the actions after this backup that were sent without a response, and may or may not have taken effect.
-    pub async fn list_unconfirmed_actions(&self, history: &OperatorHistory) -> Result<Vec<ActionRecord>> {
-        let actions = self.list_later_actions(history).await?.into_iter().map(|later| later.known);
-        Ok(actions.filter(|action| !action.is_confirmed).map(|action| action.record.clone()).collect())
-    }
-
     /// Returns the backup's `search_first_versions`. Releases before 0.3.1 omit them. The current search then considers
     /// no version whose metrics were final when `best_metric` last changed from `off`, but always its best version.
     async fn find_search_first_versions(&self, saved_actions: &[ActionRecord]) -> BTreeMap<String, Version> {
@@ -54,33 +47,12 @@ impl BackupDirectory {
 
     /// Returns the members and the former nodes that this backup names, possibly more than once.
     pub(super) async fn list_nodes(&self) -> Result<Vec<NodeSpec>> {
-        let actions = self.read_actions().await?;
-        Ok(self.get_ledger().known_nodes.iter().cloned().chain(actions.iter().filter_map(get_added_node)).collect())
+        let added_nodes = self.read_actions().await?.into_iter().filter_map(|record| match record.action {
+            AdminAction::AddNode { node } => Some(node),
+            _ => None,
+        });
+        Ok(self.get_ledger().known_nodes.iter().cloned().chain(added_nodes).collect())
     }
-}
-
-/// Returns those of `later_actions` that a restore of `backup` repeats. Only accounts are common to all studies.
-fn select_repeated_actions(
-    history: &OperatorHistory,
-    later_actions: &[LaterAction],
-    backup: &Backup,
-) -> Vec<ActionRecord> {
-    let mut is_finished = backup.is_finished;
-    // An action in the backup can supersede one that got no response.
-    let mut actions = select_effective_actions(&history.list_actions(Some(backup)));
-    let repeated_actions: BTreeMap<_, _> =
-        later_actions.iter().map(|later| (get_action_id(later.known.record), &later.repeated_action)).collect();
-    actions.retain(|action| repeated_actions.contains_key(&get_action_id(action.record)));
-    actions.retain(|known| match &known.record.action {
-        AdminAction::AddAccounts { .. } | AdminAction::SetAccountState { .. } | AdminAction::RotateToken { .. } => true,
-        _ if known.first_version != backup.first_version => false,
-        AdminAction::FinishStudy | AdminAction::ResumeRounds if known.may_precede(backup) => false,
-        AdminAction::FinishStudy => !std::mem::replace(&mut is_finished, true),
-        AdminAction::ResumeRounds => std::mem::take(&mut is_finished),
-        action => action.outlasts_restore(),
-    });
-    let records = actions.into_iter().map(|action| action.record);
-    records.map(|it| ActionRecord { action: repeated_actions[&get_action_id(it)].clone(), ..it.clone() }).collect()
 }
 
 /// Returns whether `saved_actions` finished the study with a final version that follows `backup_version`.
@@ -106,18 +78,19 @@ fn find_last_round(saved_actions: &[ActionRecord], backup: &Backup) -> Version {
     steps.fold(backup.version, |latest, (version, predecessor)| if version == latest { predecessor } else { latest })
 }
 
-/// Returns whether `saved_actions` finished the study in the incarnation of `backup`, or with its last round. Release
+/// Returns whether `saved_actions` finished the study in the timeline of `backup`, or with its last round. Release
 /// 0.2.0 omits `is_finished` and `site_sizes` from its backup of a later release's cluster.
 fn is_finished_at(saved_actions: &[ActionRecord], backup: &Backup) -> bool {
     let last_round = if backup.site_sizes.is_none() { find_last_round(saved_actions, backup) } else { backup.version };
-    let versions = Some(get_incarnation(&backup.restores).min(last_round))..=Some(backup.version);
+    let initial_version = backup.restores.keys().next_back().copied().unwrap_or_default();
+    let versions = Some(initial_version.min(last_round))..=Some(backup.version);
     let mut records =
         saved_actions.iter().rev().take_while(|record| !matches!(record.action, AdminAction::ResumeRounds));
     records.any(|record| matches!(record.action, AdminAction::FinishStudy) && versions.contains(&record.version))
 }
 
 /// Returns the version before `backup_version` that the reverts published after it lead back to, if there is one.
-fn find_revert_target(actions: &[&ActionRecord], backup_version: Version) -> Option<Version> {
+fn find_revert_target(actions: &[ActionRecord], backup_version: Version) -> Option<Version> {
     let mut ancestor = Version(u64::MAX);
     for record in actions.iter().rev() {
         if let (AdminAction::RevertModel { version: target }, Some(version)) = (&record.action, record.version)
@@ -136,40 +109,28 @@ impl Admin {
         &self,
         backup: &BackupDirectory,
         nodes: Vec<NodeSpec>,
-        history: &OperatorHistory,
+        predecessor: &Predecessor,
     ) -> Result<(Restore, BackupDamage)> {
-        let (connection, ledger) = (self.get_operator()?, backup.get_ledger());
-        if ledger.cluster_id != connection.cluster_id {
-            return Err(ClientError::InvalidInput(format!(
-                "the backup is of cluster {}, but the configuration is for cluster {}",
-                ledger.cluster_id, connection.cluster_id
-            )));
-        }
-        let damage = backup.find_damage().await?;
-        let saved_actions = backup.read_actions().await?;
-        let later_actions = backup.list_later_actions(history).await?;
-        // A damaged record may be a revert that was published after the backup.
+        self.check_cluster_id(backup)?;
+        let (ledger, damage, saved_actions) = (backup.get_ledger(), backup.find_damage().await?, backup.read_actions().await?);
         let has_all_actions = saved_actions.len() as u64 == ledger.action_count;
-        let mut study_actions = if has_all_actions {
-            later_actions.iter().map(|later| later.known).collect()
-        } else {
-            history.list_actions(Some(ledger))
-        };
-        study_actions.retain(|action| action.first_version == ledger.first_version);
-        let actions: Vec<_> = saved_actions.iter().chain(study_actions.iter().map(|action| action.record)).collect();
         let is_finished = ledger.is_finished
             || has_unpublished_final_version(&saved_actions, ledger.version)
             || (has_all_actions && is_finished_at(&saved_actions, ledger));
-        let search_first_versions = backup.find_search_first_versions(&saved_actions).await;
-        let ledger = &Backup { is_finished, search_first_versions, ..ledger.clone() };
         let mut restore = Restore {
-            backup: ledger.clone(),
+            backup: Backup {
+                is_finished,
+                search_first_versions: backup.find_search_first_versions(&saved_actions).await,
+                accounts: predecessor.accounts.list_accounts(),
+                revoked_token_hashes: predecessor.accounts.get_revoked_token_hashes().clone(),
+                ..ledger.clone()
+            },
             version: Version(0),
-            operator_token_hash: connection.token_hash,
-            known_version: history.get_known_version(),
-            reverted_to: find_revert_target(&actions, ledger.version),
-            later_actions: select_repeated_actions(history, &later_actions, ledger),
-            former_nodes: history.list_former_nodes(&nodes, backup.list_nodes().await?),
+            operator_token_hash: self.get_operator()?.token_hash,
+            known_version: predecessor.known_version,
+            reverted_to: find_revert_target(&saved_actions, ledger.version),
+            later_actions: Vec::new(),
+            former_nodes: predecessor.list_former_nodes(&nodes, backup.list_nodes().await?),
             damaged_records: backup.collect_record_hashes(&damage.record_keys),
             nodes,
             timeline: None,
@@ -191,22 +152,22 @@ impl Admin {
             )));
         }
         self.check_former_nodes(&restore.former_nodes, &restore.nodes).await?;
-        // Release 0.1.0 refuses version 0 itself, but would create a ledger with any other.
-        if restore.version != Version(0) {
-            self.require_feature_level(FeatureLevel::V2, "import a backup's records from this release's `moefed`")
-                .await?;
-        }
+        self.require_current_nodes("a restore").await?;
         let mut restore = restore.clone();
         if restore.backup.stripe_hashes.values().map(Vec::len).sum::<usize>() > MAX_INLINE_HASH_COUNT {
             restore.defer_stripe_hashes();
         }
         let request = Request::post_json("/v1/cluster/restore".into(), &restore);
-        let response = self.send_creation_request(&request).await;
-        let error_code = response.as_ref().err().and_then(ClientError::get_api_code);
-        if restore.version == Version(0) && error_code == Some(ErrorCode::InvalidInput) {
-            self.require_feature_level(FeatureLevel::V2, "choose the version of a restore").await?;
+        Ok(parse_json::<RestoreOutcome>(&request, &self.send_creation_request(&request).await?)?.version)
+    }
+
+    pub(super) fn check_cluster_id(&self, backup: &BackupDirectory) -> Result<()> {
+        let (saved_id, cluster_id) = (&backup.get_ledger().cluster_id, self.get_cluster_id());
+        if saved_id == cluster_id {
+            return Ok(());
         }
-        Ok(parse_json::<RestoreOutcome>(&request, &response?)?.version)
+        let message = format!("the backup is of cluster {saved_id}, but the configuration is for cluster {cluster_id}");
+        Err(ClientError::InvalidInput(message))
     }
 
     /// Fails if one of `former_nodes` answers and has a ledger.

@@ -79,6 +79,7 @@ fn list_keys(layout: &ModelLayout, hashes: StripeHashes, format: WeightsFormat) 
 pub(super) struct Downloader {
     pub connection: Arc<Connection>,
     directory: StateDirectory,
+    study_directory: StateDirectory,
     pub rounds: Arc<RoundWatcher>,
     pub cache: Arc<WeightsCache>,
     download_lock: tokio::sync::Mutex<()>,
@@ -87,10 +88,10 @@ pub(super) struct Downloader {
 }
 
 impl Downloader {
-    pub fn open(connection: Arc<Connection>, directory: StateDirectory, rounds: Arc<RoundWatcher>) -> Result<Self> {
-        let cache = Arc::new(WeightsCache::open(directory.clone())?);
+    pub fn open(connection: Arc<Connection>, directory: StateDirectory, study_directory: StateDirectory, rounds: Arc<RoundWatcher>) -> Result<Self> {
+        let cache = Arc::new(WeightsCache::open(study_directory.clone())?);
         let decode_permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODES);
-        Ok(Self { connection, directory, rounds, cache, download_lock: Default::default(), decode_permits })
+        Ok(Self { connection, directory, study_directory, rounds, cache, download_lock: Default::default(), decode_permits })
     }
 
     /// `maintain` runs while the site waits for the version, and beside its download.
@@ -243,7 +244,7 @@ impl Downloader {
     }
 
     async fn switch_version(&self, version: Version, format: WeightsFormat, keys: Vec<StripeKey>) -> Result<()> {
-        let (cache, directory) = (self.cache.clone(), self.directory.clone());
+        let (cache, directory) = (self.cache.clone(), self.study_directory.clone());
         let obsolete_files = run_blocking(move || cache.switch_version(version, format, &keys)).await?;
         spawn(run_blocking(move || obsolete_files.iter().for_each(|name| directory.remove_file(name))));
         Ok(())

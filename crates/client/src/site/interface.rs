@@ -7,12 +7,12 @@ use std::sync::Arc;
 use moefed_platform::process::run_blocking;
 use moefed_protocol::api::{RoundInfo, Roundings, WeightsFormat};
 use moefed_protocol::privacy::MergedNoise;
-use moefed_protocol::{ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
+use moefed_protocol::{Ancestry, ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
 use tokio::time::Instant;
 
 use super::submitter::WitnessScope;
 use super::{PreparedSubmission, ScreenedInput, Site, SyncOutcome};
-use crate::{Result, StripeSink};
+use crate::{ListedReceipt, Result, StripeSink};
 
 impl Site {
     pub fn get_name(&self) -> &str {
@@ -57,6 +57,11 @@ impl Site {
     /// Returns the version that holds the study's imported model. It is current once the layout is known.
     pub fn get_first_version(&self) -> Version {
         self.rounds.get_first_version()
+    }
+
+    /// Returns the ancestry of the study's timeline that this site has seen last. It sends no request.
+    pub fn get_ancestry(&self) -> Ancestry {
+        self.rounds.get_ancestry()
     }
 
     /// Downloads the gate, the frozen tensors and `experts` (`None` selects all) of the latest version, and makes it
@@ -206,7 +211,7 @@ impl Site {
     }
 
     /// Returns the receipts that this site has received for its recent bases, by base version.
-    pub async fn list_receipts(&self) -> Result<Vec<Receipt>> {
+    pub async fn list_receipts(&self) -> Result<Vec<ListedReceipt>> {
         let directory = self.directory.clone();
         run_blocking(move || directory.list_receipts()).await
     }

@@ -51,9 +51,6 @@ impl Submitter {
 
     async fn maintain_submissions_best_effort(&self, submissions: Vec<Arc<SpooledSubmission>>, round: &RoundInfo) {
         let Ok(_maintenance_guard) = self.maintenance_lock.try_lock() else { return };
-        if let Err(error) = self.confirm_receipts_after_restore(round).await {
-            tracing::warn!(%error, "cannot confirm the stored receipts");
-        }
         for submission in submissions {
             if let Err(error) = self.maintain_submission(&submission, round).await {
                 tracing::warn!(%error, submission_id = %submission.get_id(), "cannot maintain a spooled submission");
@@ -124,7 +121,7 @@ impl Submitter {
             let spooled_bases =
                 submitter.spool.list_submissions().into_iter().map(|other| other.entry.key.base_version);
             let end_version = spooled_bases.fold(submitter.rounds.get_high_water_mark(), Version::min);
-            if let Err(error) = submitter.directory.prune_submissions(end_version) {
+            if let Err(error) = submitter.study_directory.prune_submissions(end_version) {
                 tracing::warn!(%error, "cannot prune the records of old submissions");
             }
         })
@@ -134,7 +131,7 @@ impl Submitter {
     /// Returns the original receipt if `receipt` refuses `submission` as a duplicate of an earlier one of the same input.
     pub(super) async fn resolve_duplicate(&self, submission: &SpooledSubmission, receipt: Receipt) -> Receipt {
         let Some(original) = receipt.original.as_deref() else { return receipt };
-        let (directory, key, id) = (self.directory.clone(), submission.entry.key, original.submission_id);
+        let (directory, key, id) = (self.study_directory.clone(), submission.entry.key, original.submission_id);
         let is_same_input = submission.entry.record.replaced_ids.contains(&id)
             || run_blocking(move || directory.has_fingerprint(key, id)).await;
         if !is_same_input {

@@ -1,7 +1,7 @@
 //! The client of one training site.
 //!
 //! [`Site`] has three parts, and [`interface`] passes its calls to them:
-//! - [`round_watcher`] knows the layout, the round and the highest version seen. The other two depend on it.
+//! - [`round_watcher`] knows the layout, the round, the highest version seen and the [`timelines`]. The other two depend on it.
 //! - [`downloader`] brings a version into the [`cache`].
 //! - [`submitter`] takes deltas through [`prepare`] into the [`spool`], and from there through [`upload`] to the cluster.
 //!   [`early_upload`] and [`backfill`] overlap the last two for a large input, and [`submissions`] remembers each
@@ -23,16 +23,15 @@ mod metrics;
 mod prepare;
 mod private_release;
 mod repetition;
-mod restores;
 mod round_watcher;
 mod router_decay;
 mod screening;
 mod spool;
 pub(crate) mod state_directory;
 mod stripe_downloads;
-mod study;
 mod submissions;
 mod submitter;
+mod timelines;
 mod upload;
 
 use std::path::Path;
@@ -104,17 +103,21 @@ impl Site {
             directory.write_identity(&config)?;
         }
         connection.observe_restores(&directory.read_restores()?);
-        directory.remove_replaced_nodes(&config.connection.addresses)?;
+        let studies = directory.open_studies()?;
+        let study_directory = studies.current.clone();
+        study_directory.remove_replaced_nodes(&config.connection.addresses)?;
         link_rates::restore_rates(&directory, &connection)?;
-        let rounds = Arc::new(RoundWatcher::open(connection.clone(), directory.clone(), directory_lock)?);
+        let rounds = Arc::new(RoundWatcher::open(connection.clone(), directory.clone(), &studies, directory_lock)?);
         let budgets = PatientBudgets::open(&config, directory.file_system.clone())?;
-        let spool = Spool::open(directory.clone(), config.privacy.get_mode(), |id| budgets.is_charged(id))?;
-        let downloader = Arc::new(Downloader::open(connection.clone(), directory.clone(), rounds.clone())?);
+        let spool = Spool::open(study_directory.clone(), config.privacy.get_mode(), |id| budgets.is_charged(id))?;
+        let downloader = Arc::new(Downloader::open(connection.clone(), directory.clone(), study_directory.clone(), rounds.clone())?);
         let config = Arc::new(config);
         let submitter = Submitter {
             config: config.clone(),
             connection: connection.clone(),
             directory: directory.clone(),
+            study_directory,
+            other_study_directories: studies.others.into(),
             rounds: rounds.clone(),
             cache: downloader.cache.clone(),
             spool: Arc::new(spool),

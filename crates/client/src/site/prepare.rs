@@ -216,10 +216,12 @@ impl Submitter {
 
     /// Returns `None`, without reading the deltas, if no earlier input has the same base version.
     async fn find_input_key(&self, encoder: &Arc<StripeEncoder>, stripes: &[StripeIndex]) -> Result<Option<InputKey>> {
-        let (directory, base_version) = (self.directory.clone(), encoder.input.base_version);
+        let base_version = encoder.input.base_version;
+        let directories = self.list_input_directories(base_version);
+        let has_inputs = move || directories.iter().try_fold(false, |found, directory| Ok::<_, ClientError>(found || directory.has_inputs(base_version)?));
         let is_base_spooled =
             self.spool.list_submissions().iter().any(|other| other.entry.key.base_version == base_version);
-        if !is_base_spooled && !run_blocking(move || directory.has_inputs(base_version)).await? {
+        if !is_base_spooled && !run_blocking(has_inputs).await? {
             return Ok(None);
         }
         let hash_stripe = |stripe| {
@@ -278,7 +280,7 @@ impl Submitter {
     }
 
     async fn spool_with_backfill(&self, draft: Draft) -> Result<Prepared> {
-        let (directory, base_version) = (self.directory.clone(), draft.encoder.input.base_version);
+        let (directory, base_version) = (self.study_directory.clone(), draft.encoder.input.base_version);
         let cache = self.cache.clone();
         run_blocking(move || cache.pin_base(base_version)).await?;
         // Creating the directory takes an fsync, which must not delay the upload.
@@ -290,7 +292,7 @@ impl Submitter {
         let entry = self.build_entry(&draft, &summaries, offsets).await?;
         // A previous record may hold an id that was committed, so it is replaced atomically.
         let durability = if draft.previous.is_some() { Durability::Durable } else { Durability::Recomputable };
-        let (directory, writer) = (self.directory.clone(), draft.writer.clone());
+        let (directory, writer) = (self.study_directory.clone(), draft.writer.clone());
         let record_submission = move || {
             directory.write_input(entry.key, &entry.record, durability)?;
             writer.create_submission(entry)

@@ -1,6 +1,7 @@
 //! Decides what becomes of an input that the site has seen before, and of the spool after a restart.
 //!
-//! A repeated input gets its stored receipt, unless that is a refusal whose cause has ended. It is encoded again if its
+//! A repeated input gets its stored receipt, unless that is a refusal whose cause has ended, or a restore has discarded
+//! it and the current timeline must give its own verdict. It is encoded again if its
 //! spool is damaged or no longer is what the caller asks for. Only the latest input for a base is resumed.
 
 use std::sync::Arc;
@@ -8,11 +9,12 @@ use std::sync::Arc;
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::{RoundInfo, SubmissionState};
 use moefed_protocol::magnitude::OutlierMeasure;
-use moefed_protocol::{Encoding, ErrorCode, Receipt, RefusalReason, Version};
+use moefed_protocol::{Encoding, Ancestry, ErrorCode, Receipt, RefusalReason, Version};
 
 use super::SubmissionInput;
 use super::prepare::Prepared;
 use super::spool::SpooledSubmission;
+use super::state_directory::StateDirectory;
 use super::submissions::{InputKey, InputRecord};
 use super::submitter::Submitter;
 use crate::{ClientError, Result};
@@ -57,35 +59,57 @@ fn has_refusal_cause_ended(refusal: &Receipt, input: &SubmissionInput, round: &R
         }
 }
 
+/// Returns whether the current timeline would answer with `receipt`. A `stale_base` that names no timeline may be the
+/// verdict of a restore that another has undone.
+fn is_current_verdict(receipt: &Receipt, ancestry: &Ancestry) -> bool {
+    let may_be_undone = (receipt.timeline, receipt.reason) == (None, Some(RefusalReason::StaleBase))
+        && receipt.base_version < ancestry.current.initial_version;
+    ancestry.has_receipt(receipt) && !may_be_undone
+}
+
 impl Submitter {
+    /// Returns the directories that may have the records of inputs for `base_version`.
+    pub(super) fn list_input_directories(&self, base_version: Version) -> Vec<StateDirectory> {
+        let others = self.other_study_directories.iter().filter(|_| base_version < self.rounds.get_first_version());
+        others.chain([&self.study_directory]).cloned().collect()
+    }
+
     pub(super) async fn look_up_input(&self, key: InputKey, input: &SubmissionInput) -> Result<InputLookup> {
-        let (directory, spooled) = (self.directory.clone(), self.spool.find_submission(key));
-        let (record, stored_receipt) = run_blocking(move || directory.read_input_with_receipt(key)).await?;
-        if let Some(stored) = &stored_receipt {
-            warn_of_other_encoding(stored, input.encoding);
+        let (directories, mut spooled) = (self.list_input_directories(key.base_version), self.spool.find_submission(key));
+        let read_records = move || {
+            let records: Result<Vec<_>> = directories.iter().map(|directory| directory.read_input_with_receipt(key)).collect();
+            Ok::<_, ClientError>(records?.into_iter().find(|records| records.1.is_some() || records.0.is_some()).unwrap_or_default())
+        };
+        let (record, mut stored_receipt) = run_blocking(read_records).await?;
+        if let Some(stored) = stored_receipt.clone() {
+            warn_of_other_encoding(&stored, input.encoding);
+            if key.base_version < self.rounds.get_first_version() {
+                return Ok(InputLookup::Found(Prepared::Decided(stored)));
+            }
             let round = match self.rounds.try_refresh_round().await {
                 // A site keeps its receipts after its account is suspended, and after their study.
                 Err(ClientError::Api(_)) => None,
                 Err(ClientError::StudyReplaced(first_version)) if key.base_version < first_version => None,
                 result => result?,
             };
-            if round.is_none() {
-                tracing::warn!(
-                    "the cluster does not confirm the stored receipt; a restore may have discarded its round"
-                );
+            let (is_settled, is_current) = (self.is_settled(&stored), is_current_verdict(&stored, &self.rounds.get_ancestry()));
+            if let Some(spooled) = spooled.take_if(|_| is_settled || !is_current) {
+                self.remove_spooled(&spooled).await;
             }
-            let is_settled = self.is_settled(stored);
-            if let Some(spooled) = spooled.as_ref().filter(|_| is_settled) {
-                self.remove_spooled(spooled).await;
-            }
-            if is_settled || round.is_none() {
-                let receipt = self.confirm_receipt(key, stored.clone(), round.as_ref()).await?;
-                if round.is_some_and(|round| has_refusal_cause_ended(&receipt, input, &round))
-                    && self.release_refused_input(key, receipt.clone()).await?
+            if !is_current {
+                let directory = self.study_directory.clone();
+                run_blocking(move || directory.retire_receipt(key, &stored)).await?;
+                stored_receipt = None;
+            } else if is_settled || round.is_none() {
+                if round.is_none() {
+                    tracing::warn!("the cluster does not confirm the stored receipt; a restore may have discarded its round");
+                }
+                if round.is_some_and(|round| has_refusal_cause_ended(&stored, input, &round))
+                    && self.release_refused_input(key, stored.clone()).await?
                 {
                     return Ok(InputLookup::Missing(None));
                 }
-                return Ok(InputLookup::Found(Prepared::Decided(receipt)));
+                return Ok(InputLookup::Found(Prepared::Decided(stored)));
             }
         }
         let Some(spooled) = spooled else { return Ok(InputLookup::Missing(record)) };
@@ -102,11 +126,11 @@ impl Submitter {
 
     /// Returns false if another input counts for the base, so that a new id would only be refused as a duplicate.
     async fn release_refused_input(&self, key: InputKey, refusal: Receipt) -> Result<bool> {
-        let directory = self.directory.clone();
+        let directory = self.study_directory.clone();
         run_blocking(move || {
             let is_counted =
                 |other: &Receipt| other.base_version == key.base_version && other.get_counted_round().is_some();
-            if directory.list_receipts()?.iter().any(is_counted) {
+            if directory.list_stored_receipts()?.iter().any(is_counted) {
                 return Ok(false);
             }
             directory.release_input(key, &refusal).map(|()| true)
@@ -118,7 +142,7 @@ impl Submitter {
     pub(super) async fn record_latest_input(&self, key: InputKey) -> Result<()> {
         let mut spooled_keys = self.spool.list_submissions().into_iter().map(|submission| submission.entry.key);
         let has_other_input = spooled_keys.any(|other| other.base_version == key.base_version && other != key);
-        let directory = self.directory.clone();
+        let directory = self.study_directory.clone();
         run_blocking(move || {
             if has_other_input || directory.is_input_replaced(key)? {
                 directory.write_latest_input(key)
@@ -135,7 +159,7 @@ impl Submitter {
             if self.budgets.lock().is_held(submission.get_id()) {
                 continue;
             }
-            let (directory, key) = (self.directory.clone(), submission.entry.key);
+            let (directory, key) = (self.study_directory.clone(), submission.entry.key);
             submissions.push((submission, run_blocking(move || directory.is_input_replaced(key)).await?));
         }
         submissions.sort_by_key(|(submission, is_replaced)| (submission.entry.key.base_version, *is_replaced));

@@ -1,7 +1,7 @@
 //! What a site knows of the cluster: the model's layout, the latest round, and the highest version that it has seen.
 //!
 //! No version below the high-water mark is returned (P4), and the mark is durable before its version reaches the user.
-//! Every round passes through [`RoundWatcher::observe_round`], which compares its origin with that of the stored state.
+//! Every round passes through [`RoundWatcher::observe_round`], which compares its position with that of the stored state.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use moefed_platform::process::{run_blocking, spawn};
 use moefed_protocol::api::{ClusterInfo, RoundInfo};
-use moefed_protocol::{FeatureLevel, ModelLayout, Version};
+use moefed_protocol::{Ancestry, FeatureLevel, ModelLayout, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::state_directory::{Durability, StateDirectory};
-use super::study::Origin;
+use super::timelines::{Position, Studies};
 use crate::connection::{Connection, Request};
 use crate::{ClientError, Result};
 
@@ -44,14 +44,15 @@ impl From<&RoundInfo> for EncodingLimits {
 pub(super) struct RoundWatcher {
     connection: Arc<Connection>,
     directory: StateDirectory,
+    study_directory: StateDirectory,
     /// Every part of the site holds the watcher, so the lock outlives them all.
     pub directory_lock: Mutex<Option<Box<dyn Send + Sync>>>,
     layout: OnceCell<Arc<ModelLayout>>,
     /// `None` while the state directory is empty.
-    origin: Mutex<Option<Origin>>,
+    position: Mutex<Option<Position>>,
     encoding_limits: Mutex<Option<EncodingLimits>>,
-    /// Orders the writes of the origin, the restores and the limits.
-    origin_file_lock: Arc<Mutex<()>>,
+    /// Orders the writes of the position, the origin and the limits.
+    position_file_lock: Arc<Mutex<()>>,
     placement_epoch: AtomicU64,
     last_round: Mutex<Option<RoundInfo>>,
     high_water_mark: AtomicU64,
@@ -64,14 +65,15 @@ impl RoundWatcher {
     pub fn open(
         connection: Arc<Connection>,
         directory: StateDirectory,
+        studies: &Studies,
         directory_lock: Box<dyn Send + Sync>,
     ) -> Result<Self> {
-        directory.adopt_next_origin()?;
-        let cluster_info: Option<ClusterInfo> = directory.read_record(CLUSTER_FILE)?;
-        let layout: Option<Arc<ModelLayout>> = directory.read_record(LAYOUT_FILE)?;
+        let study_directory = studies.current.clone();
+        let cluster_info: Option<ClusterInfo> = study_directory.read_record(CLUSTER_FILE)?;
+        let layout: Option<Arc<ModelLayout>> = study_directory.read_record(LAYOUT_FILE)?;
         let high_water_mark: Version = directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
         cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
-        let info_directory = directory.clone();
+        let info_directory = study_directory.clone();
         connection.cluster_info_writer.get_or_init(|| {
             Box::new(move |info| {
                 let directory = info_directory.clone();
@@ -80,24 +82,24 @@ impl RoundWatcher {
                 )
             })
         });
-        let origin = directory.read_origin(layout.as_deref(), cluster_info.as_ref())?;
         Ok(Self {
             directory_lock: Mutex::new(Some(directory_lock)),
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
             placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
-            origin: Mutex::new(Some(origin).filter(|origin| *origin != Origin::default())),
+            position: Mutex::new(studies.position.clone()),
             encoding_limits: Mutex::new(directory.read_record(ENCODING_LIMITS_FILE)?),
-            origin_file_lock: Arc::default(),
+            position_file_lock: Arc::default(),
             last_round: Mutex::default(),
             high_water_mark: AtomicU64::new(high_water_mark.0),
             durable_high_water_mark: Mutex::new(high_water_mark),
             connection,
             directory,
+            study_directory,
         })
     }
 
-    pub fn has_origin(&self) -> bool {
-        self.origin.lock().is_some()
+    pub fn has_position(&self) -> bool {
+        self.position.lock().is_some()
     }
 
     /// Asks one node, whose answer may be older than the high-water mark.
@@ -123,7 +125,7 @@ impl RoundWatcher {
                 tokio::try_join!(biased; connection.fetch_cluster_info(), layout, connection.poll_round(None))?;
             self.observe_round(&round).await?;
             if info.first_version == round.first_version
-                && round.layout_hash.is_none_or(|hash| hash == layout.compute_hash())
+                && round.layout_hash == Some(layout.compute_hash())
             {
                 return Ok((info, layout));
             }
@@ -140,8 +142,8 @@ impl RoundWatcher {
         let fetch_layout = async || {
             let (info, layout) = Box::pin(self.fetch_current_layout()).await?;
             self.placement_epoch.store(info.placement_epoch, Ordering::Relaxed);
-            self.directory.write_record_async(LAYOUT_FILE, layout.clone(), Durability::Recomputable).await?;
-            self.directory.write_record_async(CLUSTER_FILE, info, Durability::Recomputable).await?;
+            self.study_directory.write_record_async(LAYOUT_FILE, layout.clone(), Durability::Recomputable).await?;
+            self.study_directory.write_record_async(CLUSTER_FILE, info, Durability::Recomputable).await?;
             Ok(layout)
         };
         self.layout.get_or_try_init(fetch_layout).await.cloned()
@@ -168,9 +170,7 @@ impl RoundWatcher {
             let round = get_round(&response);
             let timeout = self.connection.options.timeout;
             is_behind = round.version < high_water_mark;
-            if is_behind {
-                self.check_origin(round).await?;
-            } else {
+            if !is_behind {
                 current_at = Instant::now();
                 self.observe_round(round).await?;
                 if round.version >= minimum {
@@ -197,46 +197,43 @@ impl RoundWatcher {
         Version(self.high_water_mark.load(Ordering::Relaxed))
     }
 
-    /// Fails if the cluster no longer has the stored model. Otherwise stores what has changed, such as a restore.
-    async fn check_origin(&self, round: &RoundInfo) -> Result<()> {
-        let (stored, reported) = (*self.origin.lock(), Origin::from_round(round));
-        // Outdated nodes may have answered, and nothing is removed for those.
-        if round.version < self.get_high_water_mark() && !stored.is_some_and(|stored| stored.is_recreated_as(&reported))
-        {
+    /// Stores what has changed, such as a restore. Fails if the cluster has another study than this site was opened with.
+    async fn check_position(&self, round: &RoundInfo) -> Result<()> {
+        // Outdated nodes may have answered.
+        if round.version < self.get_high_water_mark() {
             return Ok(());
         }
-        let is_replaced = stored.is_some_and(|stored| !stored.has_same_model(&reported));
-        let (origin, limits) = (stored.map_or(reported, |stored| stored.merge_with(reported)), round.into());
-        if !is_replaced && stored == Some(origin) && *self.encoding_limits.lock() == Some(limits) {
+        let (stored, reported, limits) = (self.position.lock().clone(), Position::from_round(round)?, round.into());
+        if stored.as_ref() == Some(&reported) && *self.encoding_limits.lock() == Some(limits) {
             return Ok(());
         }
-        let (directory, lock, restores) =
-            (self.directory.clone(), self.origin_file_lock.clone(), round.restores.clone());
-        let (earlier_first_versions, high_water_mark) =
-            (round.earlier_first_versions.clone(), self.get_high_water_mark());
+        let is_replaced = stored.is_some_and(|stored| !stored.origin.has_same_study(&reported.origin));
+        let (directory, study_directory) = (self.directory.clone(), self.study_directory.clone());
+        let (lock, restores) = (self.position_file_lock.clone(), round.restores.clone());
         let write_files = move || {
             let _file_guard = lock.lock();
-            directory.write_restores(restores, reported.first_version, &earlier_first_versions, high_water_mark)?;
             if is_replaced {
-                directory.write_next_origin(&reported)?;
-                return Err(ClientError::StudyReplaced(reported.first_version));
+                directory.write_position(&reported, &restores)?;
+                return Err(ClientError::StudyReplaced(reported.origin.first_version));
             }
-            directory.write_origin(&origin)?;
-            directory.write_record(ENCODING_LIMITS_FILE, &limits, Durability::Recomputable)
+            // The position selects a directory by its origin, so that is written first.
+            study_directory.write_origin(&reported)?;
+            directory.write_position(&reported, &restores)?;
+            directory.write_record(ENCODING_LIMITS_FILE, &limits, Durability::Recomputable).map(|()| reported)
         };
-        run_blocking(write_files).await?;
-        (*self.origin.lock(), *self.encoding_limits.lock()) = (Some(origin), Some(limits));
+        let position = run_blocking(write_files).await?;
+        (*self.position.lock(), *self.encoding_limits.lock()) = (Some(position), Some(limits));
         Ok(())
     }
 
     async fn observe_round(&self, round: &RoundInfo) -> Result<()> {
-        self.check_origin(round).await?;
+        self.check_position(round).await?;
         self.high_water_mark.fetch_max(round.version.0, Ordering::Relaxed);
         *self.last_round.lock() = Some(round.clone());
         let has_placement = self.layout.initialized();
         if has_placement && self.placement_epoch.swap(round.placement_epoch, Ordering::Relaxed) != round.placement_epoch
         {
-            let (connection, directory) = (self.connection.clone(), self.directory.clone());
+            let (connection, directory) = (self.connection.clone(), self.study_directory.clone());
             // An outdated placement costs time only, so nothing waits for the new one.
             spawn(async move {
                 let info = connection.fetch_cluster_info().await?;
@@ -284,6 +281,10 @@ impl RoundWatcher {
     }
 
     pub fn get_first_version(&self) -> Version {
-        self.origin.lock().unwrap_or_default().first_version
+        self.position.lock().as_ref().map(|position| position.origin.first_version).unwrap_or_default()
+    }
+
+    pub fn get_ancestry(&self) -> Ancestry {
+        self.position.lock().clone().unwrap_or_default().ancestry
     }
 }

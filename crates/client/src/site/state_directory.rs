@@ -38,6 +38,14 @@ impl StateDirectory {
         Self { file_system, root }
     }
 
+    pub fn get_path(&self) -> &std::path::Path {
+        &self.root
+    }
+
+    pub fn get_subdirectory(&self, name: &str) -> Self {
+        Self::new(self.file_system.clone(), self.root.join(name))
+    }
+
     /// Runs `operation` on the path of `name`, and attaches the path to its error.
     pub fn access_path<T>(
         &self,

@@ -1,7 +1,7 @@
 //! The record of a site's submissions: which id each input got, and its receipt.
 //!
 //! The id is durable before the commit is sent, so the same input is never counted under a second id. A receipt is
-//! durable before it is returned.
+//! durable before it is returned, and never changes.
 //!
 //! The records of old bases are deleted. A fingerprint of each one's counted input stays in a table of bounded size, by
 //! which a repetition of that input recognizes the original receipt in the cluster's `duplicate` refusal. The receipt of a
@@ -13,12 +13,14 @@ use std::sync::Arc;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::{Hash, Receipt, SubmissionId, Verdict, Version};
+use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
 use super::state_directory::{Durability, StateDirectory};
+use super::timelines::Studies;
 use crate::connection::{Connection, create_transport};
 use crate::receipts::fetch_receipt_pages;
-use crate::{ClientOptions, Result};
+use crate::{ClientOptions, ListedReceipt, Result};
 
 const SUBMISSIONS_DIRECTORY: &str = "submissions";
 /// The receipts of refused inputs whose bases are pruned.
@@ -111,17 +113,21 @@ impl StateDirectory {
         self.write_record(&key.get_file_name("receipt"), receipt, Durability::Durable)
     }
 
-    /// Lets the refused input `key` get a new id. Its `refusal` stays listed, in a file that is named by the old id.
+    /// Lets input `key` get another receipt. Its `receipt` stays listed, in a file that is named by its contents.
+    pub(super) fn retire_receipt(&self, key: InputKey, receipt: &Receipt) -> Result<()> {
+        self.write_receipt(InputKey { input_hash: Hash::compute(&encode_message(receipt)), ..key }, receipt)?;
+        self.remove_input_file(key, "receipt")
+    }
+
+    /// Lets the refused input `key` get a new id.
     pub(super) fn release_input(&self, key: InputKey, refusal: &Receipt) -> Result<()> {
-        let refusal_key = InputKey { input_hash: refusal.submission_id.0, ..key };
-        if key == refusal_key {
-            return Ok(());
-        }
-        self.write_receipt(refusal_key, refusal)?;
-        ["input", "receipt"].into_iter().try_for_each(|extension| {
-            let file_name = format!("{}.{extension}", key.input_hash);
-            self.remove_files(&get_base_directory(key.base_version), |name| name == file_name)
-        })
+        self.remove_input_file(key, "input")?;
+        self.retire_receipt(key, refusal)
+    }
+
+    fn remove_input_file(&self, key: InputKey, extension: &str) -> Result<()> {
+        let file_name = format!("{}.{extension}", key.input_hash);
+        self.remove_files(&get_base_directory(key.base_version), |name| name == file_name)
     }
 
     pub(super) fn write_latest_input(&self, key: InputKey) -> Result<()> {
@@ -151,21 +157,29 @@ impl StateDirectory {
         Ok(input_hashes.map(|input_hash| InputKey { base_version, input_hash }).collect())
     }
 
-    /// Returns the receipts as they were received, without the effect of restores.
-    pub(super) fn list_stored_receipts(&self) -> Result<Vec<(InputKey, Receipt)>> {
+    pub(super) fn list_stored_receipts(&self) -> Result<Vec<Receipt>> {
         let mut receipts = Vec::new();
         for base_version in self.list_bases()? {
             for key in self.list_keys(base_version, ".receipt")? {
-                receipts.extend(self.read_receipt(key)?.map(|receipt| (key, receipt)));
+                receipts.extend(self.read_receipt(key)?);
             }
         }
         Ok(receipts)
     }
 
-    pub(super) fn list_receipts(&self) -> Result<Vec<Receipt>> {
-        let mut receipts = Vec::from_iter(self.list_stored_receipts()?.into_iter().map(|(_, receipt)| receipt));
-        self.apply_restores(&mut receipts)?;
-        receipts.sort_by_key(|receipt| (receipt.base_version, receipt.submission_id));
+    /// Returns the receipts of all studies, each compared with the timeline that the site has seen last.
+    pub(super) fn list_receipts(&self) -> Result<Vec<ListedReceipt>> {
+        let Studies { position, current, others } = self.read_studies()?;
+        let ancestry = position.unwrap_or_default().ancestry;
+        let mut receipts =
+            Vec::from_iter(current.list_stored_receipts()?.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)));
+        for directory in others {
+            let stored = directory.list_stored_receipts()?.into_iter();
+            receipts.extend(stored.map(|receipt| ListedReceipt { receipt, is_in_model: false }));
+        }
+        receipts.sort_by_key(|ListedReceipt { receipt, .. }| {
+            (receipt.base_version, receipt.submission_id, receipt.status == Verdict::Refused, receipt.timeline)
+        });
         receipts.dedup();
         Ok(receipts)
     }
@@ -242,15 +256,17 @@ impl StateDirectory {
 
 /// Returns the receipts in the site's state directory, by base version. It blocks, and works while another process
 /// has the site open.
-pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Vec<Receipt>> {
+pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Vec<ListedReceipt>> {
     let directory = StateDirectory::new(file_system, config.state_directory.clone());
     directory.check_identity(config)?;
     directory.list_receipts()
 }
 
 /// Returns all the site's receipts from the cluster, by base version. It does not use the state directory.
-pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<Vec<Receipt>> {
+pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<Vec<ListedReceipt>> {
     let transport = create_transport(&config.connection, None)?;
     let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
-    fetch_receipt_pages(&connection, "/v1/receipts", None, None).await
+    let receipts = fetch_receipt_pages(&connection, "/v1/receipts", None, None).await?;
+    let ancestry = connection.poll_round(None).await?.get_ancestry();
+    Ok(receipts.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)).collect())
 }

@@ -30,6 +30,9 @@ pub(super) struct Submitter {
     pub config: Arc<SiteConfig>,
     pub connection: Arc<Connection>,
     pub directory: StateDirectory,
+    /// Has the records of the inputs, and their receipts.
+    pub study_directory: StateDirectory,
+    pub other_study_directories: Arc<[StateDirectory]>,
     pub rounds: Arc<RoundWatcher>,
     /// Has the bases of the deltas.
     pub cache: Arc<WeightsCache>,

@@ -9,7 +9,6 @@ mod downloads;
 mod early_upload;
 mod failover;
 mod lateness;
-mod operator_history;
 mod slow_leader;
 mod slow_nodes;
 mod stored_state;

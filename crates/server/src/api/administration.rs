@@ -12,7 +12,7 @@ use moefed_platform::process::get_unix_millis;
 use moefed_protocol::admin::{AccountState, ActionRecord, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, Version, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +20,8 @@ use super::authentication::{Caller, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, convert_json_error, get_stripe_bytes, read_body, read_json};
 use super::omitted_settings::check_omitted_settings;
-use super::restored_version::read_version_record;
+use super::restore::{check_client_release, generate_timeline_id};
+use super::restored_version::read_recorded_version;
 use crate::fencing::check_configured_nodes;
 use crate::node::NodeContext;
 use crate::probes::NodeProbes;
@@ -56,31 +57,14 @@ pub(super) async fn create_cluster(
 ) -> HttpResult<StatusCode> {
     let (mut genesis, _reservation) = read_json::<Genesis>(&context, &caller.name, body, MAX_GENESIS_BYTES).await?;
     check_membership(&context, &genesis.cluster_id, &genesis.nodes)?;
-    // A caller that omits `next_first_version` computes the default itself, so that one is kept.
-    if let Some(previous) = genesis.previous_study.as_mut().filter(|previous| previous.next_first_version > Version(0))
-    {
-        let recorded = read_version_record(&context).await;
-        if previous.next_first_version <= recorded.version {
-            previous.next_first_version = choose_first_version(recorded.version, get_unix_millis());
-        }
-        // A repeated request must give the same `genesis`, although the recorded version is the new study's by then.
-        let read_previous_study = |ledger: &Ledger| {
-            let mut restores = ledger.get_restores().clone();
-            restores.remove(&ledger.get_first_version()).map(|final_version| (final_version, restores))
-        };
-        let (final_version, restores) =
-            context.ledger.read(read_previous_study).unwrap_or((recorded.version, recorded.restores));
-        // The caller has no record of this restore.
-        if final_version > previous.final_version {
-            let known_version = std::mem::replace(&mut previous.final_version, final_version);
-            if restores.contains_key(&final_version) {
-                previous.restores = restores;
-            } else {
-                // It may have discarded every round that the caller has not seen.
-                previous.restores.insert(final_version, known_version);
-            }
+    if let Some(previous) = &mut genesis.previous_study {
+        check_client_release(caller.feature_level)?;
+        let recorded_version = read_recorded_version(&context).await;
+        if previous.get_next_first_version() <= recorded_version {
+            previous.next_first_version = choose_first_version(recorded_version, get_unix_millis());
         }
     }
+    genesis.timeline = generate_timeline_id(&context);
     context.ledger.propose_first(Operation::CreateCluster(Arc::new(genesis))).await?;
     tracing::info!(cluster = context.config.cluster_id, "cluster created");
     Ok(StatusCode::NO_CONTENT)

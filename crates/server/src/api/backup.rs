@@ -17,7 +17,7 @@ use moefed_ledger::{Ledger, Operation};
 use moefed_platform::process::get_unix_millis;
 use moefed_protocol::backup::{Backup, LOST_RECORD, RecordQuery, encode_lost_record};
 use moefed_protocol::limits::{MAX_REQUEST_BYTES, validate_name};
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, RequiredLevel};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 use moefed_record::{decode_message, encode_message};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -35,7 +35,7 @@ const CONCURRENT_READ_COUNT: usize = 4;
 /// Get the ledger as of its latest published version
 ///
 /// A finished study refuses metrics and charges from then on, because the next study starts from this backup.
-/// A caller below both level 3 and the cluster's feature level gets `conflict`, because its backup would be incomplete.
+/// A caller whose feature level would make its backup incomplete gets `conflict`.
 #[utoipa::path(get, path = "/v1/backup", tag = "operator", responses((status = 200, body = Backup)))]
 pub(super) async fn get_backup(
     caller: Caller<Operator>,
@@ -54,18 +54,16 @@ pub(super) async fn get_backup(
     }
 }
 
-/// An earlier release silently omits the fields that it does not know from the backup's index. Those of level 4
-/// only refine a restore, so a backup without them is better than none.
+/// An earlier release silently omits the fields that it does not know from the backup's index. Without the timelines'
+/// ids, no receipt would be in the restored model. A generic HTTP client states no level.
 fn check_caller_level(ledger: &Ledger, caller_level: FeatureLevel) -> Result<(), ApiError> {
-    // A caller without the header is a generic HTTP client, or release 0.1.0, which itself rejects later settings.
-    let is_exempt = caller_level == FeatureLevel::V1 && ledger.get_settings().get_required_level() > FeatureLevel::V1;
-    let cluster_level = ledger.get_feature_level();
-    if caller_level >= cluster_level.min(FeatureLevel::V3) || is_exempt {
+    let min_level = if ledger.get_ancestry().current.id.is_random() { FeatureLevel::V5 } else { FeatureLevel::V4 };
+    if !(FeatureLevel::V2..min_level).contains(&caller_level) {
         return Ok(());
     }
     let message = format!(
-        "this client has feature level {caller_level}, so its backup of a cluster at level {cluster_level} would be \
-         incomplete: upgrade `moefed` on this machine"
+        "this client has feature level {caller_level}, but a complete backup of this cluster needs level {min_level}: \
+         upgrade `moefed` on this machine"
     );
     Err(ApiError::new(ErrorCode::Conflict, message))
 }

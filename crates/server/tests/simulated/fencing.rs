@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use moefed_client::{Admin, BackupDirectory, ClientOptions, OperatorHistory};
+use moefed_client::{Admin, BackupDirectory, ClientOptions};
 use moefed_platform::FileSystem;
 use moefed_platform::simulation::DiskSnapshot;
 use moefed_protocol::api::RoundInfo;
@@ -83,7 +83,7 @@ async fn restore_onto(cluster: &TestCluster, backup: &BackupDirectory, members: 
     let addresses = members.iter().map(|node| node.api_address.clone()).collect();
     let config = build_admin_config(ConnectionConfig { addresses, ..build_connection_config(0) });
     let admin = Admin::open(config, ClientOptions::default(), cluster.network.create_transport(OPERATOR)).unwrap();
-    let (restore, damage) = admin.plan_restore(backup, members, &OperatorHistory::default()).await.unwrap();
+    let (restore, damage) = admin.plan_restore(backup, members, &moefed_test_cluster::read_predecessor(backup).await).await.unwrap();
     let restored_version = admin.begin_restore(&restore, &damage).await.unwrap();
     admin.complete_restore(backup, &damage).await.unwrap();
     (admin, restored_version)

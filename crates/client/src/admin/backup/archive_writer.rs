@@ -193,17 +193,9 @@ impl Admin {
                 .map(|range| range.hash),
         };
         let request = Request::post_json("/v1/archive".into(), &Vec::from_iter(keys.iter().map(build_query)));
-        let connection = self.get_operator()?;
-        match connection.send_request(&request).await {
-            // A backup must be possible during an upgrade, and a node of release 0.1.0 serves single records only.
-            Err(error) if error.get_api_code() == Some(ErrorCode::NotFound) => {
-                Ok(vec![Some(connection.send_request(&Request::get(format!("/v1/archive/{}", keys[0]))).await?)])
-            }
-            body => {
-                let page = decode_message::<Vec<_>>(&body?).ok().filter(|page| !page.is_empty());
-                page.ok_or_else(|| ClientError::InvalidResponse(format!("{} returned no records", request.description)))
-            }
-        }
+        let body = self.get_operator()?.send_request(&request).await?;
+        let page = decode_message::<Vec<_>>(&body).ok().filter(|page| !page.is_empty());
+        page.ok_or_else(|| ClientError::InvalidResponse(format!("{} returned no records", request.description)))
     }
 }
 

@@ -143,14 +143,7 @@ impl Admin {
         let mut backup = BackupDirectory { path: path.to_owned(), file_system, index, shares_files: false };
 
         // The weights come first, because the cluster has to retain them until they are saved.
-        let mut temporary_pins = Vec::new();
-        let save_weights = async {
-            self.pin_unheld_versions(&backup.index.ledger, &mut temporary_pins).await?;
-            self.save_held_versions(&mut backup, previous).await
-        };
-        let result = save_weights.await;
-        let unpinning = self.remove_temporary_pins(&temporary_pins, backup.index.ledger.action_count).await;
-        let weights_bytes = result.and_then(|byte_count| unpinning.map(|()| byte_count))?;
+        let weights_bytes = self.save_held_versions(&mut backup, previous).await?;
         let mut archive = ArchiveWriter::open(&backup, previous).await?;
         archive.fixed_values = open_metrics;
         backup.index.records = self.save_records(&archive, &backup.index.ledger.archive_keys).await?;
@@ -159,33 +152,6 @@ impl Admin {
         backup.write_index().await?;
         run_blocking(move || destination.remove_marker()).await?;
         Ok(BackupOutcome { backup, added_bytes: weights_bytes + archive.written_bytes.into_inner() })
-    }
-
-    /// A cluster at feature level 1 has no holds, so pins retain the versions there. Appends those to `pinned_versions`.
-    async fn pin_unheld_versions(&self, ledger: &Backup, pinned_versions: &mut Vec<Version>) -> Result<()> {
-        if self.get_round().await?.get_feature_level() > FeatureLevel::V1 {
-            return Ok(());
-        }
-        for version in Vec::from_iter(ledger.stripe_hashes.keys().copied()) {
-            if !ledger.pinned_versions.contains(&version) {
-                match self.execute(AdminAction::PinVersion { version }).await {
-                    Ok(_) => pinned_versions.push(version),
-                    Err(error) => tracing::warn!(%version, %error, "cannot pin the version during the backup"),
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps a pin if another action from `first_action_index` on has pinned that version too.
-    async fn remove_temporary_pins(&self, versions: &[Version], first_action_index: u64) -> Result<()> {
-        for &version in versions {
-            let records = self.fetch_action_page(first_action_index).await?.into_iter().flatten();
-            if records.filter(|record| record.action == AdminAction::PinVersion { version }).count() <= 1 {
-                self.execute(AdminAction::UnpinVersion { version }).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Holds every version that no pin retains, including those whose download has yet to begin.

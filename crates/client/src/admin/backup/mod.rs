@@ -28,7 +28,7 @@ use moefed_protocol::admin::ActionRecord;
 use moefed_protocol::backup::{Backup, LOST_RECORD};
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
-use moefed_record::{decode_record, encode_record};
+use moefed_record::decode_record;
 use serde::{Deserialize, Serialize};
 
 pub use self::creation::BackupOutcome;
@@ -89,11 +89,6 @@ pub struct BackupDirectory {
 
 fn format_weights_name(version: Version) -> String {
     format!("version-{version}")
-}
-
-/// Returns the hash that the index of a backup has for `record`.
-pub(super) fn compute_action_hash(record: &ActionRecord) -> Hash {
-    Hash::compute(&encode_record(BACKUP_FORMAT, record))
 }
 
 fn list_stripe_file_ranges(layout: &ModelLayout, hashes: &[Hash]) -> Vec<FileRange> {
@@ -240,17 +235,6 @@ impl BackupDirectory {
             }
         }
         records
-    }
-
-    /// Returns the hashes of the action records from the index, so those of damaged records are included.
-    pub(super) fn collect_action_hashes(&self) -> BTreeSet<Hash> {
-        let records = self.index.iterate_records().filter(|(key, _)| key.starts_with(ACTION_KEY_PREFIX));
-        records.map(|(key, file_range)| *self.index.lost_record_hashes.get(key).unwrap_or(&file_range.hash)).collect()
-    }
-
-    /// Returns whether [`Self::collect_action_hashes`] identifies the action at `action_index`.
-    pub(super) fn has_action_hash(&self, action_index: u64) -> bool {
-        !self.collect_record_hashes(&[format!("{ACTION_KEY_PREFIX}{action_index}")].into()).is_empty()
     }
 
     /// Returns the hashes of the records with `keys`, and the known original hashes of those that the cluster had lost.
