@@ -138,6 +138,7 @@ class AgedCluster:
         self.start_nodes(0, 1, 2)
         with print_duration(f"restore of {len(keys)} mostly small records"):
             self.cluster.run_command("backup", "restore", seed, f"--version={self.round_count + 1}")
+            self.cluster.run_command("backup", "confirm")
         self.run_round()
         time.sleep(10)
         self.stop_nodes(0, 1, 2)

@@ -69,6 +69,11 @@ class Receipt:
     """How the deltas were sent; None unless a cluster at feature level 2 or later acknowledged them."""
     max_epsilon: float | None = field(default=None, kw_only=True)
     """For an acknowledged private step, the most that any of the site's patients can have spent."""
+    timeline: str | None = field(default=None, kw_only=True)
+    """The creation, study or restore of the cluster that issued the receipt; None below feature level 5."""
+    is_in_model: bool | None = field(default=None, kw_only=True, compare=False)
+    """Whether the model that the site saw last counts the submission, or the original of a duplicate. A restore or
+    another study can end that. Only `list_receipts` sets it."""
     withheld_experts: dict[int, str] = field(default_factory=dict, kw_only=True, compare=False)
     """The experts below the privacy floors, each with the floor that it misses. Stored receipts do not have it."""
     withheld_tensors: dict[str, str] = field(default_factory=dict, kw_only=True, compare=False)
@@ -76,7 +81,7 @@ class Receipt:
 
     @property
     def is_acknowledged(self) -> bool:
-        """Whether the submission is durable and will be merged exactly once."""
+        """Whether the submission was made durable, to be merged exactly once in its timeline."""
         return self.status in (Status.ACCEPTED, Status.DEFERRED)
 
     @property
@@ -99,4 +104,6 @@ def parse_receipt(value: dict[str, Any]) -> Receipt:
         outlier=Outlier(*(outlier[member.name] for member in fields(Outlier))) if outlier else None,
         encoding=value.get("encoding"),
         max_epsilon=value.get("max_epsilon"),
+        timeline=value.get("timeline"),
+        is_in_model=value.get("is_in_model"),
     )

@@ -119,48 +119,9 @@ def test_next_study_has_another_model_and_keeps_the_kits_through_a_restore(clust
     cluster.run_command("backup", "create", tmp_path / "second")
     empty_nodes()
     restored_version = cluster.run_command("backup", "restore", tmp_path / "second")["version"]
+    cluster.run_command("backup", "confirm")
     for site_index in (0, 2):
         assert join_round(cluster, site_index, DenseMixture(2, 12)).round == restored_version + 1
-
-
-def test_restore_of_a_later_study_repeats_no_action_of_the_previous_one(cluster, empty_nodes, tmp_path):
-    save_model(DenseMixture(2, 12), tmp_path / "next.safetensors")
-    cluster.run_command("settings", "set", "--site-token-cap=5")
-    cluster.run_command("study", "finish")
-    cluster.run_command("settings", "set", "--site-token-cap=6")
-    cluster.run_command("backup", "create", tmp_path / "first")
-    empty_nodes()
-    cluster.run_command("study", "start", f"--after={tmp_path / 'first'}", f"--model={tmp_path / 'next.safetensors'}")
-    expected_settings = cluster.run_command("settings", "show")
-    cluster.run_command("backup", "create", tmp_path / "second")
-    cluster.run_command("account", "revoke", "site-003")
-    empty_nodes()
-    [repeated_action] = cluster.run_command("backup", "restore", tmp_path / "second")["repeated_actions"]
-    assert "site-003" in repeated_action
-    assert cluster.run_command("settings", "show") == expected_settings
-
-
-def test_restore_without_action_records_repeats_only_later_actions(cluster, empty_nodes, tmp_path):
-    other_directory = tmp_path / "other-operator"
-    other_directory.mkdir()
-    for name in ("admin.toml", "ca.pem"):
-        shutil.copy(cluster.directory / name, other_directory)
-    cluster.run_command("account", "suspend", "site-000")
-    cluster.run_command("account", "resume", "site-000")
-    cluster.run_command("settings", "set", "--site-token-cap=5", '--training-config={"rate": 0.1, "epochs": 2}')
-    other_config = f"--config={other_directory / 'admin.toml'}"
-    subprocess.run([cluster.binary, "account", "suspend", "site-000", other_config], check=True)
-    cluster.run_command("backup", "create", tmp_path / "damaged")
-    (tmp_path / "damaged" / "archive").unlink()
-    empty_nodes()
-    assert cluster.run_command("backup", "restore", tmp_path / "damaged")["repeated_actions"] == []
-
-    # The index of this backup has the hash of the lost-record marker for every action.
-    cluster.run_command("backup", "create", tmp_path / "lost")
-    cluster.run_command("account", "revoke", "site-003")
-    empty_nodes()
-    [repeated_action] = cluster.run_command("backup", "restore", tmp_path / "lost")["repeated_actions"]
-    assert "site-003" in repeated_action
 
 
 def test_backup_of_a_finished_study_ends_reports_and_charges(cluster, tmp_path):

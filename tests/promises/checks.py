@@ -444,7 +444,8 @@ def check_archive_repair(analysis):
 def check_restore(analysis):
     """P4: a restore publishes the backup's weights under a higher version, and refuses the discarded round's input.
 
-    A later revocation holds, and a node with a disk from before the restore serves only the restored version.
+    No site is served before the confirmation, a later revocation holds, and a node with a disk from before the
+    restore serves only the restored version.
     """
     for event in analysis.select_events("restore"):
         if (
@@ -454,6 +455,7 @@ def check_restore(analysis):
             or (event["stored_receipt"] or {}).get("reason") != "stale_base"
             or set(event["served_versions"]) != {event["version"]}
             or event["revoked_status"] != 401
+            or event["unconfirmed_status"] != 503
             or (event["new_receipt"] or {}).get("status") != "accepted"
         ):
             yield f"wrong state after {event}"

@@ -168,8 +168,11 @@ def run_restore_phase(cluster, sites, observer):
             shutil.rmtree(cluster.get_data_directory(name))
             cluster.start_node(name)
         cluster.require_command("backup", "restore", "backup")
+        unconfirmed_status = cluster.send_request(names[0], site.name, "GET", "/v1/round")["status"]
+        cluster.require_command("backup", "confirm")
         site.sync_experts(range(EXPERT_COUNT))
         outcome = {"version": site.synced_version, "digests": compute_digests(site.synced_weights)}
+        outcome["unconfirmed_status"] = unconfirmed_status
         outcome["stored_receipt"] = site.submit_input(site.inputs[-1])["output"]
         cluster.wait_until_ready()
         cluster.kill_nodes(names)

@@ -280,6 +280,10 @@ def serve_from_disk_before_restore(events):
     restore["served_versions"][0] = restore["discarded_version"]
 
 
+def serve_site_before_confirmation(events):
+    select_events(events, "restore")[0]["unconfirmed_status"] = 200
+
+
 def forget_revocation_in_restore(events):
     select_events(events, "restore")[0]["revoked_status"] = 200
 
@@ -353,6 +357,7 @@ MUTATIONS = {
         restore_other_weights,
         serve_from_disk_before_restore,
         forget_revocation_in_restore,
+        serve_site_before_confirmation,
         print_discarded_acceptance,
     ],
     checks.check_recorded_encodings: [hide_quantization],

@@ -31,7 +31,8 @@ impl AccountCopier {
     /// Does nothing if the command has failed with `error` and the cluster is not known to be available.
     pub async fn copy_accounts(&self, error: Option<&anyhow::Error>) {
         let Some((client, config_path)) = self.replace_client(None) else { return };
-        if error.is_some_and(|error| !client.has_reached_ledger() || get_exit_status(error) == ExitStatus::Unavailable) {
+        if error.is_some_and(|error| !client.has_reached_ledger() || get_exit_status(error) == ExitStatus::Unavailable)
+        {
             return;
         }
         let copy = async {
@@ -75,7 +76,8 @@ impl AdminOptions {
     pub fn connect_for_change(&self, context: &Context) -> Result<Admin> {
         let client = self.connect(context)?;
         if let Some(deployment) = Deployment::open_writable_beside(&self.config)? {
-            let arguments = Vec::from_iter(std::env::args_os().skip(1).map(|argument| argument.to_string_lossy().into_owned()));
+            let arguments =
+                Vec::from_iter(std::env::args_os().skip(1).map(|argument| argument.to_string_lossy().into_owned()));
             let command = format!("moefed {}", arguments.join(" "));
             deployment.log_command(&LoggedCommand { time_ms: get_unix_millis(), command })?;
         }

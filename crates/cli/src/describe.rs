@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use moefed_protocol::admin::AdminAction;
 use moefed_client::ListedReceipt;
 use moefed_protocol::Settings;
+use moefed_protocol::admin::AdminAction;
 use serde::Serialize;
 
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {

@@ -18,8 +18,8 @@ mod transfer;
 mod weights;
 
 pub use admin::{
-    Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares,
-    KnownAccounts, Predecessor, SiteShare, list_assigned_tokens,
+    Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, KnownAccounts,
+    Predecessor, SiteShare, list_assigned_tokens,
 };
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};

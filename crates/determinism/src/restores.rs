@@ -9,7 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{Admin, BackupDirectory, ClientOptions, ListedReceipt, Predecessor, Site, SubmissionInput, read_receipts};
+use moefed_client::{
+    Admin, BackupDirectory, ClientOptions, ListedReceipt, Predecessor, Site, SubmissionInput, read_receipts,
+};
 use moefed_platform::simulation::{
     DiskSnapshot, NetworkFaults, ProcessExit, SimulatedDisk, SimulatedNetwork, SimulatedProcess, Simulation,
 };
@@ -258,7 +260,8 @@ impl RestoreRun {
         let step_count = self.simulation.choose_index(300) as u64;
         self.get_process(&choose_item(&self.simulation, &self.members)).crash_after_steps(Some(step_count));
         let (admin, (backup, expected)) = (self.open_admin(), choose_item(&self.simulation, &self.backups));
-        let accounts = self.predecessor.accounts.merge_backup(backup.get_ledger(), &backup.read_actions().await.unwrap());
+        let accounts =
+            self.predecessor.accounts.merge_backup(backup.get_ledger(), &backup.read_actions().await.unwrap());
         let predecessor = Predecessor { accounts, ..self.predecessor.clone() };
         let (restore, damage) = admin.plan_restore(&backup, self.members.clone(), &predecessor).await.unwrap();
         let version = admin.begin_restore(&restore, &damage).await.unwrap();
@@ -266,7 +269,11 @@ impl RestoreRun {
         assert!(version > self.expected.version.get_next(), "P4: {version} follows {}", self.expected.version);
         self.predecessor.known_version = version;
         for node in &self.members {
-            assert_eq!(read_version(&self.network, node, TRAINING_SITE).await, None, "an unconfirmed restore served a site");
+            assert_eq!(
+                read_version(&self.network, node, TRAINING_SITE).await,
+                None,
+                "an unconfirmed restore served a site"
+            );
         }
         self.execute_action(AdminAction::ConfirmRestore).await;
         self.expected = ExpectedState { version, ..expected };

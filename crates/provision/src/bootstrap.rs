@@ -53,7 +53,8 @@ impl LockedDeployment {
             accounts.add_missing_accounts(provisioned);
         }
         let token = load_config::<AdminConfig>(config_path)?.operator_token;
-        let token = token.ok_or_else(|| InputError("this operation needs operator_token in the configuration file".into()))?;
+        let token =
+            token.ok_or_else(|| InputError("this operation needs operator_token in the configuration file".into()))?;
         let rotation = self.authorize_caller(&mut accounts, token.compute_hash())?;
         let own_token = rotation.as_ref().map_or(token, |rotation| rotation.token.clone());
         let mut client = client.reconnect_with_token(config_path, own_token.clone())?;
@@ -62,7 +63,11 @@ impl LockedDeployment {
             client = client.with_bootstrap_candidate(candidate);
         }
         let nodes = self.inventory.nodes.values().cloned().collect();
-        Ok(Bootstrap { client, predecessor: Predecessor { accounts, nodes, known_version: record.known_version }, rotation })
+        Ok(Bootstrap {
+            client,
+            predecessor: Predecessor { accounts, nodes, known_version: record.known_version },
+            rotation,
+        })
     }
 
     /// Returns the operators' tokens in this directory. The nodes accept one of them, which depends on the age of their
@@ -80,9 +85,15 @@ impl LockedDeployment {
         if operators.iter().any(|account| account.spec.token_hash == token_hash) {
             return Ok(None);
         }
-        let refuse = |message| Err(moefed_client::ClientError::Api(ApiError::new(ErrorCode::Unauthenticated, message)).into());
-        let Some(AccountSpec { name, .. }) = self.inventory.accounts.values().find(|spec| spec.token_hash == token_hash) else {
-            return refuse("the configuration's operator_token has been revoked or replaced: use the account's current file".into());
+        let refuse =
+            |message| Err(moefed_client::ClientError::Api(ApiError::new(ErrorCode::Unauthenticated, message)).into());
+        let Some(AccountSpec { name, .. }) =
+            self.inventory.accounts.values().find(|spec| spec.token_hash == token_hash)
+        else {
+            return refuse(
+                "the configuration's operator_token has been revoked or replaced: use the account's current file"
+                    .into(),
+            );
         };
         let is_held = |account: &&Account| {
             let token = self.read_token(&account.spec.name, Role::Operator).ok().flatten();
@@ -93,7 +104,10 @@ impl LockedDeployment {
         let is_active = is_rotating || operators.iter().any(|account| account.spec.name == *name);
         if let Some(other) = operators.iter().find(is_held).filter(|_| !is_active) {
             let path = self.get_credentials_path(&other.spec.name, Role::Operator);
-            return refuse(format!("account {name} is suspended or revoked: pass an active operator's file as --config {}", path.display()));
+            return refuse(format!(
+                "account {name} is suspended or revoked: pass an active operator's file as --config {}",
+                path.display()
+            ));
         }
         let rotation = self.begin_rotation(name, Role::Operator, accounts.get_revoked_token_hashes())?;
         accounts.record_account(Account { spec: rotation.account.clone(), state: AccountState::Active });
@@ -131,7 +145,8 @@ impl LockedDeployment {
         model: Arc<dyn StripeSource>,
     ) -> Result<Version> {
         let has_predecessor = Deployment::is_initialized(&self.directory) || self.read_record()?.has_seen_cluster();
-        let (bootstrap, spec) = (self.prepare_bootstrap(client, config_path, None).await?, self.build_cluster_spec(layout));
+        let (bootstrap, spec) =
+            (self.prepare_bootstrap(client, config_path, None).await?, self.build_cluster_spec(layout));
         let version = if has_predecessor {
             bootstrap.client.recreate_cluster(&bootstrap.predecessor, spec, model).await?
         } else {

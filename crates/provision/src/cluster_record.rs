@@ -45,7 +45,9 @@ pub struct LoggedCommand {
 
 impl ClusterRecord {
     pub fn has_seen_cluster(&self) -> bool {
-        self.accounts != KnownAccounts::default() || self.known_version > Version(0) || !self.converted_action_ids.is_empty()
+        self.accounts != KnownAccounts::default()
+            || self.known_version > Version(0)
+            || !self.converted_action_ids.is_empty()
     }
 
     /// Returns the accounts for a new ledger, in which every attempted revocation holds.
@@ -106,7 +108,8 @@ impl Deployment {
         })?;
         let known = record.resolve_attempts();
         let is_revived = |account: &Account| {
-            account.state != AccountState::Revoked && known.get_revoked_token_hashes().contains(&account.spec.token_hash)
+            account.state != AccountState::Revoked
+                && known.get_revoked_token_hashes().contains(&account.spec.token_hash)
         };
         Ok(accounts.into_iter().filter(is_revived).map(|account| account.spec.name).collect())
     }
@@ -124,11 +127,22 @@ impl Deployment {
         let record_attempt = |record: &mut ClusterRecord| {
             let spec = record.accounts.find_account(name).map(|account| account.spec);
             let token_hash = spec.as_ref().or(self.inventory.accounts.get(name)).map(|spec| spec.token_hash);
-            record.attempted_revocations.entry(attempt_id).or_default().extend(token_hash.filter(|hash| Some(*hash) != new_hash));
+            record
+                .attempted_revocations
+                .entry(attempt_id)
+                .or_default()
+                .extend(token_hash.filter(|hash| Some(*hash) != new_hash));
         };
         self.update_record(record_attempt)?;
         let (result, is_sent) = match self.copy_accounts(client).await {
-            Ok(_) => (async { self.update_record(record_attempt)?; send().await }.await, true),
+            Ok(_) => (
+                async {
+                    self.update_record(record_attempt)?;
+                    send().await
+                }
+                .await,
+                true,
+            ),
             Err(error) => (Err(error), false),
         };
         let is_answered = match result.as_ref().err().map(|error| error.downcast_ref::<ClientError>()) {

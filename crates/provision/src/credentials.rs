@@ -11,11 +11,11 @@ use anyhow::{Context, Result};
 use moefed_client::Admin;
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::load_config;
+use moefed_protocol::Hash;
 use moefed_protocol::admin::{AccountSpec, AdminAction, OPERATOR_NAME, Role};
 use moefed_protocol::config::{AdminConfig, ConfigFormat, ConnectionConfig, SiteConfig, Token};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyMode};
-use moefed_protocol::Hash;
 
 use crate::authority::Listener;
 use crate::deployment::{ACCOUNTS_DIRECTORY, get_admin_config_path, get_site_config_path};
@@ -227,7 +227,8 @@ impl LockedDeployment {
     pub async fn rotate_token(&mut self, client: &Admin, name: &str, writes_kit: bool) -> Result<(Role, PathBuf)> {
         let send_rotation = async || {
             let accounts = self.read_record()?.accounts;
-            let account = accounts.find_account(name).ok_or_else(|| InputError(format!("no account is named {name:?}")))?;
+            let account =
+                accounts.find_account(name).ok_or_else(|| InputError(format!("no account is named {name:?}")))?;
             if account.spec.role == Role::Site {
                 self.apply_declared_privacy_mode(client, name).await?;
             }
@@ -260,13 +261,19 @@ impl LockedDeployment {
     }
 
     /// Stores a new token for `name`, or returns that of an interrupted rotation unless it is in `revoked_hashes`.
-    pub(crate) fn begin_rotation(&self, name: &str, role: Role, revoked_hashes: &BTreeSet<Hash>) -> Result<PendingRotation> {
+    pub(crate) fn begin_rotation(
+        &self,
+        name: &str,
+        role: Role,
+        revoked_hashes: &BTreeSet<Hash>,
+    ) -> Result<PendingRotation> {
         let token_path = self.get_pending_token_path(name)?;
         // The inputs of the account's file must be readable before the cluster invalidates the old token.
         self.read_token(name, role)?;
         self.prepare_connection(get_parent_directory(&self.get_credentials_path(name, role)), role)
             .context("the rotation was not sent (if the directory has moved, run `moefed cluster provision` again)")?;
-        let pending_token = self.read_pending_token(name)?.filter(|token| !revoked_hashes.contains(&token.compute_hash()));
+        let pending_token =
+            self.read_pending_token(name)?.filter(|token| !revoked_hashes.contains(&token.compute_hash()));
         let token = pending_token.unwrap_or_else(generate_token);
         write_private_file(&token_path, &token.0)?;
         let account = AccountSpec { name: name.into(), role, token_hash: token.compute_hash() };
@@ -313,7 +320,8 @@ impl LockedDeployment {
         if role == Role::Site {
             let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
             let (state_directory, privacy) = (parent.join(format!("{name}.state")), PrivacyConfig::default());
-            let mut config = SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
+            let mut config =
+                SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
             if path.try_exists()? {
                 config = SiteConfig { token: config.token, ..load_config(path)? };
             }

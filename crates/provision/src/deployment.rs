@@ -85,7 +85,8 @@ impl Deployment {
         let directory = find_deployment_directory(admin_config_path);
         let metadata = get_authority_directory(&directory).metadata();
         // The owner could not read the files of any other user but root.
-        let is_writable = metadata.is_ok_and(|metadata| [0, metadata.uid()].contains(&rustix::process::geteuid().as_raw()));
+        let is_writable =
+            metadata.is_ok_and(|metadata| [0, metadata.uid()].contains(&rustix::process::geteuid().as_raw()));
         (is_writable && Self::is_provisioned(&directory)).then(|| Self::open(&directory)).transpose()
     }
 

@@ -83,9 +83,14 @@ impl History {
         // A later copy of the log has an action without a response if it took effect. Otherwise it may only invalidate.
         let own_actions = entries.into_values().filter_map(|Entry { action, deadline_ms, .. }| {
             let invalidates_token = |action: &AdminAction| {
-                matches!(action, AdminAction::RotateToken { .. } | AdminAction::SetAccountState { state: AccountState::Revoked, .. })
+                matches!(
+                    action,
+                    AdminAction::RotateToken { .. } | AdminAction::SetAccountState { state: AccountState::Revoked, .. }
+                )
             };
-            action.filter(|record| deadline_ms.is_none() || (completed_at_ms <= deadline_ms && invalidates_token(&record.action)))
+            action.filter(|record| {
+                deadline_ms.is_none() || (completed_at_ms <= deadline_ms && invalidates_token(&record.action))
+            })
         });
         let (mut sequences, mut accounts, mut all_actions) = (vec![own_actions.collect()], Vec::new(), Vec::new());
         for log in logs {
@@ -113,7 +118,8 @@ fn list_invalidated_tokens(sequence: &[ActionRecord]) -> Vec<Hash> {
             invalidated_hashes.extend(current_hashes.get(name.as_str()));
         }
         for (name, token_hash) in list_assigned_tokens(&record.action) {
-            invalidated_hashes.extend(current_hashes.insert(name, token_hash).filter(|previous| *previous != token_hash));
+            invalidated_hashes
+                .extend(current_hashes.insert(name, token_hash).filter(|previous| *previous != token_hash));
         }
     }
     invalidated_hashes
@@ -122,7 +128,9 @@ fn list_invalidated_tokens(sequence: &[ActionRecord]) -> Vec<Hash> {
 /// A token that is not in `assigned_hashes` precedes every action.
 fn apply_action(accounts: &mut KnownAccounts, action: &AdminAction, assigned_hashes: &BTreeSet<Hash>) {
     match action {
-        AdminAction::AddAccounts { accounts: specs } => specs.iter().cloned().for_each(|spec| accounts.record_token(spec)),
+        AdminAction::AddAccounts { accounts: specs } => {
+            specs.iter().cloned().for_each(|spec| accounts.record_token(spec))
+        }
         AdminAction::RotateToken { name, token_hash } => {
             if let Some(Account { spec, .. }) = accounts.find_account(name) {
                 accounts.record_token(AccountSpec { token_hash: *token_hash, ..spec });
@@ -159,13 +167,16 @@ impl Deployment {
         for AccountInfo { name, role, state, token_hash } in history.accounts.iter().cloned() {
             let token_hash = token_hash.or(self.inventory.accounts.get(&name).map(|spec| spec.token_hash));
             token_hash.into_iter().for_each(|token_hash| {
-                copied_accounts.record_account(Account { spec: AccountSpec { name: name.clone(), role, token_hash }, state });
+                copied_accounts
+                    .record_account(Account { spec: AccountSpec { name: name.clone(), role, token_hash }, state });
             });
         }
         accounts.revoke_tokens(copied_accounts.get_revoked_token_hashes().iter().copied());
         for account in copied_accounts.list_accounts() {
             if accounts.find_account(&account.spec.name).is_none() {
-                accounts.add_missing_accounts(self.inventory.accounts.get(&account.spec.name).cloned().into_iter().collect());
+                accounts.add_missing_accounts(
+                    self.inventory.accounts.get(&account.spec.name).cloned().into_iter().collect(),
+                );
                 accounts.record_account(account);
             }
         }

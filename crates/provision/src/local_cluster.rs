@@ -111,7 +111,8 @@ impl LocalCluster {
     pub async fn initialize(&self, layout: ModelLayout, model: Arc<dyn StripeSource>) -> Result<()> {
         let (mut deployment, admin) = (Deployment::open(&self.directory)?.lock()?, self.connect_admin()?);
         let config_path = self.get_admin_config_path();
-        self.watch_nodes(async { deployment.initialize_cluster(&admin, &config_path, layout, model).await.map(drop) }).await
+        self.watch_nodes(async { deployment.initialize_cluster(&admin, &config_path, layout, model).await.map(drop) })
+            .await
     }
 
     /// Fails if a node exits by itself meanwhile.

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use moefed_platform::load_config;
 use moefed_protocol::admin::Role;
 use moefed_protocol::config::{AdminConfig, NodeConfig, SiteConfig};
-use moefed_protocol::privacy::PrivacyMode;
 use moefed_protocol::{FeatureLevel, RequiredLevel, Settings};
 use moefed_provision::{Deployment, Description, LockedDeployment};
 
@@ -128,21 +127,6 @@ fn renewal_changes_only_the_certificates_of_the_named_node() {
     deployment.renew_certificates(&["b".into()], 30).unwrap();
     assert_eq!(list_changed_files(&files, &output), ["nodes/b/api.pem", "nodes/b/peer.pem"]);
     assert!(deployment.renew_certificates(&["x".into()], 30).unwrap_err().to_string().contains("\"x\""));
-}
-
-#[test]
-fn interrupted_rotation_keeps_the_old_kit_and_resumes_with_the_same_token() {
-    let directory = tempfile::tempdir().unwrap();
-    let output = directory.path().join("output");
-    let mut deployment = provision(directory.path(), &describe_nodes(&["a", "b", "c"]), &["north", "south"]).unwrap();
-    let files = read_private_files(&output);
-    let token_hash = deployment.begin_rotation("north", Role::Site).unwrap().account.token_hash;
-    assert!(list_changed_files(&files, &output).is_empty());
-    let rotation = deployment.begin_rotation("north", Role::Site).unwrap();
-    let path = deployment.complete_rotation(rotation).unwrap();
-    assert_eq!(load_config::<SiteConfig>(path).unwrap().token.compute_hash(), token_hash);
-    assert_eq!(list_changed_files(&files, &output), ["authority/inventory.toml", "sites/north.toml"]);
-    assert_ne!(deployment.begin_rotation("north", Role::Site).unwrap().account.token_hash, token_hash);
 }
 
 #[test]
@@ -308,29 +292,6 @@ fn defaults_that_release_0_2_0_stored_are_replaced_and_an_explicit_factor_is_kep
     }
 }
 
-/// Returns the path of a directory that has a `consortium` kit and, like one of release 0.3.0, no privacy copies.
-fn provision_without_privacy_copies(directory: &Path) -> PathBuf {
-    let deployment = provision(directory, &describe_nodes(&["a", "b", "c"]), &["north"]).unwrap();
-    deployment.set_privacy_mode(&["north".into()], Some(PrivacyMode::Consortium)).unwrap();
-    fs::remove_dir_all(directory.join("output/authority/privacy")).unwrap();
-    directory.join("output")
-}
-
-#[test]
-fn root_writes_privacy_copies_that_the_directorys_owner_can_read() {
-    const OWNER_ID: u32 = 65534;
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: the test needs root");
-    }
-    let directory = tempfile::tempdir().unwrap();
-    let output = provision_without_privacy_copies(directory.path());
-    chown(output.join("authority"), Some(OWNER_ID), None).unwrap();
-    Deployment::open(&output).unwrap().lock().unwrap();
-    for path in ["authority/privacy", "authority/privacy/north.toml"] {
-        assert_eq!(output.join(path).metadata().unwrap().uid(), OWNER_ID, "{path}");
-    }
-}
-
 #[test]
 fn root_keeps_the_secrets_that_it_provisions_in_another_users_directory() {
     if !rustix::process::geteuid().is_root() {
@@ -344,15 +305,4 @@ fn root_keeps_the_secrets_that_it_provisions_in_another_users_directory() {
     for path in ["admin.toml", "authority", "authority/inventory.toml", "nodes", "sites", "sites/north.toml"] {
         assert_eq!(output.join(path).metadata().unwrap().uid(), 0, "{path}");
     }
-}
-
-#[test]
-fn unwritable_privacy_copy_blocks_only_the_changes_that_need_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let output = provision_without_privacy_copies(directory.path());
-    fs::write(output.join("authority/privacy"), "not a directory").unwrap();
-    let deployment = Deployment::open(&output).unwrap().lock().unwrap();
-    deployment.renew_certificates(&[], 30).unwrap();
-    let error = deployment.begin_rotation("north", Role::Site).err().expect("the rotation needs the privacy copy");
-    assert!(format!("{error:#}").contains("authority/privacy/north.toml"), "{error:#}");
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use axum::Router;
 use moefed_client::{
-    Admin, BackupDirectory, ClientOptions, ClusterSpec, KnownAccounts, Predecessor, Site, StripeSource, list_model_stripes,
+    Admin, BackupDirectory, ClientOptions, ClusterSpec, KnownAccounts, Predecessor, Site, StripeSource,
+    list_model_stripes,
 };
 use moefed_platform::simulation::{Simulation, run_simulation};
 use moefed_protocol::admin::AdminAction;
@@ -145,7 +146,8 @@ impl TestCluster {
         version: Option<Version>,
     ) -> moefed_client::Result<Version> {
         let predecessor = read_predecessor(backup).await;
-        let (mut restore, damage) = self.admin.plan_restore(backup, self.options.list_node_specs(), &predecessor).await?;
+        let (mut restore, damage) =
+            self.admin.plan_restore(backup, self.options.list_node_specs(), &predecessor).await?;
         restore.version = version.unwrap_or_default();
         let version = self.admin.begin_restore(&restore, &damage).await?;
         self.admin.complete_restore(backup, &damage).await?;

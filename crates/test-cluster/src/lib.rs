@@ -20,6 +20,6 @@ pub use hosts::{HostedNode, Hosts};
 pub use link::{Fault, TestLink};
 pub use logging::{install_log_subscriber, write_log_prefix};
 pub use requests::{Reply, TestNode, build_request, serve_node};
-pub use site::TestSite;
+pub use site::{TestSite, list_site_receipts};
 pub use status::wait_until_ready;
 pub use workload::*;

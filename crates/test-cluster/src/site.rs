@@ -47,3 +47,7 @@ impl TestSite {
         file.write_all_at(&[0x55; 16], file.get_length().unwrap() / 2).unwrap();
     }
 }
+
+pub async fn list_site_receipts(site: &moefed_client::Site) -> Vec<moefed_protocol::Receipt> {
+    site.list_receipts().await.unwrap().into_iter().map(|listed| listed.receipt).collect()
+}

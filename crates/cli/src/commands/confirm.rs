@@ -41,10 +41,12 @@ impl Review {
     pub async fn collect(client: &Admin, deployment: &Deployment) -> Result<Option<Self>> {
         let round = client.get_round().await?;
         let Some(restore) = round.unconfirmed_restore else { return Ok(None) };
-        let own_hashes = BTreeMap::from_iter(deployment.list_accounts().into_iter().map(|spec| (spec.name, spec.token_hash)));
+        let own_hashes =
+            BTreeMap::from_iter(deployment.list_accounts().into_iter().map(|spec| (spec.name, spec.token_hash)));
         let (mut accounts, mut outdated_accounts) = (client.list_accounts().await?, Vec::new());
         for AccountInfo { name, state, token_hash, .. } in &mut accounts {
-            let is_outdated = token_hash.take().zip(own_hashes.get(name)).is_some_and(|(hash, own_hash)| hash != *own_hash);
+            let is_outdated =
+                token_hash.take().zip(own_hashes.get(name)).is_some_and(|(hash, own_hash)| hash != *own_hash);
             outdated_accounts.extend((is_outdated && *state == AccountState::Active).then(|| name.clone()));
         }
         let backup_created_at_ms = restore.backup_created_at_ms;
@@ -65,7 +67,8 @@ impl Review {
         if !self.outdated_accounts.is_empty() {
             sections.push(format!("This directory has replaced tokens of: {}.", format_list(&self.outdated_accounts)));
         }
-        let commands = self.commands.iter().map(|logged| format!("\n  {}  {}", format_time(logged.time_ms), logged.command));
+        let commands =
+            self.commands.iter().map(|logged| format!("\n  {}  {}", format_time(logged.time_ms), logged.command));
         sections.push(format!(
             "{} commands of this directory followed the backup of {}. Only their added accounts, suspensions, \
              revocations and rotations are restored.{}",
@@ -95,7 +98,8 @@ impl ConfirmCommand {
         }
         let mut report = json!(review);
         report["is_confirmed"] = json!(!self.dry_run);
-        let outcome = if self.dry_run { "The restore is not confirmed." } else { "Confirmed: the cluster serves its sites." };
+        let outcome =
+            if self.dry_run { "The restore is not confirmed." } else { "Confirmed: the cluster serves its sites." };
         context.print_result(&report, || format!("{}\n{outcome}", review.format_text()))?;
         Ok(ExitStatus::Success)
     }

@@ -104,7 +104,7 @@ impl ExpertsCommand {
             release_experts(&mut settings, &experts);
             Ok(settings)
         };
-        let settings = admin.connect(context)?.update_settings(update_reservations).await?;
+        let settings = admin.connect_for_change(context)?.update_settings(update_reservations).await?;
         context.print_result(
             &json!({"reservations": settings.reservations, "automatic_reservations": settings.automatic_reservations}),
             || format!("Reservations from the next round on: {}.", format_reservations(&settings)),

@@ -133,7 +133,7 @@ impl ExportCommand {
 }
 
 async fn revert_model(context: &Context, admin: &AdminOptions, target: VersionSelector) -> Result<ExitStatus> {
-    let client = admin.connect(context)?;
+    let client = admin.connect_for_change(context)?;
     let target = target.resolve_version(&client).await?;
     let record = client.execute(AdminAction::RevertModel { version: target }).await?;
     let version = record.version.context("the record of the revert names no version")?;

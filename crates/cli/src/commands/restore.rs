@@ -65,7 +65,8 @@ impl RestoreCommand {
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let bootstrap = deployment.prepare_bootstrap(&client, &self.admin.config, Some(&backup)).await?;
         let client = &bootstrap.client;
-        let (mut restore, damage) = client.plan_restore(&backup, deployment.list_nodes(), &bootstrap.predecessor).await?;
+        let (mut restore, damage) =
+            client.plan_restore(&backup, deployment.list_nodes(), &bootstrap.predecessor).await?;
         self.apply_options(&mut restore, backup.get_ledger())?;
         let version = client.begin_restore(&restore, &damage).await?;
         deployment.complete_bootstrap(&bootstrap, version)?;

@@ -145,7 +145,7 @@ impl SettingsCommand {
                 ));
             }
             Self::Set { admin, changes } => {
-                let client = admin.connect(context)?;
+                let client = admin.connect_for_change(context)?;
                 client.update_settings(|current| changes.apply_to(current)).await?
             }
         };

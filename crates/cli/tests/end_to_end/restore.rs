@@ -51,8 +51,11 @@ fn backup_is_restored_onto_new_nodes_and_sites_move_forward() {
     cluster.nodes.stop().unwrap();
     let version = build_backup_command(&cluster, "restore").expect_json(0)["version"].as_u64().unwrap();
     assert!(version > 2);
+    cluster.run_admin_command("backup confirm");
     assert_eq!(cluster.submit(&discarded, "refused")["reason"], "stale_base");
-    assert_eq!(cluster.build_site_command("south", "site receipts").expect_json(0)["receipts"][0]["status"], "refused");
+    let stored = &cluster.build_site_command("south", "site receipts").expect_json(0)["receipts"];
+    assert_eq!([&stored[0]["status"], &stored[1]["status"]], ["accepted", "refused"]);
+    assert_eq!(stored[0]["is_in_model"], false);
     assert_eq!(cluster.build_sync_command("south").expect_json(0)["version"], version);
     cluster.versions[1].assert_equals_file(&cluster.get_path("sync.safetensors"));
     assert_eq!(cluster.run_admin_command("receipts north")["receipts"][0]["submission_id"], receipt["submission_id"]);
@@ -74,7 +77,7 @@ fn backup_is_restored_onto_new_nodes_and_sites_move_forward() {
 }
 
 #[test]
-fn restore_repeats_later_actions_and_a_node_with_its_old_disk_catches_up() {
+fn restore_keeps_later_accounts_lists_the_other_commands_and_a_node_with_its_old_disk_catches_up() {
     let (mut cluster, addresses) = start_three_nodes("");
     cluster.run_admin_command("model pin --version 0");
     cluster.submit_accepted("north", &[(1, 1)]);
@@ -93,16 +96,21 @@ fn restore_repeats_later_actions_and_a_node_with_its_old_disk_catches_up() {
     provision_nodes(cluster.directory.path(), "", 0, &addresses);
     replace_disks(&cluster, "old-data");
     let report = build_backup_command(&cluster, "restore --config accounts/alice.toml").expect_json(0);
-    let count_actions = |key: &str| report[key].as_array().unwrap().len();
-    assert_eq!((count_actions("repeated_actions"), count_actions("failed_actions")), (6, 1), "{report}");
+    let logged =
+        Vec::from_iter(report["commands"].as_array().unwrap().iter().map(|entry| entry["command"].to_string()));
+    assert!(
+        logged.len() == commands.len() && logged.iter().zip(commands).all(|(line, text)| line.contains(text)),
+        "{report}"
+    );
+    Moefed::new("backup confirm").with_option("--config", cluster.get_path("accounts/alice.toml")).expect_json(0);
     list_accounts_with(&cluster, "admin.toml", 3);
     Moefed::new("account resume operator")
         .with_option("--config", cluster.get_path("accounts/alice.toml"))
         .expect_json(0);
     cluster.build_sync_command("south").expect_error(3, "revoked");
     assert_eq!(cluster.build_sync_command("north").expect_json(0)["version"], report["version"]);
-    cluster.versions[0].assert_equals_file(&cluster.get_path("sync.safetensors"));
-    assert_eq!(cluster.run_admin_command("status")["settings"]["policy"]["site_token_cap"], 77);
+    cluster.versions[1].assert_equals_file(&cluster.get_path("sync.safetensors"));
+    assert_eq!(cluster.run_admin_command("status")["settings"]["policy"]["site_token_cap"], Value::Null);
 
     cluster.wait_until_ready();
     cluster.nodes.kill_node("node-1").unwrap();
@@ -117,47 +125,40 @@ fn restore_repeats_later_actions_and_a_node_with_its_old_disk_catches_up() {
 }
 
 #[test]
-fn restore_never_lowers_the_version_nor_publishes_reverted_weights_unasked() {
+fn restore_never_lowers_the_version() {
     let (mut cluster, _) = start_three_nodes("");
     cluster.submit_accepted("north", &[(1, 1)]);
     cluster.close_round();
     build_backup_command(&cluster, "create").expect_json(0);
-    cluster.run_admin_command("model revert --version 0");
     replace_disks(&cluster, "first-data");
-    build_backup_command(&cluster, "restore").expect_error(3, "the backup lacks version 0");
     // This version is far ahead of any clock.
-    let arguments = format!("restore --ignore-revert --version {}", 1u64 << 50);
+    let arguments = format!("restore --version {}", 1u64 << 50);
     build_backup_command(&cluster, &arguments).expect_json(0);
     replace_disks(&cluster, "second-data");
     build_backup_command(&cluster, &arguments).expect_error(2, "expected above the published version");
-    let report = build_backup_command(&cluster, "restore --ignore-revert").expect_json(0);
+    let report = build_backup_command(&cluster, "restore").expect_json(0);
     assert!(report["version"].as_u64().unwrap() > 1 << 50, "{report}");
 }
 
 #[test]
-fn rotated_tokens_stay_invalid_without_a_history_although_one_of_them_runs_the_restore() {
+fn rotated_tokens_stay_invalid_if_only_the_inventory_shows_the_rotations() {
     let (cluster, _) = start_three_nodes("");
     build_backup_command(&cluster, "create").expect_json(0);
     let accounts = list_accounts_with(&cluster, "admin.toml", 0);
     fs::copy(cluster.get_path("admin.toml"), cluster.get_path("old.toml")).unwrap();
+    fs::copy(cluster.get_path("sites/north.toml"), cluster.get_path("sites/old-north.toml")).unwrap();
     cluster.run_admin_command("account rotate-token north");
-    let paths = [0, 1, 2].map(|index| cluster.get_path(&format!("nodes/node-{index}/node.toml")));
-    let old_configs = paths.map(|path| (fs::read(&path).unwrap(), path));
     cluster.run_admin_command("account rotate-token operator");
-    cluster.nodes.stop().unwrap();
-    for (old_config, path) in old_configs {
-        fs::write(&path, old_config).unwrap();
-        // The node may not have applied the rotation yet.
-        let _ = fs::remove_file(path.with_file_name("bootstrap-tokens.json"));
-    }
-    // Release 0.1.0 kept no history. The nodes' files still name the old token.
-    fs::remove_dir_all(cluster.get_path("authority/history")).unwrap();
+    // Release 0.1.0 recorded nothing else.
+    fs::remove_dir_all(cluster.get_path("authority/record")).unwrap();
     replace_disks(&cluster, "old-data");
-    let report = build_backup_command(&cluster, "restore --config old.toml").expect_json(0);
-    assert_eq!((&report["is_caller_token_replaced"], &report["outdated_accounts"]), (&json!(true), &json!([])));
-    cluster.wait_until_ready();
+    build_backup_command(&cluster, "restore --config old.toml").expect_error(3, "revoked or replaced");
+    let report = build_backup_command(&cluster, "restore").expect_json(0);
+    assert_eq!((&report["is_caller_token_replaced"], &report["outdated_accounts"]), (&json!(false), &json!([])));
+    cluster.run_admin_command("backup confirm");
     assert_eq!(list_accounts_with(&cluster, "admin.toml", 0), accounts);
     list_accounts_with(&cluster, "old.toml", 3);
+    cluster.build_sync_command("old-north").expect_error(3, "has been rotated");
     cluster.build_sync_command("north").expect_json(0);
 }
 
@@ -177,6 +178,7 @@ fn pinned_version_is_restored_from_a_backup_whose_latest_weights_and_archive_are
     let report = build_backup_command(&cluster, "restore --weights-version 0").expect_json(0);
     assert_eq!((&report["weights_version"], &report["damaged_versions"]), (&json!(0), &json!([1])));
     assert!(report["damaged_records"].as_array().unwrap().contains(&json!("action-0")));
+    cluster.run_admin_command("backup confirm");
     assert_eq!(cluster.build_sync_command("north").expect_json(0)["version"], report["version"]);
     cluster.versions[0].assert_equals_file(&cluster.get_path("sync.safetensors"));
 }
@@ -189,10 +191,11 @@ fn rotated_token_stays_invalid_when_its_record_is_damaged_and_the_inventory_is_o
     cluster.run_admin_command("account rotate-token north");
     // The state of a directory that another operator's rotation has not reached.
     old_files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
-    fs::remove_dir_all(cluster.get_path("authority/history")).unwrap();
+    fs::remove_dir_all(cluster.get_path("authority/record")).unwrap();
     build_backup_command(&cluster, "create").expect_json(0);
     fs::remove_file(cluster.get_path("backup/archive")).unwrap();
     replace_disks(&cluster, "old-data");
     assert_eq!(build_backup_command(&cluster, "restore").expect_json(0)["outdated_accounts"], json!(["north"]));
+    cluster.run_admin_command("backup confirm");
     cluster.build_sync_command("north").expect_json(0);
 }

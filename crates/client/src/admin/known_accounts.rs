@@ -49,7 +49,10 @@ impl KnownAccounts {
     /// Gives the account of `spec` that token. Like the ledger, it ends a revocation and keeps a suspension.
     pub fn record_token(&mut self, spec: AccountSpec) {
         let is_suspended = self.accounts.get(&spec.name).is_some_and(|known| known.state == AccountState::Suspended);
-        self.record_account(Account { spec, state: if is_suspended { AccountState::Suspended } else { AccountState::Active } });
+        self.record_account(Account {
+            spec,
+            state: if is_suspended { AccountState::Suspended } else { AccountState::Active },
+        });
     }
 
     /// Adds those of `specs` whose names are unknown.

@@ -112,7 +112,8 @@ impl Admin {
         predecessor: &Predecessor,
     ) -> Result<(Restore, BackupDamage)> {
         self.check_cluster_id(backup)?;
-        let (ledger, damage, saved_actions) = (backup.get_ledger(), backup.find_damage().await?, backup.read_actions().await?);
+        let (ledger, damage, saved_actions) =
+            (backup.get_ledger(), backup.find_damage().await?, backup.read_actions().await?);
         let has_all_actions = saved_actions.len() as u64 == ledger.action_count;
         let is_finished = ledger.is_finished
             || has_unpublished_final_version(&saved_actions, ledger.version)

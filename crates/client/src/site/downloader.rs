@@ -88,10 +88,23 @@ pub(super) struct Downloader {
 }
 
 impl Downloader {
-    pub fn open(connection: Arc<Connection>, directory: StateDirectory, study_directory: StateDirectory, rounds: Arc<RoundWatcher>) -> Result<Self> {
+    pub fn open(
+        connection: Arc<Connection>,
+        directory: StateDirectory,
+        study_directory: StateDirectory,
+        rounds: Arc<RoundWatcher>,
+    ) -> Result<Self> {
         let cache = Arc::new(WeightsCache::open(study_directory.clone())?);
         let decode_permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODES);
-        Ok(Self { connection, directory, study_directory, rounds, cache, download_lock: Default::default(), decode_permits })
+        Ok(Self {
+            connection,
+            directory,
+            study_directory,
+            rounds,
+            cache,
+            download_lock: Default::default(),
+            decode_permits,
+        })
     }
 
     /// `maintain` runs while the site waits for the version, and beside its download.

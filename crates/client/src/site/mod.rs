@@ -110,7 +110,8 @@ impl Site {
         let rounds = Arc::new(RoundWatcher::open(connection.clone(), directory.clone(), &studies, directory_lock)?);
         let budgets = PatientBudgets::open(&config, directory.file_system.clone())?;
         let spool = Spool::open(study_directory.clone(), config.privacy.get_mode(), |id| budgets.is_charged(id))?;
-        let downloader = Arc::new(Downloader::open(connection.clone(), directory.clone(), study_directory.clone(), rounds.clone())?);
+        let downloader =
+            Arc::new(Downloader::open(connection.clone(), directory.clone(), study_directory.clone(), rounds.clone())?);
         let config = Arc::new(config);
         let submitter = Submitter {
             config: config.clone(),

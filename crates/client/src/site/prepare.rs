@@ -218,7 +218,11 @@ impl Submitter {
     async fn find_input_key(&self, encoder: &Arc<StripeEncoder>, stripes: &[StripeIndex]) -> Result<Option<InputKey>> {
         let base_version = encoder.input.base_version;
         let directories = self.list_input_directories(base_version);
-        let has_inputs = move || directories.iter().try_fold(false, |found, directory| Ok::<_, ClientError>(found || directory.has_inputs(base_version)?));
+        let has_inputs = move || {
+            directories
+                .iter()
+                .try_fold(false, |found, directory| Ok::<_, ClientError>(found || directory.has_inputs(base_version)?))
+        };
         let is_base_spooled =
             self.spool.list_submissions().iter().any(|other| other.entry.key.base_version == base_version);
         if !is_base_spooled && !run_blocking(has_inputs).await? {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use moefed_platform::process::{run_blocking, run_compute};
 use moefed_protocol::api::{RoundInfo, SubmissionState};
 use moefed_protocol::magnitude::OutlierMeasure;
-use moefed_protocol::{Encoding, Ancestry, ErrorCode, Receipt, RefusalReason, Version};
+use moefed_protocol::{Ancestry, Encoding, ErrorCode, Receipt, RefusalReason, Version};
 
 use super::SubmissionInput;
 use super::prepare::Prepared;
@@ -75,10 +75,14 @@ impl Submitter {
     }
 
     pub(super) async fn look_up_input(&self, key: InputKey, input: &SubmissionInput) -> Result<InputLookup> {
-        let (directories, mut spooled) = (self.list_input_directories(key.base_version), self.spool.find_submission(key));
+        let (directories, mut spooled) =
+            (self.list_input_directories(key.base_version), self.spool.find_submission(key));
         let read_records = move || {
-            let records: Result<Vec<_>> = directories.iter().map(|directory| directory.read_input_with_receipt(key)).collect();
-            Ok::<_, ClientError>(records?.into_iter().find(|records| records.1.is_some() || records.0.is_some()).unwrap_or_default())
+            let records: Result<Vec<_>> =
+                directories.iter().map(|directory| directory.read_input_with_receipt(key)).collect();
+            Ok::<_, ClientError>(
+                records?.into_iter().find(|records| records.1.is_some() || records.0.is_some()).unwrap_or_default(),
+            )
         };
         let (record, mut stored_receipt) = run_blocking(read_records).await?;
         if let Some(stored) = stored_receipt.clone() {
@@ -92,7 +96,8 @@ impl Submitter {
                 Err(ClientError::StudyReplaced(first_version)) if key.base_version < first_version => None,
                 result => result?,
             };
-            let (is_settled, is_current) = (self.is_settled(&stored), is_current_verdict(&stored, &self.rounds.get_ancestry()));
+            let (is_settled, is_current) =
+                (self.is_settled(&stored), is_current_verdict(&stored, &self.rounds.get_ancestry()));
             if let Some(spooled) = spooled.take_if(|_| is_settled || !is_current) {
                 self.remove_spooled(&spooled).await;
             }
@@ -102,7 +107,9 @@ impl Submitter {
                 stored_receipt = None;
             } else if is_settled || round.is_none() {
                 if round.is_none() {
-                    tracing::warn!("the cluster does not confirm the stored receipt; a restore may have discarded its round");
+                    tracing::warn!(
+                        "the cluster does not confirm the stored receipt; a restore may have discarded its round"
+                    );
                 }
                 if round.is_some_and(|round| has_refusal_cause_ended(&stored, input, &round))
                     && self.release_refused_input(key, stored.clone()).await?

@@ -124,9 +124,7 @@ impl RoundWatcher {
             let (info, layout, round) =
                 tokio::try_join!(biased; connection.fetch_cluster_info(), layout, connection.poll_round(None))?;
             self.observe_round(&round).await?;
-            if info.first_version == round.first_version
-                && round.layout_hash == Some(layout.compute_hash())
-            {
+            if info.first_version == round.first_version && round.layout_hash == Some(layout.compute_hash()) {
                 return Ok((info, layout));
             }
             let timeout = connection.options.timeout;

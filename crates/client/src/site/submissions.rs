@@ -171,8 +171,9 @@ impl StateDirectory {
     pub(super) fn list_receipts(&self) -> Result<Vec<ListedReceipt>> {
         let Studies { position, current, others } = self.read_studies()?;
         let ancestry = position.unwrap_or_default().ancestry;
-        let mut receipts =
-            Vec::from_iter(current.list_stored_receipts()?.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)));
+        let mut receipts = Vec::from_iter(
+            current.list_stored_receipts()?.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)),
+        );
         for directory in others {
             let stored = directory.list_stored_receipts()?.into_iter();
             receipts.extend(stored.map(|receipt| ListedReceipt { receipt, is_in_model: false }));

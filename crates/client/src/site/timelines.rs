@@ -162,7 +162,10 @@ impl StateDirectory {
 
     fn list_timeline_directories(&self) -> Result<Vec<Self>> {
         let names = self.list_directory(TIMELINES_DIRECTORY)?.into_iter();
-        Ok(names.filter(|name| name.parse::<TimelineId>().is_ok()).map(|name| self.get_timeline_directory(&name)).collect())
+        Ok(names
+            .filter(|name| name.parse::<TimelineId>().is_ok())
+            .map(|name| self.get_timeline_directory(&name))
+            .collect())
     }
 
     /// Like [`Self::read_studies`]. It creates the current directory, and leaves only the receipts in the others.

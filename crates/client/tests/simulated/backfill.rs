@@ -8,7 +8,7 @@ use std::time::Duration;
 use moefed_client::{ClientError, Event, Observer, Site, StripeSource, SubmissionInput};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{RefusalReason, Settings, StripeIndex, SubmissionId};
-use moefed_test_cluster::{Fault, TestCluster, TestSite};
+use moefed_test_cluster::{Fault, TestCluster, TestSite, list_site_receipts};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -259,7 +259,7 @@ fn paused_upload_does_not_block_the_maintenance_of_other_submissions() {
         north.link.set_single_fault("?base_version=0", Fault::Hang);
         let prepared = site.prepare_and_start_upload(create_input(2, 0..10, 1)).await.unwrap();
         timeout(north.options.timeout, site.maintain_spool()).await.expect("maintenance is blocked").unwrap();
-        assert_eq!(site.list_receipts().await.unwrap()[0].reason, Some(RefusalReason::StaleBase));
+        assert_eq!(list_site_receipts(&site).await[0].reason, Some(RefusalReason::StaleBase));
         cluster.close_and_verify_round(&[site.upload_and_commit(prepared).await.unwrap()]).await;
     });
 }

@@ -5,7 +5,7 @@ use moefed_platform::FileSystem;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::PrivacyConfig;
 use moefed_protocol::{Verdict, Version};
-use moefed_test_cluster::{TestCluster, TestSite};
+use moefed_test_cluster::{TestCluster, TestSite, list_site_receipts};
 
 use crate::workload::{create_input, run_with_cluster};
 
@@ -55,7 +55,7 @@ async fn crash_round(cluster: &TestCluster, step_count: u64, loses_power: bool) 
     }
     let site = north.open().await;
     run_round(&site, 2).await.unwrap();
-    let receipts = site.list_receipts().await.unwrap();
+    let receipts = list_site_receipts(&site).await;
     let outcomes = Vec::from_iter(receipts.iter().map(|receipt| (receipt.status, receipt.max_epsilon)));
     assert_eq!(outcomes, [(Verdict::Accepted, Some(FIRST_EPSILON))], "step {step_count}");
     let entries = read_privacy_log(&north.config, &*north.disk).unwrap().entries;
@@ -125,7 +125,7 @@ fn lost_or_rolled_back_record_stops_the_site_until_it_is_restored() {
             snapshots.push(north.disk.take_snapshot());
             let site = north.open().await;
             run_round(&site, noise_seed).await.unwrap();
-            cluster.close_and_verify_round(&site.list_receipts().await.unwrap()[noise_seed as usize..]).await;
+            cluster.close_and_verify_round(&list_site_receipts(&site).await[noise_seed as usize..]).await;
         }
         let latest_snapshot = north.disk.take_snapshot();
         let expect_error = async |expected_text| {

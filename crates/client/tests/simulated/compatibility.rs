@@ -117,7 +117,7 @@ fn format_1_opens_with_its_versions_receipts_weights_and_pending_submission() {
         let north = cluster.create_site("north");
         copy_to_disk(&directory.join("north"), &north.disk, Path::new("/state"));
         let site = north.open().await;
-        assert_eq!(site.list_receipts().await.unwrap(), expected.north_receipts);
+        assert_eq!(moefed_test_cluster::list_site_receipts(&site).await, expected.north_receipts);
         assert_eq!(site.get_synced_version(), Some(Version(2)));
         assert_eq!(site.sync(None).await.unwrap().downloaded_bytes, 0);
         cluster.verify_weights(&site, 2, None).await;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use moefed_client::{BackupDirectory, ClientError, Site, SubmissionInput};
 use moefed_platform::{Lane, TransferProgress, Transport, TransportError};
 use moefed_protocol::{Encoding, Receipt, RefusalReason, Verdict, Version};
-use moefed_test_cluster::{Fault, TestCluster};
+use moefed_test_cluster::{Fault, TestCluster, list_site_receipts};
 use tokio::time::sleep;
 
 use crate::workload::{
@@ -38,7 +38,7 @@ async fn restore_on_wiped_nodes(cluster: &TestCluster, backup: &BackupDirectory,
 }
 
 async fn read_first_receipt(site: &Site) -> Receipt {
-    site.list_receipts().await.unwrap().remove(0)
+    list_site_receipts(&site).await.remove(0)
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn sync_fetches_the_receipt_of_a_published_submission_whose_reply_was_lost() {
         let site = north.open().await;
         site.submit(create_input(0, [3], 1)).await.unwrap_err();
         site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
-        cluster.verify_version(Version(1), &site.list_receipts().await.unwrap()).await;
+        cluster.verify_version(Version(1), &list_site_receipts(&site).await).await;
     });
 }
 

@@ -10,7 +10,7 @@ use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, ExpertIndex, Group, Receipt, RefusalReason, Settings, StripeIndex, Verdict, Version};
-use moefed_test_cluster::{Fault, TestCluster};
+use moefed_test_cluster::{Fault, TestCluster, list_site_receipts};
 use tokio::time::sleep;
 
 use crate::workload::{NODE_COUNT, STRIPES_PER_EXPERT, create_input, publish_round, run_with_cluster};
@@ -130,7 +130,7 @@ fn receipt_outlives_the_spool_and_other_deltas_for_its_base_are_a_duplicate() {
         let site = north.reopen(site).await;
         assert_eq!(site.submit(create_input(0, [3], 1)).await.unwrap(), receipt);
         assert_eq!(north.link.take_request_count("/submissions"), 0);
-        let receipts = site.list_receipts().await.unwrap();
+        let receipts = list_site_receipts(&site).await;
         assert!(receipts.len() == 2 && receipts.contains(&receipt) && receipts.contains(&duplicate));
     });
 }
@@ -145,7 +145,7 @@ fn state_directory_stops_growing_and_a_pruned_input_still_gets_its_receipt() {
             site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
             assert!(north.list_files("submissions").len() < 112);
         }
-        assert_eq!(site.list_receipts().await.unwrap(), receipts[32..]);
+        assert_eq!(list_site_receipts(&site).await, receipts[32..]);
         north.disk.lose_power();
         let site = north.reopen(site).await;
         assert_eq!(site.submit(create_input(5, [3], 1)).await.unwrap(), receipts[5]);
@@ -170,7 +170,7 @@ fn pruned_input_still_gets_its_refusal() {
             site.submit(create_input(base_version, [3], 1)).await.unwrap();
             site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
         }
-        assert!(site.list_receipts().await.unwrap()[0].base_version > Version(0));
+        assert!(list_site_receipts(&site).await[0].base_version > Version(0));
         north.disk.lose_power();
         let site = north.reopen(site).await;
         for (seed, refusal) in refusals {
@@ -192,7 +192,7 @@ fn abandoned_submission_gets_a_refusal_and_frees_its_spool_once_its_base_is_stal
         publish_round(&cluster, [0]).await;
         site.maintain_spool().await.unwrap();
         assert_eq!(north.list_files("spool").len(), 0);
-        assert_eq!(site.list_receipts().await.unwrap()[0].reason, Some(RefusalReason::StaleBase));
+        assert_eq!(list_site_receipts(&site).await[0].reason, Some(RefusalReason::StaleBase));
     });
 }
 
@@ -311,7 +311,7 @@ fn next_version_syncs_while_an_upload_runs() {
         let sync_next = async {
             publish_round(&cluster, [0, 1]).await;
             site.sync(None).await.unwrap();
-            assert_eq!(site.list_receipts().await.unwrap(), [], "the upload is still running");
+            assert_eq!(list_site_receipts(&site).await, [], "the upload is still running");
         };
         let receipt = tokio::join!(site.upload_and_commit(prepared), sync_next).0.unwrap();
         cluster.verify_weights(&site, 1, None).await;

@@ -88,9 +88,7 @@ fn resumed_restore_at_level_4_repeats_each_new_invalidation_once_before_it_opens
                 version: None,
             });
         }
-        harness
-            .apply(Operation::RestoreCluster(Arc::new(restore.clone())).wrap_first_entry(FeatureLevel::V4))
-            .unwrap();
+        harness.apply(Operation::RestoreCluster(Arc::new(restore.clone())).wrap_first_entry(FeatureLevel::V4)).unwrap();
         assert_eq!(harness.ledger.get_action_count(), restore.backup.action_count + restore.later_actions.len() as u64);
     }
     let get_account = |name| harness.ledger.get_account(name).unwrap();

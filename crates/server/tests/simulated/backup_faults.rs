@@ -224,8 +224,14 @@ fn pinned_version_is_restored_from_deferred_stripe_hashes() {
         cluster.run_round().await;
         let (admin, (_, backup)) = (&cluster.admin, create_backup(&cluster).await);
         replace_all_disks(&cluster).await;
-        let (mut restore, damage) =
-            admin.plan_restore(&backup, cluster.options.list_node_specs(), &moefed_test_cluster::read_predecessor(&backup).await).await.unwrap();
+        let (mut restore, damage) = admin
+            .plan_restore(
+                &backup,
+                cluster.options.list_node_specs(),
+                &moefed_test_cluster::read_predecessor(&backup).await,
+            )
+            .await
+            .unwrap();
         restore.defer_stripe_hashes();
         assert!(restore.backup.stripe_hashes[&Version(0)].is_empty());
         admin.begin_restore(&restore, &damage).await.unwrap();

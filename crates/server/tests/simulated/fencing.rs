@@ -83,9 +83,11 @@ async fn restore_onto(cluster: &TestCluster, backup: &BackupDirectory, members: 
     let addresses = members.iter().map(|node| node.api_address.clone()).collect();
     let config = build_admin_config(ConnectionConfig { addresses, ..build_connection_config(0) });
     let admin = Admin::open(config, ClientOptions::default(), cluster.network.create_transport(OPERATOR)).unwrap();
-    let (restore, damage) = admin.plan_restore(backup, members, &moefed_test_cluster::read_predecessor(backup).await).await.unwrap();
+    let (restore, damage) =
+        admin.plan_restore(backup, members, &moefed_test_cluster::read_predecessor(backup).await).await.unwrap();
     let restored_version = admin.begin_restore(&restore, &damage).await.unwrap();
     admin.complete_restore(backup, &damage).await.unwrap();
+    admin.execute(AdminAction::ConfirmRestore).await.unwrap();
     (admin, restored_version)
 }
 

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use moefed_client::{
-    PrivacyLogEntry, PrivacyLogSummary, PrivacySettings, ReportLogEntry, Withheld, load_site_config, read_max_epsilon,
-    read_privacy_log, read_receipts,
+    ListedReceipt, PrivacyLogEntry, PrivacyLogSummary, PrivacySettings, ReportLogEntry, Withheld, load_site_config,
+    read_max_epsilon, read_privacy_log, read_receipts,
 };
 use moefed_platform::OsFileSystem;
-use moefed_protocol::Receipt;
 use moefed_protocol::privacy::PrivacyMode;
 use serde_json::json;
 
@@ -25,7 +24,7 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
     // The log and the receipts still have the charges that a lost or rolled-back record of the budgets lacks.
     let logged_epsilons = (log.entries.iter().map(|entry| entry.max_epsilon))
         .chain(log.reports.iter().map(|entry| entry.max_epsilon))
-        .chain(receipts.iter().map(|receipt| receipt.max_epsilon));
+        .chain(receipts.iter().map(|listed| listed.receipt.max_epsilon));
     let max_epsilon = logged_epsilons.flatten().fold(read_max_epsilon(&config, Arc::new(OsFileSystem))?, f64::max);
     let result = json!({
         "privacy": privacy, "max_epsilon": max_epsilon,
@@ -75,14 +74,19 @@ fn describe_noise(max_epsilon: f64) -> String {
 }
 
 /// `receipts` are sorted by base version.
-fn describe_entry(entry: &PrivacyLogEntry, receipts: &[Receipt]) -> String {
-    let later_receipts = &receipts[receipts.partition_point(|receipt| receipt.base_version < entry.base_version)..];
-    let own_receipts = later_receipts.iter().take_while(|receipt| receipt.base_version == entry.base_version);
+fn describe_entry(entry: &PrivacyLogEntry, receipts: &[ListedReceipt]) -> String {
+    let later_receipts =
+        &receipts[receipts.partition_point(|listed| listed.receipt.base_version < entry.base_version)..];
+    let own_receipts = later_receipts.iter().take_while(|listed| listed.receipt.base_version == entry.base_version);
     // An entry of a release before 0.3.1 does not identify its submission.
     let is_unidentified = entry.nonce.is_none() && entry.submission_id.is_none();
     let own_receipts =
-        own_receipts.filter(|receipt| is_unidentified || entry.submission_id == Some(receipt.submission_id));
-    let statuses: Vec<_> = own_receipts.map(|receipt| format_variant(receipt.status)).collect();
+        own_receipts.filter(|listed| is_unidentified || entry.submission_id == Some(listed.receipt.submission_id));
+    let describe_status = |ListedReceipt { receipt, is_in_model }: &ListedReceipt| {
+        let note = if receipt.round.is_some() && !is_in_model { " (not in the current model)" } else { "" };
+        format_variant(receipt.status) + note
+    };
+    let statuses: Vec<_> = own_receipts.map(describe_status).collect();
     let outcome = match (entry.tokens.0.is_empty(), statuses.is_empty()) {
         (true, _) => "nothing was sent".into(),
         (false, true) if entry.nonce.is_some() && entry.submission_id.is_none() => {

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use moefed_platform::OpenMode;
+use moefed_protocol::Hash;
 use moefed_protocol::backup::{LOST_RECORD, RecordQuery, parse_lost_record};
-use moefed_protocol::{ErrorCode, Hash};
 use moefed_record::decode_message;
 use parking_lot::Mutex;
 

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OpenMode};
-use moefed_protocol::admin::AdminAction;
 use moefed_protocol::backup::Backup;
-use moefed_protocol::{ErrorCode, FeatureLevel, StripeIndex, Version};
+use moefed_protocol::{ErrorCode, StripeIndex, Version};
 use moefed_record::encode_record;
 
 use super::archive_writer::ArchiveWriter;
