@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use moefed_checkpoint::{Checkpoint, CheckpointWriter, ExportOptions, LayoutOptions, read_model_files};
 use moefed_client::{StripeSink, StripeSource};
 use moefed_protocol::layout::LayoutSpec;
-use moefed_protocol::{ModelLayout, StripeIndex, Version};
+use moefed_protocol::{ModelLayout, StripeIndex};
 
 struct ImportedModel {
     weights: Arc<dyn StripeSource>,

@@ -38,7 +38,7 @@ async fn restore_on_wiped_nodes(cluster: &TestCluster, backup: &BackupDirectory,
 }
 
 async fn read_first_receipt(site: &Site) -> Receipt {
-    list_site_receipts(&site).await.remove(0)
+    list_site_receipts(site).await.remove(0)
 }
 
 #[test]

@@ -187,9 +187,14 @@ fn records_that_a_restore_skipped_are_named_kept_by_the_next_backup_and_repaired
     for remedy in ["repair", "repeated restore", "restore of the next backup"] {
         run_with_cluster(ClusterOptions::default(), async |cluster| {
             let ([receipt, _], admin) = (cluster.run_round().await, &cluster.admin);
-            let mut discarded_receipt = cluster.submit_accepted(0).await;
-            discarded_receipt.refuse_as_discarded();
-            discarded_receipt.encoding = None;
+            let (status, reason) = (moefed_protocol::Verdict::Refused, Some(moefed_protocol::RefusalReason::StaleBase));
+            let mut discarded_receipt = moefed_protocol::Receipt {
+                status,
+                reason,
+                round: None,
+                encoding: None,
+                ..cluster.submit_accepted(0).await
+            };
             let (disk, backup) = create_backup(&cluster).await;
             disk.rename(Path::new("/backup/archive"), Path::new("/archive")).unwrap();
             replace_all_disks(&cluster).await;
@@ -210,6 +215,7 @@ fn records_that_a_restore_skipped_are_named_kept_by_the_next_backup_and_repaired
             assert_eq!(admin.list_lost_records().await.unwrap(), [].into());
             assert_eq!(
                 admin.list_receipts("site-0", None, None).await.unwrap(),
+                discarded_receipt.timeline = Some(admin.get_round().await.unwrap().get_ancestry().current.id);
                 [receipt, discarded_receipt],
                 "{remedy}"
             );

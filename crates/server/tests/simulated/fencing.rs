@@ -87,7 +87,7 @@ async fn restore_onto(cluster: &TestCluster, backup: &BackupDirectory, members: 
         admin.plan_restore(backup, members, &moefed_test_cluster::read_predecessor(backup).await).await.unwrap();
     let restored_version = admin.begin_restore(&restore, &damage).await.unwrap();
     admin.complete_restore(backup, &damage).await.unwrap();
-    admin.execute(AdminAction::ConfirmRestore).await.unwrap();
+    admin.execute(moefed_protocol::admin::AdminAction::ConfirmRestore).await.unwrap();
     (admin, restored_version)
 }
 
