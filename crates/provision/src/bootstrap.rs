@@ -56,9 +56,10 @@ impl LockedDeployment {
         let token =
             token.ok_or_else(|| InputError("this operation needs operator_token in the configuration file".into()))?;
         let rotation = self.authorize_caller(&mut accounts, token.compute_hash())?;
-        let own_token = rotation.as_ref().map_or(token, |rotation| rotation.token.clone());
+        let own_token = rotation.as_ref().map_or(&token, |rotation| &rotation.token).clone();
+        let candidates = self.list_operator_tokens(&record.accounts).into_iter().chain([token]);
         let mut client = client.reconnect_with_token(config_path, own_token.clone())?;
-        for candidate in self.list_operator_tokens().into_iter().filter(|candidate| candidate.0 != own_token.0) {
+        for candidate in candidates.filter(|candidate| candidate.0 != own_token.0) {
             let candidate = client.reconnect_with_token(config_path, candidate)?;
             client = client.with_bootstrap_candidate(candidate);
         }
@@ -70,10 +71,12 @@ impl LockedDeployment {
         })
     }
 
-    /// Returns the operators' tokens in this directory. The nodes accept one of them, which depends on the age of their
-    /// `node.toml` and on whether a command without a response took effect.
-    fn list_operator_tokens(&self) -> Vec<Token> {
-        let operators = self.inventory.accounts.values().filter(|spec| spec.role == Role::Operator);
+    /// Returns this directory's tokens of the operators that `accounts` does not show as inactive. Which one the nodes
+    /// accept depends on the age of their `node.toml`, and on whether a command without a response took effect.
+    fn list_operator_tokens(&self, accounts: &KnownAccounts) -> Vec<Token> {
+        let operators = self.inventory.accounts.values().filter(|spec| {
+            spec.role == Role::Operator && accounts.find_account(&spec.name).as_ref().is_none_or(is_active_operator)
+        });
         // The caller's own token may suffice, so an unreadable file is no error.
         operators.filter_map(|spec| self.read_token(&spec.name, spec.role).ok()?).collect()
     }

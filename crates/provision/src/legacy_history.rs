@@ -41,6 +41,8 @@ struct LogCopy {
     records: BTreeMap<u64, ActionRecord>,
     rolled_back_actions: Vec<Entry>,
     accounts: Vec<AccountInfo>,
+    /// The inventory's accounts when `accounts` was stored.
+    provisioned_accounts: Vec<AccountSpec>,
     completed_at_ms: Option<u64>,
 }
 
@@ -49,6 +51,8 @@ struct History {
     sequences: Vec<Vec<ActionRecord>>,
     /// From the oldest ledger to the newest.
     accounts: Vec<AccountInfo>,
+    /// Those of the newest ledger's copy.
+    provisioned_accounts: Vec<AccountSpec>,
     known_version: Version,
 }
 
@@ -93,6 +97,7 @@ impl History {
             })
         });
         let (mut sequences, mut accounts, mut all_actions) = (vec![own_actions.collect()], Vec::new(), Vec::new());
+        let provisioned_accounts = logs.last().map(|log| log.provisioned_accounts.clone()).unwrap_or_default();
         for log in logs {
             sequences.push(log.records.into_values().collect());
             all_actions.extend(log.rolled_back_actions.into_iter().filter_map(|entry| entry.action));
@@ -102,7 +107,7 @@ impl History {
         all_actions.sort_by_key(|record| (record.time_ms, record.request_id));
         all_actions.dedup_by_key(|record| get_action_id(record));
         sequences.push(all_actions);
-        Ok(Self { sequences, accounts, known_version })
+        Ok(Self { sequences, accounts, provisioned_accounts, known_version })
     }
 
     fn list_actions(&self) -> &[ActionRecord] {
@@ -170,6 +175,11 @@ impl Deployment {
                 copied_accounts
                     .record_account(Account { spec: AccountSpec { name: name.clone(), role, token_hash }, state });
             });
+        }
+        // Release 0.1.0 records a rotation in the inventory alone.
+        for spec in &history.provisioned_accounts {
+            let rotated = self.inventory.accounts.get(&spec.name).filter(|current| *current != spec);
+            rotated.into_iter().for_each(|current| copied_accounts.record_token(current.clone()));
         }
         accounts.revoke_tokens(copied_accounts.get_revoked_token_hashes().iter().copied());
         for account in copied_accounts.list_accounts() {

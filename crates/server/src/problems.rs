@@ -84,6 +84,12 @@ pub(crate) fn list_problems(
             load.additional_node_count
         ));
     }
+    if let Some(restore) = ledger.get_unconfirmed_restore() {
+        let operator = &restore.operator;
+        problems.push(format!(
+            "The restored cluster serves no site until account {operator} runs `moefed backup confirm`."
+        ));
+    }
     let lost_keys = Vec::from_iter(ledger.get_lost_records().iter().filter_map(|(key, hash)| hash.map(|_| key)));
     if !lost_keys.is_empty() && ledger.is_open() {
         problems.push(format!(

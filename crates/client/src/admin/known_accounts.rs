@@ -36,11 +36,14 @@ impl KnownAccounts {
     }
 
     /// Records `account` as current, and revokes the token that it had before. An account whose token is already revoked
-    /// comes from a rolled-back cluster or an outdated response, and replaces nothing.
+    /// comes from a rolled-back cluster, and replaces nothing. Its revocation may be newer than the known token.
     pub fn record_account(&mut self, account: Account) {
         let (name, token_hash) = (account.spec.name.clone(), account.spec.token_hash);
         let is_outdated = self.revoked_token_hashes.contains(&token_hash) && self.accounts.contains_key(&name);
-        self.revoke_tokens((account.state == AccountState::Revoked).then_some(token_hash));
+        if account.state == AccountState::Revoked {
+            let known_hash = self.accounts.get(&name).map(|known| known.spec.token_hash);
+            self.revoke_tokens(known_hash.into_iter().chain([token_hash]));
+        }
         if !is_outdated && let Some(previous) = self.accounts.insert(name, account) {
             self.revoke_tokens(Some(previous.spec.token_hash).filter(|previous_hash| *previous_hash != token_hash));
         }

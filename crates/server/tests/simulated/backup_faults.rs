@@ -213,9 +213,9 @@ fn records_that_a_restore_skipped_are_named_kept_by_the_next_backup_and_repaired
             }
             cluster.wait_until_ready().await;
             assert_eq!(admin.list_lost_records().await.unwrap(), [].into());
+            discarded_receipt.timeline = Some(admin.get_round().await.unwrap().get_ancestry().current.id);
             assert_eq!(
                 admin.list_receipts("site-0", None, None).await.unwrap(),
-                discarded_receipt.timeline = Some(admin.get_round().await.unwrap().get_ancestry().current.id);
                 [receipt, discarded_receipt],
                 "{remedy}"
             );
