@@ -243,6 +243,7 @@ def test_restore_and_next_study_refund_nothing(cluster, model, empty_nodes, tmp_
     assert join_round(ClinicModel) == 1.6394
     empty_nodes()
     cluster.run_command("backup", "restore", tmp_path / "first")
+    cluster.run_command("backup", "confirm")
     assert join_round(ClinicModel) == 1.8022
     cluster.run_command("study", "finish")
     cluster.run_command("backup", "create", tmp_path / "last")

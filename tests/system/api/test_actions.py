@@ -77,6 +77,7 @@ def restore_cluster(cluster):
     cluster.request_json("backup", "create", "backup")
     cluster.wipe_nodes()
     cluster.request_json("backup", "restore", "backup")
+    cluster.request_json("backup", "confirm")
 
 
 def test_retry_after_restore_has_no_effect():
@@ -112,6 +113,7 @@ def test_retry_of_action_with_repaired_record_has_no_effect():
     (cluster.directory / "copy/archive").unlink()
     cluster.wipe_nodes()
     print(cluster.run_json_command("backup", "restore", "copy"))
+    cluster.request_json("backup", "confirm")
     print(cluster.run_json_command("backup", "repair", "backup"))
     for node in cluster.nodes * 2:
         cluster.send_request(node, "POST", "/v1/actions", body=SUSPENSION)

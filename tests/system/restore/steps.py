@@ -50,13 +50,17 @@ def publish_submission(cluster, site=0, **options):
 
 
 def list_receipts(cluster, *arguments, site=0, **options):
-    return cluster.request_json("site", "receipts", "--config", cluster.get_kit(site), *arguments, **options)["receipts"]
+    return cluster.request_json("site", "receipts", "--config", cluster.get_kit(site), *arguments, **options)[
+        "receipts"
+    ]
 
 
 def copy_kit(cluster, site):
     """Returns a kit with the site's current token, and with a state directory of its own."""
     path = cluster.get_kit(site).with_stem(f"copy-{len(list(cluster.get_kit(site).parent.iterdir()))}")
-    path.write_text(cluster.get_kit(site).read_text().replace(f"{cluster.get_site_name(site)}.state", f"{path.stem}.state"))
+    path.write_text(
+        cluster.get_kit(site).read_text().replace(f"{cluster.get_site_name(site)}.state", f"{path.stem}.state")
+    )
     return path
 
 

@@ -23,7 +23,9 @@ NEXT_CLUSTER_COMMANDS = {
 
 
 def list_states(cluster, **options):
-    return {account["name"]: account["state"] for account in cluster.request_json("account", "list", **options)["accounts"]}
+    return {
+        account["name"]: account["state"] for account in cluster.request_json("account", "list", **options)["accounts"]
+    }
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True], ids=["current", "recorded_by_previous_release"])
@@ -106,7 +108,12 @@ def test_outdated_directory_revives_no_token_that_the_backup_shows_as_replaced_o
     cluster.wipe_nodes()
     report = restore_backup(cluster, cluster.directory / "backup", directory=outdated_directory)
     assert report["outdated_accounts"] == ["s0"]
-    assert [get_sync_status(cluster, kit) for kit in [*first_kits, cluster.get_kit(1), cluster.get_kit(0)]] == [3, 3, 3, 0]
+    assert [get_sync_status(cluster, kit) for kit in [*first_kits, cluster.get_kit(1), cluster.get_kit(0)]] == [
+        3,
+        3,
+        3,
+        0,
+    ]
 
 
 def test_token_that_another_directory_issued_and_replaced_between_two_commands_stays_invalid(cluster):

@@ -19,7 +19,11 @@ def test_site_whose_kit_was_deleted_gets_only_the_line_of_its_token(cluster):
     site_kit = copy_kit(cluster, 0)
     cluster.get_kit(0).unlink()
     path = cluster.directory / cluster.request_json("account", "rotate-token", "s0")["file"]
-    assert (path.name, list(tomllib.loads(path.read_text())), path.stat().st_mode & 0o777) == ("s0.token", ["token"], 0o600)
+    assert (path.name, list(tomllib.loads(path.read_text())), path.stat().st_mode & 0o777) == (
+        "s0.token",
+        ["token"],
+        0o600,
+    )
     assert not cluster.get_kit(0).exists()
     assert get_sync_status(cluster, site_kit) == 3
     site_kit.write_text(re.sub("token = .*", path.read_text().splitlines()[-1], site_kit.read_text()))

@@ -100,6 +100,7 @@ def restore_backup(deployment, name):
     """Restores onto empty nodes, and returns the report."""
     deployment.start_empty_nodes()
     report = deployment.run_command(f"backup restore backups/{name}")
+    deployment.run_command("backup confirm")
     deployment.wait_until_ready()
     return report
 

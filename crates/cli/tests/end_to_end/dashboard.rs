@@ -261,6 +261,7 @@ fn dashboard_plots_and_pages_across_a_restore_and_shows_a_finished_study_without
     cluster.run_admin_command(&format!("backup create {}", backup_path.display()));
     replace_disks(&cluster, "old");
     let report = cluster.run_admin_command(&format!("backup restore {}", backup_path.display()));
+    cluster.run_admin_command("backup confirm");
     let version = report["version"].as_u64().unwrap();
     cluster.wait_until_ready();
     report_loss(&browser, &cluster, 0, 100, 1.0);
@@ -299,6 +300,7 @@ fn open_dashboard_drops_the_metrics_that_a_restore_discards() {
     browser.wait_for_text("#quality-version", "mean 7");
     replace_disks(&cluster, "old");
     cluster.run_admin_command(&format!("backup restore {}", backup_path.display()));
+    cluster.run_admin_command("backup confirm");
     cluster.wait_until_ready();
     report_loss(&browser, &cluster, 0, 100, 1.0);
     browser.wait_for_text("#quality-version", "mean 1");

@@ -221,6 +221,9 @@ impl Operator<'_> {
         self.nodes = (0..NODE_COUNT).map(|index| self.start_node(index, binary)).collect();
         cluster.client_binaries.insert("admin", binary.into());
         let report = cluster.run_admin_command(&format!("backup restore {}", cluster.get_path("old-backup").display()));
+        if report.get("commands").is_some() {
+            cluster.run_admin_command("backup confirm");
+        }
         let version = report["version"].as_u64().unwrap();
         assert_eq!(cluster.build_sync_command("site-000").expect_json(0)["version"], version);
         cluster.versions[backup_version as usize].assert_equals_file(&cluster.get_path("sync.safetensors"));
