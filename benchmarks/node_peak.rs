@@ -7,9 +7,8 @@
 //! do. A node cannot profit from that: it decodes and stores each chunk separately. The published version must equal its
 //! recomputation.
 //!
-//! The other nodes' full segments are replaced by holes, so that one machine has the space. The initial weights are zero,
-//! so those nodes still read them correctly, and they never read a chunk that they have added. If an overload makes
-//! nodes miss their third copies, they cannot fetch those from the holes, and the round may never be published.
+//! With `--discard-segments`, full segments are replaced by holes, so that one machine has the space for the full size.
+//! That destroys the copies from which a replica fetches a chunk that it missed, so such a run ends after the upload.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -60,9 +59,12 @@ struct Options {
     /// Holds the other nodes' stores, and every ledger.
     #[arg(long, default_value = "/dev/shm")]
     peer_directory: PathBuf,
+    /// Replaces the full segments outside `store_directory` by holes, and neither publishes nor verifies the round.
+    #[arg(long)]
+    discard_segments: bool,
     #[arg(long, default_value_t = 400)]
     sites: usize,
-    /// With 256, the four nodes need 66 GB of memory.
+    /// With 256 and `discard_segments`, the four nodes need 66 GB of memory.
     #[arg(long, default_value_t = 256)]
     experts: u32,
     #[arg(long, default_value_t = 25)]
@@ -267,7 +269,7 @@ fn start_cluster(options: &Options, directory: &Path, store_directory: Option<&P
         options.pin_thread(index)?;
         cluster.start_node(name)?;
         let store_path = cluster.get_node_data_directory(name).join("store");
-        if name != MEASURED_NODE || store_directory.is_none() {
+        if options.discard_segments && (name != MEASURED_NODE || store_directory.is_none()) {
             std::thread::spawn(move || {
                 loop {
                     // The node creates and deletes files meanwhile.
@@ -289,13 +291,13 @@ async fn sample_node(cluster: &LocalCluster) -> Result<(Instant, u64, Usage)> {
     Ok((Instant::now(), report.received_chunk_bytes, usage))
 }
 
-/// Returns the hashes of version 1.
+/// Returns the hashes of version 1, unless the segments are discarded.
 async fn run_round(
     options: &Options,
     cluster: &LocalCluster,
     pool: &Arc<ChunkPool>,
     tokens: &[TokenCounts],
-) -> Result<Vec<Hash>> {
+) -> Result<Option<Vec<Hash>>> {
     let read_zeros = |_, output: &mut [f32]| {
         output.fill(0.0);
         Ok(())
@@ -322,12 +324,15 @@ async fn run_round(
     println!("{seconds:.1} s from the first begin to the last receipt, with {RETRY_COUNT:?} refused requests");
     println!("{:.2} cores busy, {:.0} MB for each CPU-second", cpu_seconds / seconds, megabytes / cpu_seconds);
     println!("{:.0} MB/s", megabytes / seconds);
+    if options.discard_segments {
+        return Ok(None);
+    }
     let admin = cluster.connect_admin()?;
     admin.wait_for_version(admin.close_round().await?).await?;
     println!("{:.1} s from the close to the publication", finished_at.elapsed().as_secs_f64());
     println!("{:.1} GB of peak resident memory", sample_node(cluster).await?.2.peak_rss_bytes as f64 / 1e9);
     let version: VersionManifest = observer.request_json("GET", "versions/1", Vec::new()).await?;
-    Ok(version.gate.into_iter().chain(version.experts.into_values().flatten()).collect())
+    Ok(Some(version.gate.into_iter().chain(version.experts.into_values().flatten()).collect()))
 }
 
 fn main() -> Result<()> {
@@ -348,6 +353,10 @@ fn main() -> Result<()> {
     let cluster = start_cluster(&options, directory.path(), store_directory.as_ref().map(TempDir::path))?;
     let hashes = tokio::runtime::Runtime::new()?.block_on(run_round(&options, &cluster, &pool, &tokens))?;
     cluster.stop()?;
+    let Some(hashes) = hashes else {
+        println!("the round is not verified, because its segments were discarded");
+        return Ok(());
+    };
     ensure!(hashes == pool.recompute_hashes(&tokens), "version 1 differs from its recomputation");
     println!("version 1 equals its recomputation");
     Ok(())

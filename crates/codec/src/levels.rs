@@ -94,14 +94,15 @@ pub fn encode_body(
         let exact_entries = values[range].chunks(u16::MAX.into()).map(|values| (values.len(), EXACT_MARKER));
         let entry = blocks.next().map(|block| (block.range.len(), ((block.step.to_bits() >> 16) as u16).to_le_bytes()));
         for (length, step) in exact_entries.chain(entry) {
-            output.extend([(length as u16).to_le_bytes(), step].as_flattened());
+            let length = u16::try_from(length).expect("a block has at most u16::MAX values");
+            output.extend([length.to_le_bytes(), step].as_flattened());
         }
     }
     let exact_values = collect_exact_values(&levels.blocks, values);
     if !exact_values.is_empty() {
         let exact_base = base.map(|base| collect_exact_values(&levels.blocks, base));
         let nested_frame = instruction_set.encode_weights(&exact_values, exact_base.as_deref());
-        output.extend((nested_frame.len() as u32).to_le_bytes());
+        output.extend(u32::try_from(nested_frame.len()).expect("a stripe is below 4 GiB").to_le_bytes());
         output.extend(nested_frame);
     }
     let (stream_words, other_words) = levels.words.split_at(count_stream_levels(levels.words.len()));

@@ -53,7 +53,8 @@ impl FromStr for FurtherStripe {
 }
 
 pub fn join_stripes(stripes: &[impl AsRef<[u8]>]) -> Vec<u8> {
-    let lengths = Vec::from_iter(stripes.iter().map(|stripe| (stripe.as_ref().len() as u32).to_le_bytes()));
+    let encode_length = |length| u32::try_from(length).expect("a stripe is below MAX_STRIPE_BYTES").to_le_bytes();
+    let lengths = Vec::from_iter(stripes.iter().map(|stripe| encode_length(stripe.as_ref().len())));
     Vec::from_iter(lengths.iter().zip(stripes).flat_map(|(length, stripe)| [length, stripe.as_ref()])).concat()
 }
 

@@ -3,8 +3,15 @@
 //! A record is `BLAKE3 of the remainder (32 bytes) | format version (u32, little-endian) | MessagePack`. Versions start
 //! at 1, and a release reads every version up to the one that it writes.
 
+mod lengths;
+
+use std::io::Write;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::lengths::CheckedWriter;
+pub use crate::lengths::{MAX_LENGTH, narrow_length};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecordError {
@@ -18,9 +25,14 @@ pub enum RecordError {
     Inexact { unknown_fields: Vec<String> },
 }
 
+/// Panics if a string or a collection in `value` exceeds [`MAX_LENGTH`]. The message as a whole may exceed it.
+fn write_message<T: Serialize + ?Sized>(writer: &mut impl Write, value: &T) {
+    rmp_serde::encode::write_named(&mut CheckedWriter::new(writer), value).expect("serialization in memory cannot fail");
+}
+
 /// Encodes `value` with field names, so that a later release can add fields that have defaults.
 pub fn append_message<T: Serialize + ?Sized>(mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
-    rmp_serde::encode::write_named(&mut prefix, value).expect("serialization into a vector cannot fail");
+    write_message(&mut prefix, value);
     prefix
 }
 
@@ -31,7 +43,7 @@ pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Returns the hash of [`encode_message`]'s result, without holding that in memory.
 pub fn hash_message<T: Serialize + ?Sized>(value: &T) -> blake3::Hash {
     let mut writer = std::io::BufWriter::with_capacity(64 << 10, blake3::Hasher::new());
-    rmp_serde::encode::write_named(&mut writer, value).expect("serialization into a hasher cannot fail");
+    write_message(&mut writer, value);
     writer.into_inner().expect("writing to a hasher cannot fail").finalize()
 }
 

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use moefed_platform::File;
 use moefed_platform::file_system::BLOCK_BYTES;
 use moefed_protocol::Hash;
-use moefed_record::{RecordError, decode_record, encode_record};
+use moefed_record::{RecordError, decode_record, encode_record, narrow_length};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -93,7 +93,7 @@ pub(crate) fn encode_blob_record(salt: u64, header: &RecordHeader, payload: &[u8
     let encoded = encode_record(FORMAT_VERSION, &(salt, header));
     let (header_area, payload_area) = output.split_at_mut(HEADER_BYTES);
     header_area.fill(0);
-    header_area[..LENGTH_BYTES].copy_from_slice(&(encoded.len() as u32).to_le_bytes());
+    header_area[..LENGTH_BYTES].copy_from_slice(&narrow_length(encoded.len()).to_le_bytes());
     header_area[LENGTH_BYTES..][..encoded.len()].copy_from_slice(&encoded);
     payload_area[..payload.len()].copy_from_slice(payload);
     payload_area[payload.len()..].fill(0);
@@ -123,7 +123,7 @@ pub(crate) fn read_header(file: &dyn File, salt: u64, offset: u64) -> Result<Rec
 /// Writes a footer at `offset` and returns the new file length. It needs no sync: without it, recovery scans the file.
 pub(crate) fn write_footer(file: &dyn File, salt: u64, headers: &[RecordHeader], offset: u64) -> io::Result<u64> {
     let mut encoded = encode_record(FORMAT_VERSION, &(salt, headers));
-    encoded.extend((encoded.len() as u32).to_le_bytes());
+    encoded.extend(narrow_length(encoded.len()).to_le_bytes());
     let footer_bytes = encoded.len().next_multiple_of(BLOCK_BYTES);
     let (mut allocation, range) = allocate_blocks(footer_bytes);
     let footer = &mut allocation[range];

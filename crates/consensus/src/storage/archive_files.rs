@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use moefed_platform::{File, OpenMode};
-use moefed_record::{RecordError, decode_record, encode_record};
+use moefed_record::{RecordError, decode_record, encode_record, narrow_length};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::disk::Directory;
@@ -69,13 +69,13 @@ pub(super) fn encode_file(records: &[(RecordHash, Bytes)]) -> (Arc<str>, Bytes) 
         return (blake3::Hash::from(hash.0).to_string().into(), encode_record(FILE_FORMAT, value).into());
     }
     let table = encode_record(FILE_FORMAT, &Vec::from_iter(iterate_table(records)));
-    let table_length = (table.len() as u32).to_le_bytes();
+    let table_length = narrow_length(table.len()).to_le_bytes();
     let parts = [&table_length[..], &table].into_iter().chain(records.iter().map(|(_, value)| &value[..]));
     (format!("{PACK_PREFIX}{}", blake3::hash(&table)).into(), Vec::from_iter(parts).concat().into())
 }
 
 fn iterate_table(records: &[(RecordHash, Bytes)]) -> impl Iterator<Item = (RecordHash, u32)> {
-    records.iter().map(|(hash, value)| (*hash, value.len() as u32))
+    records.iter().map(|(hash, value)| (*hash, narrow_length(value.len())))
 }
 
 /// Returns the locations of `records` in the file that [`encode_file`] made of them.

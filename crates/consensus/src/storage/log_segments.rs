@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use moefed_platform::{File, OpenMode};
-use moefed_record::{RecordError, decode_record, encode_record};
+use moefed_record::{RecordError, decode_record, encode_record, narrow_length};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ impl Segment {
 
 fn encode_frame(frame: &Frame) -> Vec<u8> {
     let record = encode_record(FORMAT_VERSION, frame);
-    let length = u32::try_from(record.len()).expect("the unflushed part of the log is far below 4 GiB");
+    let length = narrow_length(record.len());
     [&length.to_le_bytes()[..], &(!length).to_le_bytes(), &record].concat()
 }
 

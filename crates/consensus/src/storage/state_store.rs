@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use moefed_platform::process;
-use moefed_record::{RecordError, decode_exact, decode_record, encode_message, encode_record};
+use moefed_record::{MAX_LENGTH, RecordError, decode_exact, decode_record, encode_message, encode_record};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
@@ -27,7 +27,7 @@ use crate::{ConsensusError, Member, StateMachine, Tuning};
 
 const SNAPSHOT_FILE: &str = "snapshot";
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 struct AppliedState<M> {
     meta: SnapshotMeta,
     archive_index: BTreeMap<Arc<str>, RecordHash>,
@@ -35,12 +35,23 @@ struct AppliedState<M> {
 }
 
 /// The contents of a snapshot, with the machine in its encoded form.
-type SnapshotRecord = AppliedState<Bytes>;
+#[derive(Serialize, Deserialize)]
+struct SnapshotRecord {
+    meta: SnapshotMeta,
+    archive_index: BTreeMap<Arc<str>, RecordHash>,
+    machine: Bytes,
+    /// The rest of a machine that exceeds the limit of one byte string.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    further_parts: Vec<Bytes>,
+}
 
 impl<M: StateMachine> AppliedState<M> {
-    fn encode_snapshot(self) -> Snapshot {
+    fn encode_snapshot(self, max_part_bytes: usize) -> Snapshot {
         let Self { meta, archive_index, machine } = self;
-        let record = SnapshotRecord { meta, archive_index, machine: encode_message(&machine).into() };
+        let encoded = Bytes::from(encode_message(&machine));
+        let mut parts = encoded.chunks(max_part_bytes).map(|part| encoded.slice_ref(part));
+        let first_part = parts.next().expect("a message has at least one byte");
+        let record = SnapshotRecord { meta, archive_index, machine: first_part, further_parts: parts.collect() };
         Snapshot { snapshot: encode_record(machine.get_format_version(), &record).into(), meta: record.meta }
     }
 }
@@ -68,7 +79,10 @@ impl<M: StateMachine> LoadedSnapshot<M> {
     }
 
     fn decode(encoded: Bytes) -> Result<Self, RecordError> {
-        let SnapshotRecord { meta, archive_index, machine } = decode_record(M::LATEST_FORMAT_VERSION, &encoded)?;
+        let SnapshotRecord { meta, archive_index, machine, further_parts } =
+            decode_record(M::LATEST_FORMAT_VERSION, &encoded)?;
+        let mut machine = Vec::from(machine);
+        further_parts.into_iter().for_each(|part| machine.extend_from_slice(&part));
         Ok(Self { state: AppliedState { machine: decode_exact(&machine)?, meta, archive_index }, encoded })
     }
 
@@ -240,7 +254,7 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let state = std::mem::take(&mut self.state);
-        let snapshot = process::run_blocking(move || state.encode_snapshot()).await;
+        let snapshot = process::run_blocking(move || state.encode_snapshot(MAX_LENGTH)).await;
         self.store.save_snapshot(snapshot.clone()).await;
         Ok(snapshot)
     }
@@ -289,5 +303,36 @@ impl<M: StateMachine> RaftStateMachine<Types> for StateStore<M> {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         Ok(self.0.snapshot.lock().clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct TextMachine(String);
+
+    impl StateMachine for TextMachine {
+        type Command = ();
+        type Response = ();
+
+        fn apply(&mut self, _: u64, (): (), _: &mut Vec<(String, Vec<u8>)>) {}
+
+        fn list_members(&self) -> Vec<Member> {
+            Vec::new()
+        }
+    }
+
+    #[test]
+    fn machine_beyond_the_limit_of_one_byte_string_is_restored_in_full() {
+        let text = String::from_iter('a'..='z');
+        for max_part_bytes in [1, 10, text.len(), text.len() + 1, MAX_LENGTH] {
+            let state = AppliedState { machine: TextMachine(text.clone()), ..AppliedState::default() };
+            let encoded = state.encode_snapshot(max_part_bytes).snapshot;
+            let record: SnapshotRecord = decode_record(1, &encoded).unwrap();
+            assert!(record.further_parts.iter().chain([&record.machine]).all(|part| part.len() <= max_part_bytes));
+            assert_eq!(LoadedSnapshot::<TextMachine>::decode(encoded).unwrap().state.machine.0, text);
+        }
     }
 }
