@@ -178,6 +178,22 @@ tests:
             exp_annotations:
               summary: No site has submitted and no version has been published for a long time.
 
+  # A pause or the time between two campaigns lasts for 30 minutes, and no site submits afterwards.
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_acknowledged_submissions{job="moefed", instance="a"}', values: 0x280}
+      - {series: 'moefed_version{job="moefed", instance="a"}', values: 4x280}
+      - {series: 'moefed_submissions_expected{job="moefed", instance="a"}', values: 0x120 1x159}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: MoefedNoSubmissions, exp_alerts: []}
+      - {eval_time: 55m, alertname: MoefedNoSubmissions, exp_alerts: []}
+      - eval_time: 65m
+        alertname: MoefedNoSubmissions
+        exp_alerts:
+          - exp_labels: {job: moefed, severity: warning}
+            exp_annotations:
+              summary: No site has submitted and no version has been published for a long time.
+
   - interval: 15s
     input_series:
       - {series: 'moefed_http_responses_total{job="moefed", instance="a", status="429"}', values: 0x20 0+150x60}

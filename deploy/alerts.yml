@@ -92,7 +92,9 @@ groups:
           summary: A certificate of a node expires within 30 days.
 
       - alert: MoefedNoSubmissions
-        expr: max by (job) (moefed_acknowledged_submissions) == 0 and max by (job) (changes(moefed_version[1h])) == 0
+        expr: >
+          max by (job) (moefed_acknowledged_submissions) == 0 and max by (job) (changes(moefed_version[1h])) == 0
+          unless min by (job) (min_over_time(moefed_submissions_expected[15m])) == 0
         for: 15m
         labels: {severity: warning}
         annotations:

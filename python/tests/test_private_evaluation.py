@@ -173,3 +173,18 @@ def test_own_evaluation_that_was_routed_to_reserved_experts_is_refused(start_clu
         with torch.inference_mode():
             loss = model.eval().compute_loss(records)
         assert training_round.report_metrics({"loss": loss}, record_count=1) == "accepted"
+
+
+@pytest.mark.parametrize("value", [2.5, 0.3])
+def test_declared_deviation_is_that_of_the_reported_mean(value):
+    generator, bounds, patient_count, deviation = np.random.default_rng(0), {"loss": (0, 5), "mae": (0, 5)}, 500, 8
+    counts = patient_count * MetricMeasurement(bounds).encode_counts(np.zeros(2, bool))
+    totals = patient_count * np.array([(2 * value / 5 - 1) / math.sqrt(2)] * 2 + [0, 0, 0.3])
+    results = []
+    for _ in range(2000):
+        exact_sums = {"patients": counts, "metrics": totals}
+        sums = {name: NoisySum(generator.normal(exact, deviation), deviation) for name, exact in exact_sums.items()}
+        [group] = compute_means(sums, bounds, 1, have_budgets=True).values()
+        results.append(group["loss"])
+    means, declared_deviations = np.array(results).T
+    assert declared_deviations.mean() == pytest.approx(means.std(), rel=0.05)

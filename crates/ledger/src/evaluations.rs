@@ -5,9 +5,7 @@
 use std::collections::BTreeMap;
 
 use moefed_protocol::admin::Role;
-use moefed_protocol::evaluation::{
-    BestVersion, MAX_REPORT_AGE, MetricReport, MetricValue, SiteMetrics, check_metric_count,
-};
+use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, MetricReport, SiteMetrics, check_metric_count};
 use moefed_protocol::{ApiError, ErrorCode, Version, is_default};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +55,7 @@ impl Ledger {
     pub(crate) fn report_metrics(&mut self, site: String, report: MetricReport, sequence: Option<u64>) -> Response {
         self.accounts.check_role(&site, Role::Site)?;
         report.validate()?;
-        let MetricReport { version, record_count, metrics } = report;
+        let version = report.version;
         if version > self.latest_version {
             let message = format!("version {version} is not published: the latest version is {}", self.latest_version);
             return Err(ApiError::invalid_input(message));
@@ -72,7 +70,7 @@ impl Ledger {
         let Evaluations { first_version, open_versions, sequences, .. } = &mut self.evaluations;
         let earlier_metrics = open_versions.get(&version).and_then(|sites| sites.get(&site));
         let mut site_metrics = earlier_metrics.map_or_else(BTreeMap::new, |metrics| BTreeMap::clone(metrics));
-        site_metrics.extend(metrics.into_iter().map(|(name, value)| (name, MetricValue { value, record_count })));
+        site_metrics.extend(report.iterate_values().map(|(name, value)| (name.clone(), value)));
         check_metric_count(site_metrics.len())?;
         sequences.extend(sequence.map(|sequence| (site.clone(), sequence)));
         open_versions.entry(version).or_default().insert(site, site_metrics.into());

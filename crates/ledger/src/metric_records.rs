@@ -26,7 +26,8 @@ enum Contents {
     Map(SiteMetrics),
 }
 
-/// A site, a record count, and a value for each of the table's names.
+/// A site, a record count, and a value for each of the table's names. From feature level 5 on, their deviations may
+/// follow, which an earlier release ignores.
 type Row = (String, u32, Vec<Number>);
 
 /// Takes four bytes if that is exact, as it is for a metric that was computed in f32.
@@ -51,12 +52,15 @@ pub fn encode_metrics(sites: &SiteMetrics, level: FeatureLevel) -> Vec<u8> {
     }
     let mut tables = BTreeMap::<Vec<&str>, Vec<Row>>::new();
     for (site, metrics) in sites {
-        let mut groups = BTreeMap::<u32, (Vec<&str>, Vec<Number>)>::new();
+        let mut groups = BTreeMap::<(u32, bool), (Vec<&str>, Vec<&MetricValue>)>::new();
         for (name, metric) in metrics.iter() {
-            groups.entry(metric.record_count).or_default().extend([(name.as_str(), Number(metric.value))]);
+            let group = groups.entry((metric.record_count, metric.deviation.is_some())).or_default();
+            group.extend([(name.as_str(), metric)]);
         }
-        for (record_count, (names, values)) in groups {
-            tables.entry(names).or_default().push((site.clone(), record_count, values));
+        for ((record_count, _), (names, metrics)) in groups {
+            let deviations = metrics.iter().filter_map(|metric| metric.deviation);
+            let numbers = metrics.iter().map(|metric| metric.value).chain(deviations).map(Number);
+            tables.entry(names).or_default().push((site.clone(), record_count, numbers.collect()));
         }
     }
     encode_record(METRIC_TABLES_FORMAT, &Vec::from_iter(tables))
@@ -70,8 +74,11 @@ impl From<MetricRecord> for SiteMetrics {
         };
         let mut sites = Self::new();
         for (names, rows) in tables {
-            for (site, record_count, values) in rows {
-                let values = values.into_iter().map(|Number(value)| MetricValue { value, record_count });
+            for (site, record_count, numbers) in rows {
+                let values = numbers.iter().enumerate().map(|(index, &Number(value))| {
+                    let deviation = numbers.get(names.len() + index).map(|number| number.0);
+                    MetricValue { value, record_count, deviation }
+                });
                 Arc::make_mut(sites.entry(site).or_default()).extend(names.iter().cloned().zip(values));
             }
         }
@@ -89,7 +96,8 @@ mod tests {
         let create_metrics = |site_index: u32| {
             let metrics = (site_index % 2..10).map(|index| {
                 let value = f64::from(site_index + index) / if index == 0 { 8.0 } else { 7.0 };
-                (format!("auroc/class-{index}"), MetricValue { value, record_count: 300 + index / 9 })
+                let deviation = (site_index < 20 && index % 3 == 0).then_some(value / 10.0);
+                (format!("auroc/class-{index}"), MetricValue { value, record_count: 300 + index / 9, deviation })
             });
             (format!("site-{site_index:03}"), Arc::new(metrics.collect()))
         };

@@ -1,4 +1,4 @@
-//! What a round's record keeps of the sites that it does not count, from feature level 2 on.
+//! Whether sites are expected to submit, and what a round's record keeps of the sites that it does not count, from feature level 2 on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +12,14 @@ use crate::{Ledger, Round};
 pub const MAX_REFUSALS_PER_ROUND: usize = 8;
 
 impl Ledger {
+    /// Returns false while rounds are paused or finished, and once every site that has submitted has ended its campaign.
+    pub fn expects_submissions(&self) -> bool {
+        let mut sites =
+            self.get_site_privacy().keys().filter(|site| self.accounts.check_role(site, Role::Site).is_ok()).peekable();
+        let has_work = sites.peek().is_none() || sites.any(|site| !self.is_between_campaigns(site));
+        self.is_open() && !self.is_paused && !self.is_finished() && has_work
+    }
+
     /// Moves the refusals of the entry that was just applied into the open round.
     pub(crate) fn record_new_refusals(&mut self, time_ms: u64) {
         let receipts = std::mem::take(&mut self.new_refusals);

@@ -78,6 +78,13 @@ impl Ledger {
         &self.privacy.sites
     }
 
+    /// Returns whether `site` has been charged, and has no campaign that continues into the open round.
+    pub(crate) fn is_between_campaigns(&self, site: &str) -> bool {
+        let continues = |step: &PrivateStep| step.round.0 + u64::from(step.remaining_steps) >= self.open_round.0;
+        self.privacy.sites.get(site).is_some_and(|privacy| privacy.charge_count > 0)
+            && !self.privacy.last_steps.get(site).is_some_and(continues)
+    }
+
     /// An evaluation that follows a step is charged after its manifest is spooled, and witnessed before its commit.
     pub(crate) fn get_receipt_epsilon(&self, site: &str, declared_epsilon: f64) -> f64 {
         let witnessed = self.privacy.sites.get(site).filter(|_| self.feature_level >= FeatureLevel::V4);

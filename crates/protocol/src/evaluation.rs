@@ -20,12 +20,15 @@ pub const MAX_REPORT_AGE: u64 = 3;
 /// Keeps every weighted sum finite.
 const MAX_ABS_VALUE: f64 = 1e100;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MetricReport {
     pub version: Version,
     /// The number of records that were scored, which is the weight of each metric in the mean.
     pub record_count: u32,
     pub metrics: BTreeMap<String, f64>,
+    /// By metric, the standard deviation of the privacy noise in its value. A cluster below feature level 5 drops it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub deviations: BTreeMap<String, f64>,
 }
 
 impl MetricReport {
@@ -42,7 +45,24 @@ impl MetricReport {
                 )));
             }
         }
+        for (name, deviation) in &self.deviations {
+            if !self.metrics.contains_key(name) || !(0.0..=MAX_ABS_VALUE).contains(deviation) {
+                return Err(ApiError::invalid_input(format!(
+                    "deviations has {deviation:e} for {}, expected 0 to {MAX_ABS_VALUE:e} for a name in metrics",
+                    quote_excerpt(name)
+                )));
+            }
+        }
         Ok(())
+    }
+
+    pub fn iterate_values(&self) -> impl Iterator<Item = (&String, MetricValue)> {
+        self.metrics.iter().map(|(name, &value)| {
+            (
+                name,
+                MetricValue { value, record_count: self.record_count, deviation: self.deviations.get(name).copied() },
+            )
+        })
     }
 }
 
@@ -122,6 +142,9 @@ pub struct ReportResponse {
 pub struct MetricValue {
     pub value: f64,
     pub record_count: u32,
+    /// The standard deviation of the privacy noise in `value`, if the site declared it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deviation: Option<f64>,
 }
 
 /// The metrics of one version, by site and then by name.

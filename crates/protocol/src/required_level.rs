@@ -113,7 +113,7 @@ declare_field_levels!(SubmissionSize { V3: [token_count, rms, group_rms, noise_d
 
 declare_field_levels!(UsualSize { V3: [share, scale] });
 
-declare_field_levels!(MetricReport { V2: [version, record_count, metrics] });
+declare_field_levels!(MetricReport { V2: [version, record_count, metrics], V5: [deviations] });
 
 declare_field_levels!(BestVersion { V2: [version, metric, mean, site_count] });
 

@@ -393,7 +393,7 @@ impl Site {
         record_count: u32,
         metrics: BTreeMap<String, f64>,
     ) -> PyResult<String> {
-        let report = MetricReport { version: Version(version), record_count, metrics };
+        let report = MetricReport { version: Version(version), record_count, metrics, ..Default::default() };
         self.start_call(|site| async move { site.report_metrics(report).await })?.wait(py).map(encode_json)
     }
 

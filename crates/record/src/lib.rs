@@ -27,7 +27,8 @@ pub enum RecordError {
 
 /// Panics if a string or a collection in `value` exceeds [`MAX_LENGTH`]. The message as a whole may exceed it.
 fn write_message<T: Serialize + ?Sized>(writer: &mut impl Write, value: &T) {
-    rmp_serde::encode::write_named(&mut CheckedWriter::new(writer), value).expect("serialization in memory cannot fail");
+    rmp_serde::encode::write_named(&mut CheckedWriter::new(writer), value)
+        .expect("serialization in memory cannot fail");
 }
 
 /// Encodes `value` with field names, so that a later release can add fields that have defaults.

@@ -1,4 +1,5 @@
-//! Finds the sites that sync but do not contribute, such as those whose privacy floors withhold everything.
+//! Finds the sites that sync but do not contribute, such as those whose privacy floors withhold everything, and a round
+//! for which every site has stopped.
 //!
 //! A sync is not in the ledger. Each node remembers those that it served and judges them by itself, and the status names
 //! the union. A restarted node therefore names a site again only after two more rounds.
@@ -10,6 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use moefed_ledger::Ledger;
 use moefed_platform::Lane;
+use moefed_platform::process::get_unix_millis;
 use moefed_protocol::Version;
 use moefed_protocol::round::RoundRecord;
 use moefed_rpc::Method;
@@ -23,6 +25,8 @@ use crate::probes::{PROBE_TIMEOUT, check_quorum};
 pub const LIST_IDLE_SITES: Method<(), BTreeSet<String>> = Method::new("node/list-idle-sites", Lane::Control);
 /// A sync is overdue after this many rounds or periods. After one, the submission may only be deferred.
 const IDLE_ROUND_COUNT: u32 = 2;
+/// The sites have stopped once a round has been empty for this many periods.
+const EMPTY_PERIOD_COUNT: u32 = 3;
 /// A site that waits for a version repeats its request within this time.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -36,6 +40,8 @@ struct SiteRequests {
 pub(crate) struct RecentSyncs {
     sites: Mutex<BTreeMap<Arc<str>, SiteRequests>>,
     last_paused_at: Mutex<Option<Instant>>,
+    /// The last time at which the ledger expected no submission, or else this node's first look at it.
+    expected_since: Mutex<Option<Instant>>,
 }
 
 impl RecentSyncs {
@@ -52,9 +58,27 @@ impl RecentSyncs {
         }
     }
 
-    /// The time that rounds are paused does not make a sync overdue.
-    pub fn record_pause(&self) {
-        *self.last_paused_at.lock() = Some(Instant::now());
+    /// The time that rounds are paused makes no sync overdue, and the time between campaigns no round either.
+    pub fn observe_schedule(&self, ledger: &Ledger) {
+        if ledger.get_remaining_ms(0).is_none() {
+            *self.last_paused_at.lock() = Some(Instant::now());
+        }
+        let mut expected_since = self.expected_since.lock();
+        if expected_since.is_none() || !ledger.expects_submissions() {
+            *expected_since = Some(Instant::now());
+        }
+    }
+
+    /// Returns for how many periods no site has submitted, if sites did before and that means that they have stopped.
+    pub fn count_empty_periods(&self, ledger: &Ledger) -> Option<u32> {
+        self.observe_schedule(ledger);
+        let round = ledger.get_round(ledger.get_open_round())?;
+        let open_duration = Duration::from_millis(get_unix_millis().saturating_sub(round.opened_at_ms));
+        let empty_duration = open_duration.min(self.expected_since.lock().as_ref()?.elapsed());
+        let period_count = empty_duration.div_duration_f64(ledger.get_max_period()) as u32;
+        let has_begun =
+            !ledger.get_site_privacy().is_empty() || ledger.get_round(ledger.get_latest_version()).is_some();
+        (has_begun && !ledger.has_result_to_publish() && period_count >= EMPTY_PERIOD_COUNT).then_some(period_count)
     }
 
     /// Returns the sites with an overdue sync of a version in `records`, and no submission for it or a later one.
@@ -120,4 +144,11 @@ pub(crate) fn describe_idle_sites(sites: &BTreeSet<String>) -> Option<String> {
             Vec::from_iter(sites.iter().map(String::as_str)).join(", ")
         )
     })
+}
+
+pub(crate) fn describe_empty_round(round: Version, period_count: u32) -> String {
+    format!(
+        "No site has submitted to round {round} for {period_count} periods, so no version is published. Ask the sites to \
+         check their training jobs, and to run `moefed site check` (runbook MoefedNoSubmissions)."
+    )
 }

@@ -133,6 +133,11 @@ fn list_cluster_gauges(ledger: &Ledger, view: &ClusterView) -> Vec<Sample<f64>> 
     vec![
         ("version", "The latest published version", ledger.get_latest_version().0 as f64),
         ("rounds_paused", "1 while rounds are paused", ledger.is_paused().into()),
+        (
+            "submissions_expected",
+            "0 in a pause, between campaigns and after the study",
+            ledger.expects_submissions().into(),
+        ),
         ("round_duration_seconds", "The round_duration setting", ledger.get_settings().round_duration.as_secs_f64()),
         ("round_remaining_seconds", "Time until the deadline", convert_to_seconds(ledger.get_remaining_ms(time_ms))),
         ("round_unpublished_seconds", "Time since the unpublished round closed, or 0", convert_to_seconds(late_ms)),

@@ -193,9 +193,7 @@ impl NodeProbes {
 }
 
 pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
-    if context.ledger.read(|ledger| ledger.get_remaining_ms(0).is_none()) {
-        context.recent_syncs.record_pause();
-    }
+    context.ledger.read(|ledger| context.recent_syncs.observe_schedule(ledger));
     let period = context.ledger.read(|ledger| ledger.get_max_period());
     let refusal = context.ledger.read(|ledger| context.admission.disk.get_last_refusal(ledger));
     let usage = context.shard.replica.store.get_usage();

@@ -7,6 +7,7 @@ use moefed_platform::process::get_unix_millis;
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus};
 use moefed_protocol::{Group, NodeId, StripePlacement};
 
+use crate::idle_sites::describe_empty_round;
 use crate::node::NodeContext;
 use crate::probes::{BUILD_STATUS, NodeProbes, PROBE_TIMEOUT, Probe, StatusRequest};
 use crate::problems::list_problems;
@@ -45,6 +46,9 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
     let voters = context.ledger.list_voters();
     let mut pinned_versions = ledger.get_pinned_versions().clone();
     pinned_versions.extend(ledger.find_best_version().map(|best| best.version));
+    let mut problems = list_problems(ledger, probes, &voters, &context.view.get_current());
+    let empty_period_count = probes.find_leader().and_then(|_| context.recent_syncs.count_empty_periods(ledger));
+    problems.extend(empty_period_count.map(|count| describe_empty_round(ledger.get_open_round(), count)));
     ClusterStatus {
         version: ledger.get_latest_version(),
         open_round: ledger.get_open_round(),
@@ -64,7 +68,7 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         gate: list_stripes(Group::Gate),
         experts: experts.map(|index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) }).collect(),
         load: context.load.get_state().plan.0,
-        problems: list_problems(ledger, probes, &voters, &context.view.get_current()),
+        problems,
         advice: Vec::new(),
         site_privacy: ledger.get_site_privacy().clone(),
         idle_sites: BTreeSet::new(),

@@ -85,7 +85,12 @@ async fn report_synthetic_losses(cluster: &LocalCluster) -> anyhow::Result<Infal
             let noise = 0.01 * (round * f64::from(index + 2)).sin();
             let loss = (0.3 + 0.3 * difficulty + 1.8 / (1.0 + round / (2.0 + 2.0 * difficulty))) * (1.0 + noise);
             let metrics = [("synthetic_loss".into(), loss)].into();
-            site.report_metrics(MetricReport { version, record_count: 100 * (index + 1), metrics })
+            site.report_metrics(MetricReport {
+                version,
+                record_count: 100 * (index + 1),
+                metrics,
+                ..Default::default()
+            })
         });
         try_join_all(reports).await?;
         version = admin.wait_for_version(version.get_next()).await?.version;

@@ -52,3 +52,14 @@ def test_corrected_submission_with_equal_counts_is_logged():
     assert entry_count >= 2, (
         f"two different sets of deltas left the site in full, and the log has {entry_count} entries"
     )
+
+
+def test_log_gives_no_epsilon_after_a_submission_without_noise():
+    cluster = Cluster(create_random_tensors(0, scale=0.02), site_count=2)
+
+    def read_last_line():
+        return cluster.run_command("site", "log", "--config", cluster.get_kit(0), check=True).stdout.splitlines()[-1]
+
+    assert read_last_line().endswith("more than epsilon 0.")
+    cluster.submit_files(0, 0, create_random_tensors(1, [0]), {0: 100}, check=True)
+    assert read_last_line().startswith("No epsilon bounds the patients' privacy loss")

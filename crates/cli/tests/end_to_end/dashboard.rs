@@ -1,8 +1,10 @@
 //! The dashboard in a real browser.
 
+use std::path::Path;
+
 use moefed_platform::load_config;
 use moefed_protocol::config::{AdminConfig, SiteConfig};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::restore::replace_disks;
 use crate::support::{Browser, TestCluster, wait_until};
@@ -22,9 +24,13 @@ pub fn sign_in(browser: &Browser, cluster: &TestCluster) {
 }
 
 pub fn report_loss(browser: &Browser, cluster: &TestCluster, site_index: usize, record_count: u32, loss: f64) {
-    let site: SiteConfig = load_config(cluster.nodes.get_site_config_path(site_index)).unwrap();
     let version = cluster.run_admin_command("status")["version"].take();
     let report = json!({"version": version, "record_count": record_count, "metrics": {"loss": loss}});
+    send_report(browser, &cluster.nodes.get_site_config_path(site_index), &report);
+}
+
+pub fn send_report(browser: &Browser, site_config_path: &Path, report: &Value) {
+    let site: SiteConfig = load_config(site_config_path).unwrap();
     let headers = json!({"authorization": format!("Bearer {}", site.token.0)});
     let request = json!({"method": "POST", "headers": headers, "body": report.to_string()});
     assert_eq!(browser.run_script("return (await fetch('v1/evaluations', arguments[0])).status", vec![request]), 200);
@@ -83,6 +89,7 @@ fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
     browser.click_element("#expert-9");
     browser.wait_for_text("#expert-shares", "site-000 1 100.0%");
     browser.wait_for_text("#site-table", "site-007 absent");
+    browser.wait_for_text("#overview", "Round 1 Published 1 of 8 sites counted");
     assert_eq!(browser.run_script("return location.hash", vec![]), "#expert=9&site=site-003&round=1");
     browser.run_script("history.back()", vec![]);
     browser.wait_for_text("#expert-name", "Expert 2");
@@ -100,6 +107,7 @@ fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
         cluster.nodes.kill_node(name).unwrap();
     }
     browser.wait_for_text("#diagnosis", "The ledger has no leader, so rounds are blocked");
+    browser.click_element("#follow");
     browser.wait_for_text("#countdown", "Blocked");
     browser.wait_for_text("#sites .notice", "Out of date: the ledger has no leader");
     browser.click_element("#site-link-site-000");
@@ -188,7 +196,7 @@ fn dashboard_plots_quality_names_missing_sites_and_keeps_a_text_selection() {
 }
 
 #[test]
-fn dashboard_marks_a_partial_mean_and_a_worsening_site_and_shows_the_selection_on_a_phone() {
+fn dashboard_marks_a_shifted_mean_and_a_worsening_site_and_shows_the_selection_on_a_phone() {
     const IS_IN_VIEW: &str = "
         const element = document.querySelector(arguments[0]);
         const box = element?.getBoundingClientRect();
@@ -207,8 +215,8 @@ fn dashboard_marks_a_partial_mean_and_a_worsening_site_and_shows_the_selection_o
     browser.wait_for_text("#quality-version", "version 13, mean 2.2");
     browser.wait_for_text("#quality-table", "site-001 13 100 getting worse site-000 1 900");
     browser.wait_for_text("#diagnosis", "1 site getting worse in loss: site-001.");
-    browser.click_element("#quality-plot circle.partial");
-    browser.wait_for_text("#quality-version", "version 14, mean 14, only 1 of 2 sites");
+    browser.click_element("#quality-plot circle.shifted");
+    browser.wait_for_text("#quality-version", "version 14, mean 14, 1 site (1 missing)");
 
     browser.resize_window(390, 800);
     browser.run_script("location.hash = 'round=2&site=site-000'", vec![]);
@@ -236,7 +244,8 @@ fn dashboard_shows_an_overdue_round_as_blocked_and_never_mixes_two_rounds() {
         const { renderOverview } = await import('./dashboard/overview.js');
         const status = { ...sources.status.value, open_round: 2, closing_round: 1, remaining_ms: 0 };
         status.load = { headroom: -0.25, is_saturated: true };
-        renderOverview({ status, openRound: sources.openRound.value, failures: {}, statusTimeMs: performance.now() });
+        const [openRound, selection] = [sources.openRound.value, { round: null }];
+        renderOverview({ status, openRound, shownRound: openRound, selection, failures: {}, statusTimeMs: performance.now() });
         return document.getElementById('overview').innerText.replace(/\\s+/g, ' ');";
     let cluster = TestCluster::start_with(|options| options.node_count = 3);
     let browser = open_dashboard(&cluster);

@@ -22,17 +22,27 @@ fn start_proxy(port: &PortReservation, command: &mut Command) -> Background {
     process
 }
 
-/// Writes `private-ca.pem`, and `public.pem` and `public.key` for localhost.
-fn create_private_ca(directory: &Path) {
-    let mut parameters = CertificateParams::default();
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    parameters.distinguished_name.push(DnType::CommonName, "Private test authority");
-    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+/// Writes `private-ca.pem`, and for localhost `public.key` and the chain `public.pem`.
+fn create_private_ca(directory: &Path, intermediate_count: usize) {
+    let describe_authority = |name: String| {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters
+    };
+    let root_parameters = describe_authority("Private test authority".into());
+    let mut authority = CertifiedIssuer::self_signed(root_parameters, KeyPair::generate().unwrap()).unwrap();
+    fs::write(directory.join("private-ca.pem"), authority.pem()).unwrap();
+    let mut chain = String::new();
+    for index in 0..intermediate_count {
+        let parameters = describe_authority(format!("Intermediate {index}"));
+        authority = CertifiedIssuer::signed_by(parameters, KeyPair::generate().unwrap(), &authority).unwrap();
+        chain.insert_str(0, &authority.pem());
+    }
     let key = KeyPair::generate().unwrap();
     let certificate =
         CertificateParams::new(["localhost".into(), "127.0.0.1".into()]).unwrap().signed_by(&key, &authority).unwrap();
-    fs::write(directory.join("private-ca.pem"), authority.pem()).unwrap();
-    fs::write(directory.join("public.pem"), certificate.pem()).unwrap();
+    fs::write(directory.join("public.pem"), certificate.pem() + &chain).unwrap();
     fs::write(directory.join("public.key"), key.serialize_pem()).unwrap();
 }
 
@@ -55,10 +65,20 @@ struct ProxiedCluster {
 }
 
 fn start_proxied_cluster() -> ProxiedCluster {
+    start_proxied_cluster_with(None)
+}
+
+/// With `intermediate_count`, the nodes have no public address, and present the proxy's chain of that many intermediates.
+fn start_proxied_cluster_with(intermediate_count: Option<usize>) -> ProxiedCluster {
     let (public_port, authority) = (PortReservation::reserve_any().unwrap(), tempfile::tempdir().unwrap());
-    create_private_ca(authority.path());
-    let ca_path = authority.path().join("private-ca.pem");
-    let header = format!("public_address = 'localhost:{}'\npublic_ca = {ca_path:?}", public_port.address.port());
+    create_private_ca(authority.path(), intermediate_count.unwrap_or(0));
+    let [ca_path, chain_path, key_path] =
+        ["private-ca.pem", "public.pem", "public.key"].map(|name| authority.path().join(name));
+    let mut header = format!("public_address = 'localhost:{}'\npublic_ca = {ca_path:?}", public_port.address.port());
+    if intermediate_count.is_some() {
+        header =
+            format!("[api_certificate]\ncertificate_file = {chain_path:?}\nkey_file = {key_path:?}\nca = {ca_path:?}");
+    }
     let (cluster, addresses) = start_three_nodes(&header);
     fs::create_dir(cluster.get_path("nginx")).unwrap();
     for name in ["public.pem", "public.key"] {
@@ -115,6 +135,15 @@ fn expect_failed_stage(command: Moefed, expected_stage: &str) -> Value {
     let report = command.expect_json(1);
     assert_eq!(report["addresses"][0]["failed_stage"], expected_stage, "{report}");
     report
+}
+
+#[test]
+fn reverse_proxy_accepts_the_longest_certificate_chain_that_a_site_accepts() {
+    let mut proxied = start_proxied_cluster_with(Some(6));
+    let _nginx = start_nginx(&proxied, |config| config);
+    let address = format!("localhost:{}", proxied.public_port.address.port());
+    set_site_address(&proxied.cluster, "north", &address, &proxied.cluster.get_path("nginx/api-ca.pem"));
+    proxied.cluster.submit_accepted("north", &[(1, 10)]);
 }
 
 #[test]
@@ -236,7 +265,7 @@ fn check_measures_the_link_and_names_the_stage_that_fails() {
     let node_address = connection["addresses"][0].as_str().unwrap();
     let ca_path = cluster.get_path("sites").join(connection["ca_file"].as_str().unwrap());
     let closed_port = PortReservation::reserve_any().unwrap();
-    create_private_ca(cluster.directory.path());
+    create_private_ca(cluster.directory.path(), 0);
     // The first name is not a valid DNS name, so no query leaves the machine.
     let cases = [
         ("empty..label:443", ca_path.clone(), "dns"),

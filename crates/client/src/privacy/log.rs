@@ -38,6 +38,13 @@ pub struct PrivacyLog {
 }
 
 impl PrivacyLog {
+    /// Returns whether a delta or a metric has left the site without a private step's noise, so that no epsilon bounds it.
+    pub fn has_exact_release(&self) -> bool {
+        self.summary.as_ref().is_some_and(|summary| !summary.is_all_private)
+            || self.entries.iter().any(|entry| entry.max_epsilon.is_none() && !entry.tokens.0.is_empty())
+            || self.reports.iter().any(|entry| entry.max_epsilon.is_none() && entry.is_sent)
+    }
+
     /// Joins the line of a submission's early chunks with the later one that has its id.
     fn add_entry(&mut self, entry: PrivacyLogEntry) {
         let mut recent_entries = self.entries.iter_mut().rev().take(MAX_INTERLEAVED_ENTRY_COUNT);
@@ -58,6 +65,9 @@ pub struct PrivacyLogSummary {
     pub experts: BTreeMap<ExpertIndex, ExpertSummary>,
     #[serde(default)]
     pub sent_report_count: u64,
+    /// Whether everything that these entries sent had a private step's noise. Totals from before release 0.4.0 do not say.
+    #[serde(default)]
+    pub is_all_private: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,8 +204,10 @@ pub(crate) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, report:
 fn summarize_older_half(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
     let mut contents = file_system.read_file(path)?;
     let Some(end) = contents[..contents.len() / 2].iter().rposition(|byte| *byte == b'\n') else { return Ok(()) };
-    let PrivacyLog { summary, entries, reports } = parse_log(path, &contents[..end]);
-    let mut summary = summary.unwrap_or_default();
+    let log = parse_log(path, &contents[..end]);
+    let is_all_private = !log.has_exact_release();
+    let PrivacyLog { summary, entries, reports } = log;
+    let mut summary = PrivacyLogSummary { is_all_private, ..summary.unwrap_or_default() };
     entries.iter().for_each(|entry| summary.add_entry(entry));
     for entry in reports {
         summary.count_entry(entry.unix_ms);

@@ -54,6 +54,7 @@ impl Site {
                 version,
                 record_count,
                 metrics: [("error_share".into(), report.error_share.into())].into(),
+                ..MetricReport::default()
             },
             routing: report.routing.clone(),
             min_records,

@@ -11,7 +11,12 @@ use crate::harness::{Harness, assert_error};
 use crate::restore::{create_restore, restore_cluster};
 
 fn report_metric(harness: &mut Harness, site: usize, version: u64, name: &str, value: f64) -> Response {
-    let report = MetricReport { version: Version(version), record_count: 100, metrics: [(name.into(), value)].into() };
+    let report = MetricReport {
+        version: Version(version),
+        record_count: 100,
+        metrics: [(name.into(), value)].into(),
+        ..Default::default()
+    };
     harness.apply(Operation::ReportMetrics { site: format!("site-{site}"), report, sequence: None })
 }
 

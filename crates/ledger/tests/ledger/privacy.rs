@@ -135,3 +135,30 @@ fn invalid_statistics_are_refused() {
         assert_error(harness.begin(&manifest), ErrorCode::InvalidInput, cause);
     }
 }
+
+#[test]
+fn no_submission_is_expected_once_every_site_has_ended_its_campaign() {
+    for (remaining_step_counts, is_expected) in [([0, 0], false), ([0, 1], true)] {
+        let mut harness = Harness::new();
+        assert!(harness.ledger.expects_submissions());
+        for (site, remaining_steps) in remaining_step_counts.into_iter().enumerate() {
+            let noise = DeclaredNoise {
+                gradient_deviation: 0.1,
+                delta_deviation: 1.0,
+                max_epsilon: 2.5,
+                remaining_steps,
+                statistics: Default::default(),
+            };
+            let declaration = PrivacyDeclaration { mode: PrivacyMode::Differential, noise: Some(noise) };
+            let manifest =
+                Arc::new(Manifest { privacy: Some(declaration), ..Manifest::clone(&harness.create_manifest(site, 0)) });
+            let charge_id = Some(Hash([1; 32]));
+            let privacy = SitePrivacy { mode: PrivacyMode::Differential, charge_count: 1, charge_id, max_epsilon: 2.5 };
+            harness.apply(Operation::WitnessCharges { site: manifest.site.clone(), privacy }).unwrap();
+            harness.begin(&manifest).unwrap();
+            harness.commit(&manifest).unwrap();
+        }
+        harness.close_round().unwrap();
+        assert_eq!(harness.ledger.expects_submissions(), is_expected);
+    }
+}

@@ -126,7 +126,12 @@ impl Generator {
 
     fn draw_report(&mut self, version: Version) -> Operation {
         let metrics = [(self.choose_item(&["loss", "loss", "auc"]).into(), self.draw_below(100) as f64)].into();
-        let report = MetricReport { version, record_count: self.choose_item(&[1, 100, u32::MAX]), metrics };
+        let report = MetricReport {
+            version,
+            record_count: self.choose_item(&[1, 100, u32::MAX]),
+            metrics,
+            ..Default::default()
+        };
         let sequence = self.choose_item(&[None, None, None, Some(0), Some(self.draw_count)]);
         Operation::ReportMetrics { site: self.draw_site(), report, sequence }
     }

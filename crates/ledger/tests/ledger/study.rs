@@ -80,7 +80,12 @@ fn backed_up_finished_study_refuses_reports_and_new_charges_until_a_resume_or_a_
     let reopening_actions = [AdminAction::ResumeRounds, AdminAction::RevertModel { version: Version(0) }];
     for (charge_count, action) in (1..).zip(reopening_actions) {
         let privacy = SitePrivacy { mode: PrivacyMode::Differential, charge_count, charge_id: None, max_epsilon: 5.0 };
-        let report = MetricReport { version: Version(1), record_count: 100, metrics: [("loss".into(), 1.0)].into() };
+        let report = MetricReport {
+            version: Version(1),
+            record_count: 100,
+            metrics: [("loss".into(), 1.0)].into(),
+            ..Default::default()
+        };
         let operations = [
             Operation::WitnessCharges { site: "site-0".into(), privacy },
             Operation::ReportMetrics { site: "site-0".into(), report, sequence: None },

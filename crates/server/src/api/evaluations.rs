@@ -48,7 +48,7 @@ pub(super) async fn report_metrics(
     body: Body,
 ) -> HttpResult<Json<ReportResponse>> {
     caller.check_rate(&context.admission.submission_requests)?;
-    let (report, _reservation) = read_json::<MetricReport>(&context, &caller.name, body, MAX_REPORT_BYTES).await?;
+    let (mut report, _reservation) = read_json::<MetricReport>(&context, &caller.name, body, MAX_REPORT_BYTES).await?;
     report.validate()?;
     if let Some(sequence) = sequence.filter(|sequence| *sequence > MAX_SEQUENCE) {
         // A site that has reached the limit continues with each `min_sequence`.
@@ -58,7 +58,11 @@ pub(super) async fn report_metrics(
         };
         context.ledger.read_or_catch_up(check_sequence).await?;
     }
-    let sequence = sequence.filter(|_| context.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V3);
+    let feature_level = context.ledger.read(Ledger::get_feature_level);
+    let sequence = sequence.filter(|_| feature_level >= FeatureLevel::V3);
+    if feature_level < FeatureLevel::V5 {
+        report.deviations.clear();
+    }
     let operation = Operation::ReportMetrics { site: caller.name.to_string(), report: report.clone(), sequence };
     let mut response = ReportResponse { status: ReportStatus::Accepted, min_sequence: None };
     match caller.credential.propose_operation(&context, operation).await {
@@ -70,10 +74,11 @@ pub(super) async fn report_metrics(
                 Err(ApiError { code: ErrorCode::Released, .. }) => Default::default(),
                 result => result?.remove(&*caller.name).unwrap_or_default(),
             };
-            let MetricReport { record_count, metrics, .. } = report;
-            if metrics
-                .into_iter()
-                .any(|(name, value)| recorded.get(&name) != Some(&MetricValue { value, record_count }))
+            // The first attempt may have preceded the rise of the feature level.
+            let omit_deviation = |value: &MetricValue| MetricValue { deviation: None, ..*value };
+            if report
+                .iterate_values()
+                .any(|(name, value)| recorded.get(name).map(omit_deviation) != Some(omit_deviation(&value)))
             {
                 let last_sequence = context.ledger.read(|ledger| ledger.get_report_sequence(&caller.name));
                 let min_sequence = last_sequence.filter(|_| code == ErrorCode::Conflict).map(|last| last + 1);

@@ -14,7 +14,7 @@ use crate::monitoring::read_metric;
 /// Site 2 has 100 records and site 3 has 300.
 async fn report_loss(cluster: &TestCluster, site_index: usize, version: u64, loss: f64) -> ReportStatus {
     let (record_count, metrics) = (if site_index == 2 { 100 } else { 300 }, [("loss".into(), loss)].into());
-    let report = MetricReport { version: Version(version), record_count, metrics };
+    let report = MetricReport { version: Version(version), record_count, metrics, ..Default::default() };
     cluster.open_site(site_index).await.report_metrics(report).await.unwrap()
 }
 

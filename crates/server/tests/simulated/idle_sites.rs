@@ -70,3 +70,31 @@ fn shorter_duration_for_the_next_round_makes_no_sync_overdue() {
         assert_eq!(list_idle_sites(&cluster).await, "");
     });
 }
+
+#[test]
+fn status_says_that_every_site_has_stopped_but_not_before_the_first_submission_or_for_a_pause() {
+    let (mut options, period) = (ClusterOptions::default(), Duration::from_secs(5));
+    options.settings.round_duration = period;
+    run_with_cluster(options, async move |cluster| {
+        let read_problems = async || cluster.admin.get_status().await.unwrap().problems.concat();
+        let submit_deltas = async |base_version| {
+            RawSubmission::new(&cluster, 0, base_version, &[0]).submit(&cluster.get_node(0)).await.unwrap();
+        };
+        sleep(10 * period).await;
+        assert_eq!(read_problems().await, "");
+        submit_deltas(0).await;
+        cluster.admin.close_round().await.unwrap();
+        sleep(2 * period).await;
+        assert_eq!(read_problems().await, "");
+        cluster.execute_action(AdminAction::PauseRounds).await;
+        sleep(10 * period).await;
+        cluster.execute_action(AdminAction::ResumeRounds).await;
+        sleep(2 * period).await;
+        assert_eq!(read_problems().await, "");
+        sleep(period * 5 / 2).await;
+        let problems = read_problems().await;
+        assert!(problems.starts_with("No site has submitted to round 2 for 4 periods"), "{problems}");
+        submit_deltas(1).await;
+        assert_eq!(read_problems().await, "");
+    });
+}

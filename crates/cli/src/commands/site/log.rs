@@ -26,8 +26,9 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
         .chain(log.reports.iter().map(|entry| entry.max_epsilon))
         .chain(receipts.iter().map(|listed| listed.receipt.max_epsilon));
     let max_epsilon = logged_epsilons.flatten().fold(read_max_epsilon(&config, Arc::new(OsFileSystem))?, f64::max);
+    let has_exact_release = log.has_exact_release();
     let result = json!({
-        "privacy": privacy, "max_epsilon": max_epsilon,
+        "privacy": privacy, "max_epsilon": max_epsilon, "has_exact_release": has_exact_release,
         "summary": log.summary, "entries": log.entries, "reports": log.reports, "receipts": receipts
     });
     context.print_result(&result, || {
@@ -37,11 +38,21 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
         let entry_texts = entries.into_iter().map(|(_, text)| text);
         let texts: Vec<_> = log.summary.iter().map(describe_summary).chain(entry_texts).collect();
         let text = if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") };
-        format!(
-            "{text}\n\n{privacy}\nPrivate steps and evaluations have cost no patient more than epsilon {max_epsilon}."
-        )
+        format!("{text}\n\n{privacy}\n{}", describe_privacy_loss(max_epsilon, has_exact_release))
     })?;
     Ok(ExitStatus::Success)
+}
+
+fn describe_privacy_loss(max_epsilon: f64, has_exact_release: bool) -> String {
+    const UNBOUNDED: &str =
+        "No epsilon bounds the patients' privacy loss, because the site has sent results without differential privacy.";
+    match (has_exact_release, max_epsilon > 0.0) {
+        (false, _) => format!("Private steps and evaluations have cost no patient more than epsilon {max_epsilon}."),
+        (true, false) => UNBOUNDED.into(),
+        (true, true) => {
+            format!("The private steps and evaluations have used up to {max_epsilon} of the budget.\n{UNBOUNDED}")
+        }
+    }
 }
 
 fn describe_summary(summary: &PrivacyLogSummary) -> String {

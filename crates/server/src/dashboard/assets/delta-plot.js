@@ -1,24 +1,12 @@
 // Each site's largest delta against its token count, on logarithmic axes, with the outliers named.
 
+import { createLogAxis } from "./axes.js";
 import { createNote, createRule, createSvgElement, createSvgText, getLinkAttributes, replaceContent } from "./dom.js";
-import { findMaximum, formatCount, formatMagnitude, formatPlural } from "./format.js";
+import { formatCount, formatMagnitude, formatPlural, shortenName } from "./format.js";
 
 const AREA = { left: 44, right: 404, top: 8, bottom: 274 };
 const VIEW_BOX = "0 0 420 310";
-const MAX_TICK_COUNT = 6;
 const MAX_LABEL_COUNT = 8;
-
-/** Maps positive `values` to `start..end`. A value of zero is drawn at `start`. */
-function createLogAxis(values, start, end) {
-  const exponents = values.filter((value) => value > 0).map(Math.log10);
-  const low = exponents.length ? Math.floor(Math.min(...exponents)) : 0;
-  const decadeCount = Math.max(1, Math.ceil(findMaximum(exponents.map((exponent) => exponent - low))));
-  const step = Math.ceil(decadeCount / MAX_TICK_COUNT);
-  return {
-    ticks: Array.from({ length: Math.floor(decadeCount / step) + 1 }, (_, index) => 10 ** (low + index * step)),
-    project: (value) => start + ((end - start) * Math.max(0, Math.log10(value) - low)) / decadeCount,
-  };
-}
 
 export function renderDeltaPlot(state) {
   const { median_delta: median, outlier_factor: outlierFactor } = state.shownRound;
@@ -48,7 +36,13 @@ export function renderDeltaPlot(state) {
   const createLabel = (site) => {
     const [x, y] = [xAxis.project(site.token_count), yAxis.project(site.largest_delta) + 4];
     const isOnLeftHalf = x < (AREA.left + AREA.right) / 2;
-    return createSvgText(x + (isOnLeftHalf ? 8 : -8), y, isOnLeftHalf ? "start" : "end", site.name, "outlier");
+    return createSvgText(
+      x + (isOnLeftHalf ? 8 : -8),
+      y,
+      isOnLeftHalf ? "start" : "end",
+      shortenName(site.name),
+      "outlier",
+    );
   };
   const outliers = sites.filter((site) => site.is_outlier);
   const plot = createSvgElement(

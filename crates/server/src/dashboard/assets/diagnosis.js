@@ -1,8 +1,9 @@
 // The banner: what needs attention, whether rounds go on, and what to do.
 
+import { readImprovementSign } from "./directions.js";
 import { createElement, createLink, replaceContent } from "./dom.js";
 import { formatBytes, formatPlural, formatSeconds } from "./format.js";
-import { hasResultToPublish } from "./overview.js";
+import { hasResultToPublish, isPastRoundSelected } from "./overview.js";
 import { MISSED_ROUND_COUNT } from "./sources.js";
 
 const MAX_NAMED_SITE_COUNT = 6;
@@ -110,13 +111,33 @@ function describeSchedule({ status, openRound }) {
 /** A pause is the operator's choice, and rounds go on without an idle site or a best version. */
 function classifyProblem(problem) {
   if (problem.startsWith("Rounds are paused")) return "suspended";
-  return /^(These sites sync|There is no best version)/.test(problem) ? "deferred" : "failed";
+  return /^(These sites sync|No site has submitted|There is no best version)/.test(problem) ? "deferred" : "failed";
 }
 
-function describeQuality({ latestQuality: quality }) {
-  const sites = [...(quality?.worseningSites ?? [])].map((name) => ({ name }));
+const createDirectionButton = (metric, sign) =>
+  createElement("button", { "data-metric": metric, "data-sign": sign }, `${sign > 0 ? "Higher" : "Lower"} is better`);
+
+function describeMetric(judgement) {
+  const { metric, sign } = judgement;
+  const link = createLink(`finding-${metric}`, metric, { metric });
+  if (sign === 0) {
+    const buttons = [createDirectionButton(metric, 1), " ", createDirectionButton(metric, -1)];
+    return [createMessage("uploading", "The metric ", link, " is not watched until you give its direction: ", buttons)];
+  }
+  const messages = describeDecline(judgement, link);
+  // A wrong answer shows as a finding, so that is where it can be corrected.
+  if (readImprovementSign(metric)) messages[0]?.append(" ", createDirectionButton(metric, -sign));
+  return messages;
+}
+
+function describeDecline({ metric, isWorseEverywhere, worseningSites }, link) {
+  if (isWorseEverywhere) {
+    const remedy = "Look for a change of the settings or a faulty site, and consider `moefed model revert`.";
+    return [createMessage("failed", "The model is worse everywhere: ", link, ` has worsened at most sites. ${remedy}`)];
+  }
+  const sites = [...worseningSites].map((name) => ({ name }));
   const remedy = "Check the data there. A small site with a task of its own may need `moefed experts reserve`.";
-  return describeSites("worsening", { round: null }, sites, `getting worse in ${quality?.metric}`, remedy);
+  return describeSites(`worsening-${metric}`, { round: null }, sites, `getting worse in ${metric}`, remedy);
 }
 
 function listMessages(state) {
@@ -142,7 +163,7 @@ function listMessages(state) {
     ...(siteFailure
       ? [createMessage("failed", `The state of the sites is unknown: ${siteFailure}.`)]
       : describeParticipation(state)),
-    ...describeQuality(state),
+    ...(state.judgements ?? []).flatMap(describeMetric),
     ...status.advice.map((advice) => createMessage("deferred", advice)),
     ...describeLoad(status),
     ...describeSchedule(state),
@@ -151,4 +172,7 @@ function listMessages(state) {
   return isHealthy ? [createMessage("accepted", "On schedule. Nothing needs attention.")] : messages;
 }
 
-export const renderDiagnosis = (state) => replaceContent("diagnosis", listMessages(state));
+export function renderDiagnosis(state) {
+  const heading = isPastRoundSelected(state) ? createElement("h2", {}, "The cluster now") : [];
+  replaceContent("diagnosis", heading, listMessages(state));
+}

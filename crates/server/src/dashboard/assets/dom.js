@@ -90,7 +90,11 @@ export const formatClasses = (base, flags) => [base, ...Object.keys(flags).filte
 /** `columns` is a list of `{title, isNumeric, isSecondary, getCell}`. A narrow screen omits the secondary ones. */
 export function createTable(columns, rows, isSelected = () => false) {
   const createCell = (tag, column, content) =>
-    createElement(tag, { class: formatClasses("", { numeric: column.isNumeric, secondary: column.isSecondary }) }, content);
+    createElement(
+      tag,
+      { class: formatClasses("", { numeric: column.isNumeric, secondary: column.isSecondary }) },
+      content,
+    );
   const createRow = (row, index) =>
     createElement(
       "tr",
@@ -127,6 +131,8 @@ export const getLinkAttributes = (change) => ({ href: formatFragment(change), ta
 
 export const createLink = (id, text, change, attributes = {}) =>
   createElement("a", { id, ...getLinkAttributes(change), ...attributes }, text);
+
+export const createSiteLink = (idPrefix, site) => createLink(`${idPrefix}-${site}`, site, { site }, { class: "name" });
 
 export const createSvgText = (x, y, anchor, text, className = "") =>
   createSvgElement("text", { x, y, "text-anchor": anchor, class: className }, text);

@@ -1,6 +1,15 @@
 // The heat map and the ranking of experts, and one expert's contributors and replicas.
 
-import { createBar, createElement, createLink, createNote, createTable, replaceContent } from "./dom.js";
+import {
+  createBar,
+  createElement,
+  createLink,
+  createNote,
+  createSiteLink,
+  createTable,
+  replaceContent,
+} from "./dom.js";
+import { createWrappedText } from "./dom.js";
 import { computeSum, findMaximum, formatCount, formatPlural } from "./format.js";
 
 /** Above this heat, a cell's text takes the card's color. */
@@ -49,21 +58,18 @@ const describeUse = (shares, tokenCount) => `${formatPlural(shares.length, "site
 
 function renderExpertDetail(state, expert, tokenCount) {
   const shares = state.shownRound.experts[expert] ?? [];
-  const createSiteLink = (share) => {
-    const site = state.shownRound.sites[share.site_index].name;
-    return createLink(`contributor-${site}`, site, { site });
-  };
+  const getSiteName = (share) => state.shownRound.sites[share.site_index].name;
   const formatShare = (share) => `${((100 * share.token_count) / tokenCount).toFixed(1)}%`;
   const shareColumns = [
-    { title: "Contributor", getCell: createSiteLink },
+    { title: "Contributor", getCell: (share) => createSiteLink("contributor", getSiteName(share)) },
     { title: "Tokens", isNumeric: true, getCell: (share) => formatCount(share.token_count) },
     { title: "Share", isNumeric: true, getCell: formatShare },
-    { title: "", getCell: (share) => createBar(share.token_count / shares[0].token_count) },
+    { title: "", isSecondary: true, getCell: (share) => createBar(share.token_count / shares[0].token_count) },
   ];
   const stripeColumns = [
     { title: "Stripe", getCell: ([index]) => index },
     { title: "Leader", getCell: ([, stripe]) => stripe.leader ?? "none is up" },
-    { title: "Replicas", getCell: ([, stripe]) => stripe.replicas.join(", ") },
+    { title: "Replicas", getCell: ([, stripe]) => createWrappedText(stripe.replicas.join(", ")) },
   ];
   replaceContent("expert-name", `Expert ${expert}`);
   replaceContent("expert-use", describeUse(shares, tokenCount));

@@ -34,3 +34,17 @@ export function formatClock(durationMs, roundSeconds = Math.round) {
 export const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
 
 export const findMaximum = (values) => values.reduce((maximum, value) => Math.max(maximum, value), 0);
+
+/** At most `digitCount` significant digits, with an exponent if the plain form would be long. */
+export function formatValue(value, digitCount = 4) {
+  const rounded = Number(value.toPrecision(digitCount));
+  return rounded && !(Math.abs(rounded) >= 1e-4 && Math.abs(rounded) < 1e6) ? rounded.toExponential() : String(rounded);
+}
+
+const MAX_NAME_LENGTH = 24;
+
+/** Keeps both ends, because long names often differ only in their suffix. */
+export const shortenName = (name) =>
+  name.length > MAX_NAME_LENGTH
+    ? `${name.slice(0, MAX_NAME_LENGTH / 2 - 1)}…${name.slice(-MAX_NAME_LENGTH / 2)}`
+    : name;

@@ -3,6 +3,7 @@
 import { TOKEN_KEY, fetchJson } from "./api.js";
 import { renderDeltaPlot } from "./delta-plot.js";
 import { renderDiagnosis } from "./diagnosis.js";
+import { setImprovementSign } from "./directions.js";
 import { createLink, findElement, moveFocus, replaceContent, revealSelectedRows, updateChildren } from "./dom.js";
 import { renderExperts } from "./experts.js";
 import { formatDate } from "./format.js";
@@ -13,7 +14,7 @@ import { renderQuality } from "./quality.js";
 import { formatFragment, readSelection } from "./selection.js";
 import { renderSites } from "./sites.js";
 import { PAGE_LENGTH, discardSources, refreshSources, sources } from "./sources.js";
-import { analyzeQuality } from "./trends.js";
+import { judgeMetrics } from "./trends.js";
 import { renderVerdicts } from "./verdicts.js";
 
 const TICK_INTERVAL_MS = 250;
@@ -26,6 +27,7 @@ const DENIAL_MESSAGES = {
 
 let state = null;
 let renderTimer = null;
+let hasOpenedLink = false;
 
 const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
@@ -57,16 +59,26 @@ function markCard(card) {
   updateChildren(card.querySelector(".notice"), notice);
 }
 
+/** Returns the fragment that selects `round` and a page of the history that lists it. */
+const formatRoundFragment = (round) =>
+  formatFragment({ round, before: round + PAGE_LENGTH <= state.status?.open_round ? round + 1 : null });
+
+/** Whether a link's round is on the first page of the history is known only once the status has arrived. */
+function openLinkedRound() {
+  const { round, before } = state.selection;
+  if (hasOpenedLink || !state.status) return;
+  hasOpenedLink = true;
+  if (round !== null && before === null) location.replace(formatRoundFragment(round));
+}
+
 function renderViews() {
   clearTimeout(renderTimer);
   renderTimer = null;
   if (!isSignedIn()) return;
   if (sources.status.error?.status in DENIAL_MESSAGES) return signOut(DENIAL_MESSAGES[sources.status.error.status]);
   state = collectState();
-  state.quality = state.evaluations && analyzeQuality(state);
-  state.latestQuality = state.selection.before
-    ? state.latestEvaluations && analyzeQuality({ ...state, evaluations: state.latestEvaluations })
-    : state.quality;
+  openLinkedRound();
+  state.judgements = state.latestEvaluations && judgeMetrics({ ...state, evaluations: state.latestEvaluations });
   const { status, failures, selection, shownRound } = state;
   const updateTime = formatDate(Date.now() - performance.now() + state.statusTimeMs);
   replaceContent("connection", status ? `${failures.status ? "No update since" : "Updated"} ${updateTime}` : []);
@@ -135,10 +147,14 @@ findElement("sign-in").addEventListener("submit", (event) => {
 });
 findElement("round-search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const round = findElement("round-number").valueAsNumber;
-  location.hash = formatFragment({ round, before: round + PAGE_LENGTH <= state.status?.open_round ? round + 1 : null });
+  location.hash = formatRoundFragment(findElement("round-number").valueAsNumber);
 });
 findElement("sign-out").addEventListener("click", () => signOut(""));
+findElement("diagnosis").addEventListener("click", ({ target: { dataset } }) => {
+  if (!dataset.sign) return;
+  setImprovementSign(dataset.metric, dataset.sign);
+  renderViews();
+});
 findElement("site-filter").addEventListener("input", renderViews);
 document.addEventListener("keydown", (event) => {
   if (event.target.matches("input") || event.altKey || event.ctrlKey || event.metaKey) return;

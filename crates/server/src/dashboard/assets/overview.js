@@ -1,4 +1,4 @@
-// The open round: its countdown and its progress. A figure whose source is stale is shown as unknown.
+// The selected round, or else the open one: its countdown and its progress. A figure whose source is stale is shown as unknown.
 
 import { createBadge, createBar, createElement, replaceContent } from "./dom.js";
 import { ABSENT, computeSum, formatBytes, formatClock, formatPlural } from "./format.js";
@@ -37,7 +37,20 @@ function describeStoppedClock(status, openRound, remainingMs) {
   return hasResultToPublish(status, openRound) ? "Closing" : "Waiting";
 }
 
+export const isPastRoundSelected = ({ selection, status }) =>
+  selection.round !== null && selection.round !== getCurrentRound(status);
+
+function describePastRound({ selection, shownRound, status }) {
+  if (!shownRound) return UNKNOWN;
+  return selection.round <= status.version ? "Published" : "Closed";
+}
+
 export function renderCountdown(state) {
+  if (isPastRoundSelected(state)) {
+    replaceContent("open-round", `Round ${state.selection.round}`);
+    replaceContent("countdown", describePastRound(state));
+    return replaceContent("elapsed", createBar(1));
+  }
   const status = getCurrentValue(state, "status");
   const remainingMs = Math.max(0, status?.remaining_ms - (performance.now() - state.statusTimeMs));
   const stoppedText = describeStoppedClock(status, state.openRound, remainingMs);
@@ -47,11 +60,12 @@ export function renderCountdown(state) {
 }
 
 export function renderOverview(state) {
-  const [status, activity] = [getCurrentValue(state, "status"), getCurrentValue(state, "openRound")];
+  const [status, activity] = [getCurrentValue(state, "status"), getCurrentValue(state, "shownRound")];
+  const isPast = isPastRoundSelected(state);
   // The activity of a new round arrives one request after its status.
-  const openRound = activity?.round === getCurrentRound(status) ? activity : null;
+  const shownRound = isPast || activity?.round === getCurrentRound(status) ? activity : null;
   renderCountdown(state);
-  if (openRound) renderProgress(openRound.sites);
+  if (shownRound) renderProgress(shownRound.sites);
   else
     replaceContent(
       "progress",
@@ -61,9 +75,9 @@ export function renderOverview(state) {
   const figures = {
     "Latest version": status?.version,
     "Experts used":
-      openRound && `${openRound.experts.filter((shares) => shares.length).length} / ${openRound.experts.length}`,
-    Acknowledged: openRound && formatBytes(computeSum(openRound.sites.map((site) => site.encoded_bytes))),
-    ...(status?.load && listLoadFigures(status.load)),
+      shownRound && `${shownRound.experts.filter((shares) => shares.length).length} / ${shownRound.experts.length}`,
+    Acknowledged: shownRound && formatBytes(computeSum(shownRound.sites.map((site) => site.encoded_bytes))),
+    ...(!isPast && status?.load && listLoadFigures(status.load)),
     "Nodes ready": status && `${status.nodes.filter((node) => node.ready).length} / ${status.nodes.length}`,
   };
   const createFigure = ([name, value]) =>

@@ -1,38 +1,26 @@
 // One of the sites' metrics by version: its weighted mean, each site's series, and the sites' values for one version.
 
+import { createLinearAxis, createLogAxis, findRange } from "./axes.js";
 import { createBadge, createLink, createNote, createRule, createSvgElement, createSvgText } from "./dom.js";
-import { createTable, formatClasses, getLinkAttributes, replaceContent } from "./dom.js";
-import { formatCount, formatPlural } from "./format.js";
+import { createSiteLink, createTable, formatClasses, getLinkAttributes, replaceContent } from "./dom.js";
+import { formatCount, formatPlural, formatValue, shortenName } from "./format.js";
+import { listMeans, listMetrics, listReports } from "./reports.js";
 import { MAX_REPORT_AGE } from "./sources.js";
-import { findWorseningSites, listMeans, listMetrics } from "./trends.js";
+import { judgeMetric } from "./trends.js";
 
 const WIDTH = matchMedia("(max-width: 800px)").matches ? 380 : 880;
 const AREA = { left: 52, right: WIDTH - 20, top: 10, bottom: 206 };
 const VIEW_BOX = `0 0 ${WIDTH} 240`;
-const MAX_TICK_COUNT = 6;
 const DIGIT_WIDTH = 7;
-/** With more versions, the complete means are a line without points. */
+/** With more versions, only the shifted means have points. */
 const MAX_POINT_COUNT = 100;
-/** The axis leaves out this fraction of the sites' values at each end, so that one diverged site does not flatten it. */
-const CLIPPED_FRACTION = 0.01;
+/** Positive values that differ by more than this factor get a logarithmic axis, so that an outlier flattens no line. */
+const MAX_LINEAR_RATIO = 50;
 
-const formatValue = (value) => String(Number(value.toPrecision(4)));
-
-/** Maps `values` to `start..end`, with ticks at least `minStep` apart. Other values are clamped. */
-function createLinearAxis(values, start, end, minStep = 0) {
-  const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
-  const margin = minimum === maximum ? minStep / 2 || Math.abs(minimum) / 10 || 1 : 0;
-  const [low, high] = [minimum - margin, maximum + margin];
-  const roughStep = Math.max(minStep, (high - low) / MAX_TICK_COUNT);
-  const step = [1, 2, 5, 10]
-    .map((factor) => factor * 10 ** Math.floor(Math.log10(roughStep)))
-    .find((size) => size >= roughStep);
-  const firstIndex = Math.ceil(low / step);
-  return {
-    ticks: Array.from({ length: Math.floor(high / step) - firstIndex + 1 }, (_, index) => (firstIndex + index) * step),
-    project: (value) =>
-      Number((start + (end - start) * Math.min(1, Math.max(0, (value - low) / (high - low)))).toFixed(1)),
-  };
+function createValueAxis(values) {
+  const [minimum, maximum] = findRange(values);
+  const isLogarithmic = minimum > 0 && maximum > Math.max(1, MAX_LINEAR_RATIO * minimum);
+  return (isLogarithmic ? createLogAxis : createLinearAxis)(values, AREA.bottom, AREA.top);
 }
 
 /** Places `versions` at equal distances, because a restore skips about 10^12 version numbers. */
@@ -47,21 +35,16 @@ function createVersionAxis(versions) {
   };
 }
 
-const describeReporters = ({ siteCount, expectedCount, isPartial }) =>
-  isPartial ? `only ${siteCount} of ${expectedCount} sites` : formatPlural(siteCount, "site");
+function describeReporters({ siteCount, joinedCount, leftCount }) {
+  const changes = [joinedCount && `${joinedCount} more`, leftCount && `${leftCount} missing`].filter(Boolean);
+  return formatPlural(siteCount, "site") + (changes.length ? ` (${changes.join(", ")})` : "");
+}
 
-function createPlot({ metric, reports, worseningSites }, means, best, selection) {
+function createPlot({ metric, worseningSites }, reports, means, best, selection) {
   const seriesBySite = Map.groupBy(reports, (report) => report.site);
   const selectedSeries = seriesBySite.get(selection.site) ?? [];
-  const siteValues = Float64Array.from(reports, (report) => report.value).sort();
-  const clippedCount = Math.floor(CLIPPED_FRACTION * siteValues.length);
-  const values = [...means, ...selectedSeries].map((point) => point.value);
   const xAxis = createVersionAxis(means.map((point) => point.version));
-  const yAxis = createLinearAxis(
-    [...values, siteValues[clippedCount], siteValues.at(-1 - clippedCount)],
-    AREA.bottom,
-    AREA.top,
-  );
+  const yAxis = createValueAxis(reports.map((report) => report.value));
   // The first point is repeated, so that a series with one point is drawn as a dot.
   const createLine = (series, className) => {
     const points = [series[0], ...series].map(
@@ -73,7 +56,7 @@ function createPlot({ metric, reports, worseningSites }, means, best, selection)
     createSvgElement("a", getLinkAttributes(change), createSvgElement("title", {}, title), shape);
   const createPoint = (mean) => {
     const { version, value } = mean;
-    const flags = { partial: mean.isPartial, best: version === best?.version, selected: version === selection.round };
+    const flags = { shifted: mean.isShifted, best: version === best?.version, selected: version === selection.round };
     const attributes = {
       cx: xAxis.project(version),
       cy: yAxis.project(value),
@@ -83,9 +66,9 @@ function createPlot({ metric, reports, worseningSites }, means, best, selection)
     const title = `Version ${version}: ${formatValue(value)}, ${describeReporters(mean)}`;
     return createTarget({ round: version }, title, createSvgElement("circle", attributes));
   };
-  const completeMeans = means.filter((mean) => !mean.isPartial);
-  const hasPoint = ({ version, isPartial }) =>
-    isPartial || means.length <= MAX_POINT_COUNT || [best?.version, selection.round].includes(version);
+  const shiftIndexes = [...means.keys()].filter((index) => means[index].isShifted);
+  const hasPoint = ({ version, isShifted }) =>
+    isShifted || means.length <= MAX_POINT_COUNT || [best?.version, selection.round].includes(version);
   return createSvgElement(
     "svg",
     {
@@ -95,39 +78,39 @@ function createPlot({ metric, reports, worseningSites }, means, best, selection)
       style: { "--site-opacity": Math.max(0.06, 1.2 / Math.sqrt(seriesBySite.size)) },
     },
     yAxis.ticks.map((tick) => createRule(AREA, yAxis.project(tick), "grid")),
-    yAxis.ticks.map((tick) =>
-      createSvgText(AREA.left - 10, yAxis.project(tick) + 4, "end", Number(tick.toPrecision(7))),
-    ),
+    yAxis.ticks.map((tick) => createSvgText(AREA.left - 10, yAxis.project(tick) + 4, "end", formatValue(tick, 7))),
     xAxis.ticks.map((tick) => createSvgText(xAxis.project(tick), AREA.bottom + 16, "middle", tick)),
     createSvgText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "version"),
     [...seriesBySite].map(([site, series]) => {
       const className = formatClasses("site", { single: series.length === 1, worsening: worseningSites.has(site) });
       return createTarget({ site }, site, createLine(series, className));
     }),
-    createLine(completeMeans, "mean"),
+    [0, ...shiftIndexes].map((start, index) => createLine(means.slice(start, shiftIndexes[index]), "mean")),
+    shiftIndexes.map((index) => createLine(means.slice(index - 1, index + 1), "mean shifted")),
     selectedSeries.length ? createLine(selectedSeries, `highlighted ${selectedSeries.length > 1 ? "" : "single"}`) : [],
     means.filter(hasPoint).map(createPoint),
   );
 }
 
-function renderSiteValues({ metric, reports }, means, selection, status) {
+function renderSiteValues(state, metric, reports, means) {
+  const { selection } = state;
+  const lacksSites = (mean) => mean.isShifted && mean.leftCount > 0;
   const mean =
     selection.round === null
-      ? (means.slice(-MAX_REPORT_AGE - 1).findLast((it) => !it.isPartial) ?? means.at(-1))
-      : (means.findLast((it) => it.version <= selection.round) ?? means[0]);
-  const earlierReports = reports.filter((report) => report.version <= mean.version);
-  const worseningSites = findWorseningSites(earlierReports, metric, status);
+      ? (means.slice(-MAX_REPORT_AGE - 1).findLast((candidate) => !lacksSites(candidate)) ?? means.at(-1))
+      : (means.findLast(({ version }) => version <= selection.round) ?? means[0]);
+  const { worseningSites } = judgeMetric(state, metric, mean.version);
   const getRank = ({ site }) => Number(worseningSites.has(site));
   const rows = reports
     .filter((report) => report.version === mean.version)
     .sort((left, right) => getRank(right) - getRank(left) || right.value - left.value);
   const columns = [
-    { title: "Site", getCell: ({ site }) => createLink(`quality-of-${site}`, site, { site }) },
-    { title: metric, isNumeric: true, getCell: (report) => formatValue(report.value) },
+    { title: "Site", getCell: ({ site }) => createSiteLink("quality-of", site) },
+    { title: shortenName(metric), isNumeric: true, getCell: (report) => formatValue(report.value) },
     { title: "Records", isNumeric: true, isSecondary: true, getCell: (report) => formatCount(report.record_count) },
     { title: "", getCell: ({ site }) => (worseningSites.has(site) ? createBadge("worsening", "getting worse") : "") },
   ];
-  const note = mean.isPartial ? `, ${describeReporters(mean)}` : "";
+  const note = mean.isShifted ? `, ${describeReporters(mean)}` : "";
   replaceContent("quality-version", `version ${mean.version}, mean ${formatValue(mean.value)}${note}`);
   replaceContent(
     "quality-table",
@@ -135,8 +118,12 @@ function renderSiteValues({ metric, reports }, means, selection, status) {
   );
 }
 
-export function renderQuality({ evaluations, quality, selection, status }) {
-  const [metrics, { metric, reports, worseningSites }] = [listMetrics(evaluations), quality];
+export function renderQuality(state) {
+  const { evaluations, selection } = state;
+  const metrics = listMetrics(evaluations);
+  const metric = [selection.metric, evaluations.best?.metric, "loss", metrics[0]].find((name) =>
+    metrics.includes(name),
+  );
   replaceContent(
     "metrics",
     metrics.map((name) => createLink(`metric-${name}`, name, { metric: name }, { "aria-current": name === metric })),
@@ -148,17 +135,18 @@ export function renderQuality({ evaluations, quality, selection, status }) {
       createNote("No site has reported a metric. A training script does so with report_metrics."),
     );
   }
-  const means = listMeans(reports, quality.revokedSites);
+  const [reports, judgement] = [listReports(evaluations, metric), judgeMetric(state, metric)];
+  const means = listMeans(reports);
   const best = evaluations.best?.metric === metric ? evaluations.best : null;
-  replaceContent("quality-plot", createPlot(quality, means, best, selection));
+  replaceContent("quality-plot", createPlot(judgement, reports, means, best, selection));
   replaceContent(
     "quality-legend",
     createBadge("mean", "mean, weighted by records"),
-    means.some((mean) => mean.isPartial) ? createBadge("mean partial", "partial mean: sites are missing") : [],
+    means.some((mean) => mean.isShifted) ? createBadge("mean shifted", "shifted by other reporters") : [],
     createBadge("site", "each site"),
-    worseningSites.size ? createBadge("worsening", "getting worse") : [],
-    reports.some(({ site }) => site === selection.site) ? createBadge("highlighted", selection.site) : [],
+    judgement.worseningSites.size ? createBadge("worsening", "getting worse") : [],
+    reports.some(({ site }) => site === selection.site) ? createBadge("highlighted", shortenName(selection.site)) : [],
     best ? createBadge("best", `best: version ${best.version}, ${formatValue(best.mean)}`) : [],
   );
-  renderSiteValues(quality, means, selection, status);
+  renderSiteValues(state, metric, reports, means);
 }

@@ -3,8 +3,8 @@
 import {
   createBadge,
   createElement,
-  createLink,
   createNote,
+  createSiteLink,
   createTable,
   createWrappedText,
   findElement,
@@ -34,7 +34,9 @@ const describeSite = (site) => `${site.name}: ${site.state}${site.is_outlier ? "
 /** What the site last declared, whichever round is shown. */
 function formatPrivacy(privacy) {
   if (!privacy) return ABSENT;
-  return privacy.mode === "differential" ? `differential, ε ≤ ${Math.ceil(privacy.max_epsilon * 100) / 100}` : privacy.mode;
+  return privacy.mode === "differential"
+    ? `differential, ε ≤ ${Math.ceil(privacy.max_epsilon * 100) / 100}`
+    : privacy.mode;
 }
 
 export function renderSites(state) {
@@ -56,17 +58,21 @@ export function renderSites(state) {
 
 function renderSiteTable(state, sites) {
   const getRank = (site) => (site.is_outlier ? -1 : ATTENTION_ORDER.indexOf(site.state));
-  const createSiteLink = ({ name }) => createLink(`site-link-${name}`, name, { site: name });
   const formatIfCounted = (format) => (site) => (site.expert_count ? format(site) : ABSENT);
   const privacyBySite = new Map(Object.entries(state.status.site_privacy ?? {}));
   const columns = [
-    { title: "Site", getCell: createSiteLink },
+    { title: "Site", getCell: (site) => createSiteLink("site-link", site.name) },
     { title: "State", getCell: (site) => createBadge(site.state) },
     {
       title: "Refusals",
-      getCell: (site) => [...new Set(site.refusal_reasons)].map(formatRefusalReason).join(", ") || ABSENT,
+      getCell: (site) =>
+        createWrappedText([...new Set(site.refusal_reasons)].map(formatRefusalReason).join(", ") || ABSENT),
     },
-    { title: "Privacy", getCell: (site) => createWrappedText(formatPrivacy(privacyBySite.get(site.name))) },
+    {
+      title: "Privacy",
+      isSecondary: true,
+      getCell: (site) => createWrappedText(formatPrivacy(privacyBySite.get(site.name))),
+    },
     { title: "Experts", isNumeric: true, getCell: formatIfCounted((site) => site.expert_count) },
     { title: "Tokens", isNumeric: true, getCell: formatIfCounted((site) => formatCount(site.token_count)) },
     { title: "Upload", isNumeric: true, getCell: formatIfCounted((site) => formatBytes(site.encoded_bytes)) },

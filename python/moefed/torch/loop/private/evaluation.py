@@ -22,6 +22,8 @@ from moefed.torch.loop.private.release import ReleaseSchedule
 from moefed.torch.loop.private.update import StepSettings
 
 Bounds: TypeAlias = Mapping[str, tuple[float, float]]
+NoisyMeans: TypeAlias = dict[str, tuple[float, float]]
+"""By metric, a mean and the standard deviation of its noise, which follows from the noisy sums alone."""
 
 COUNT_SHARE = 0.2
 COST_HISTOGRAM_SHARE = 0.15
@@ -76,10 +78,10 @@ def evaluate_version(
         charge_failure = partial(site._native_site.charge_absence, charge)
         with charges.handle_failures(f"evaluate_patients for {sorted(bounds)}", charge_failure):
             groups = measure_means(passes, charge, bounds)
-        means = {name: mean for group in groups.values() for name, mean in group.items()}
+        means = {name: mean for group in groups.values() for name, (mean, _) in group.items()}
         if means:
             inputs.record_result(means)
-            reports = [{"version": version, "record_count": count, "metrics": it} for count, it in groups.items()]
+            reports = [_build_report(version, patient_count, group) for patient_count, group in groups.items()]
             site._native_site.charge_report(charge, json.dumps(reports))
         else:
             site._native_site.charge_absence(charge)
@@ -98,7 +100,12 @@ def evaluate_version(
     return {name: means.get(name, math.nan) for name in bounds} if means else None
 
 
-def measure_means(passes: PatientPasses, charge: _native.Charge, bounds: Bounds) -> dict[int, dict[str, float]]:
+def _build_report(version: int, patient_count: int, group: NoisyMeans) -> dict[str, object]:
+    metrics, deviations = ({name: pair[index] for name, pair in group.items()} for index in (0, 1))
+    return {"version": version, "record_count": patient_count, "metrics": metrics, "deviations": deviations}
+
+
+def measure_means(passes: PatientPasses, charge: _native.Charge, bounds: Bounds) -> dict[int, NoisyMeans]:
     """Return the means by their number of patients, without those that would be only noise."""
     min_cost, max_cost = charge.get_cost_range()
     have_equal_costs = min_cost >= COST_LEVELS[0] * max_cost
@@ -114,7 +121,7 @@ def measure_means(passes: PatientPasses, charge: _native.Charge, bounds: Bounds)
 
 def compute_means(
     sums: Mapping[str, NoisySum], bounds: Bounds, patient_weight: float, *, have_budgets: bool
-) -> dict[int, dict[str, float]]:
+) -> dict[int, NoisyMeans]:
     """A patient's vectors have at most the norm `patient_weight`. With `have_budgets`, no patient is exhausted."""
     measurement, (count_values, count_deviation) = MetricMeasurement(bounds), sums["patients"]
     complete_vector = measurement.encode_counts(np.zeros(len(bounds), bool))
@@ -133,7 +140,7 @@ def compute_means(
     correction = math.sqrt(MIN_VALUE_DEVIATIONS**2 + 2 * math.log(comparison_count)) - MIN_VALUE_DEVIATIONS
     mark_scores = np.maximum(complete_mark / deviation, mark_differences / deviation - correction)
     value_scores = np.maximum(count_scores, mark_scores)
-    means: dict[int, dict[str, float]] = {}
+    means: dict[int, NoisyMeans] = {}
     for index, name in enumerate(bounds):
         # A low count of patients who all have a budget and a value is that of a small site.
         is_sparse = nan_scores[index] > MIN_COUNT_DEVIATIONS
@@ -141,8 +148,12 @@ def compute_means(
         if value_scores[index] > MIN_VALUE_DEVIATIONS or (have_budgets and not is_absent):
             count = max(counts[index], min_counts[index]) if is_sparse else counts[index]
             patient_count = max(1, round(float(count if is_sparse else counts.max()) / patient_weight))
-            centered_mean = totals[index] * math.sqrt(len(bounds)) / max(count, patient_weight)
-            means.setdefault(patient_count, {})[name] = float(np.interp(centered_mean, (-1, 1), bounds[name]))
+            divisor, (low, high) = max(count, patient_weight), bounds[name]
+            centered_mean = np.clip(totals[index] * math.sqrt(len(bounds)) / divisor, -1, 1)
+            count_error = centered_mean * count_deviation / measurement.count_weight
+            centered_deviation = min(1, math.hypot(deviation * math.sqrt(len(bounds)), count_error) / divisor)
+            mean = float(np.interp(centered_mean, (-1, 1), (low, high)))
+            means.setdefault(patient_count, {})[name] = mean, float(centered_deviation * (high - low) / 2)
     return means
 
 
