@@ -110,7 +110,7 @@ def measure_torch(trial: Trial) -> Measurement:
     ) as site:
         training_round = next(site.iterate_rounds())
         site.record_routing(torch.arange(trial.expert_count), is_training=True)
-        add_deltas(model, trial.directory / "deltas.safetensors")
+        training_round.create_writer(lambda: add_deltas(model, trial.directory / "deltas.safetensors"))
         return measure_call(training_round.submit)
 
 

@@ -1,8 +1,7 @@
 """Time a training step of a model with 40 MB experts with and without moefed, and count its GPU synchronizations.
 
 Two copies of one model take turns on the same synthetic batches. One of them trains in a round with the default
-privacy floors, so its steps include the counting hooks, `add_records` and `has_time_left`. It also trains for
---round-seconds from the start of a round, and reports the share of that time which the verification took.
+privacy floors, so its steps include the counting hooks, `add_records` and `has_time_left`.
 """
 
 import argparse
@@ -13,10 +12,7 @@ import tempfile
 import time
 import warnings
 from collections.abc import Callable
-from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
-from unittest import mock
 
 import torch
 from safetensors.torch import save_model
@@ -24,9 +20,6 @@ from transformers import MixtralConfig, MixtralForCausalLM
 
 import moefed.torch
 from moefed.testing import LocalCluster
-from moefed.torch.observe.examination import Examiner
-from moefed.torch.observe.shadow import SavedCall
-from moefed.torch.observe.verification import Verifier
 
 WIDTH = 1024
 VOCABULARY_SIZE = 4096
@@ -121,39 +114,6 @@ def compare_steps(steps: dict[str, Callable[[], None]], step_count: int, repeat_
     print(f"  slowdown: {statistics.median(ratios):.1f}% ({min(ratios):.1f} to {max(ratios):.1f})", flush=True)
 
 
-def measure_verification(run_step: Callable[[], None], round_seconds: float) -> None:
-    """Time the replays, from an idle device to an idle device, and the copies of each pass's arguments."""
-    durations: dict[str, list[float]] = {"examine_batch": [], "check_dispatch": [], "__init__": []}
-    synchronize = torch.get_device_module(DEVICE).synchronize
-
-    def create_timer(owner: type, name: str) -> Callable[..., Any]:
-        method, wait = getattr(owner, name), synchronize if owner is not SavedCall else lambda: None
-
-        def run_timed(*arguments: Any) -> Any:
-            wait()
-            started_at, result = time.perf_counter(), method(*arguments)
-            wait()
-            durations[name].append(time.perf_counter() - started_at)
-            return result
-
-        return run_timed
-
-    with ExitStack() as stack:
-        for owner, name in zip((Examiner, Verifier, SavedCall), durations, strict=True):
-            stack.enter_context(mock.patch.object(owner, name, create_timer(owner, name)))
-        started_at, step_count = time.perf_counter(), 0
-        while time.perf_counter() < started_at + round_seconds:
-            run_step()
-            step_count += 1
-        synchronize()
-    seconds = sum(map(sum, durations.values()))
-    training_seconds, replays = time.perf_counter() - started_at - seconds, durations["examine_batch"]
-    print(
-        f"  verification: {100 * seconds / training_seconds:.2f}% of {step_count} steps; {len(replays)} replays of "
-        f"{statistics.median(replays) * step_count / training_seconds:.1f} steps each, the first of {replays[0]:.2f} s"
-    )
-
-
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     with torch.device(DEVICE):
         model = create_model(arguments.preset, arguments.experts, directory)
@@ -180,7 +140,6 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
             print(f"{arguments.preset}, {arguments.experts} experts, {batch.numel()} tokens a step")
             steps = {"plain": create_step(plain_model, batch), "moefed": run_round_step}
             measure_step_milliseconds(steps["plain"], 1)  # The first step loads the device's libraries.
-            measure_verification(run_round_step, arguments.round_seconds)
             compare_steps(steps, arguments.steps, arguments.repeats)
 
         for batch_size in arguments.batch_sizes:
@@ -194,7 +153,6 @@ def main() -> None:
     parser.add_argument("--batch-sizes", type=int, nargs="+", default=[8, 32, 128])
     parser.add_argument("--steps", type=int, default=20, help="in each timed run")
     parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--round-seconds", type=float, default=30)
     parser.add_argument("--public-data", action="store_true", help="turn the privacy floors off")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="moefed-training-step-") as directory:

@@ -69,7 +69,7 @@ class Workload:
         with moefed.torch.Site(config, model, policy, routing="manual", weights_format=ENCODINGS[encoding]) as site:
             for training_round in site.iterate_rounds():
                 yield training_round
-                for name, tensor in model.state_dict().items():
+                for name, tensor in training_round.create_writer(model.state_dict).items():
                     tensor += self.deltas[name]
                 site.record_routing(torch.tensor(list(self.tokens)), is_training=True)
                 receipt = training_round.submit()

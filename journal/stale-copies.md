@@ -37,7 +37,7 @@ weights and up to 15 earlier loads, whose samples are in the state directory, so
 
 ## Results
 
-    PYTHONPATH=python/tests python experiments/stale-copies/calibrate.py
+    PYTHONPATH=python/tests python experiments/stale-copies/calibrate.py     # at commit 565a8f95; see declared-own-loop.md
 
 Each cell counts the refusals in 48 synthetic federations of two sites and six rounds: 1, 3, 6 or 30 steps a round, opposite to
 similar targets, with and without label noise, fresh or repeated batches. The table has tests 1 to 3, whose

@@ -27,8 +27,9 @@ def evaluate_model() -> dict[str, float]:
     return {"loss": compute_loss(held_out_notes).item()}
 
 
+model.lm_head.requires_grad_(False)  # Its rows would reveal rare words.
 optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
-with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], model) as site:
+with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], model, shared={"model": "all_rows"}) as site:
     for training_round in site.iterate_rounds():
         training_round.load_experts()
         training_round.report_metrics(evaluate_model(), record_count=len(held_out_notes))

@@ -7,7 +7,7 @@ Invariants:
   progress is therefore merged exactly once, whenever the process ends.
 - Each round starts from the published weights, so a sum of rounds would overshoot. What is sent is the multiple of the
   sum that is closest to the last round's update, with that round's tokens. A much larger earlier update sets the
-  multiple instead if no version has changed those weights since. See journal/carried-progress.md.
+  multiple instead, less the distance that versions have moved those weights since. See journal/carried-progress.md.
 - Stored records are keyed hashes, whose key is not in the state directory.
 """
 
@@ -16,7 +16,6 @@ import re
 import shutil
 import uuid
 import zipfile
-import zlib
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -31,7 +30,8 @@ from moefed.usage import KEY_MASK
 
 FORMAT_VERSION = 2
 MIN_LAST_ROUND_SHARE = 1 / 2
-"""Below this share of an earlier update of the same weights, the last round's does not set the size of the sum."""
+"""Below this share of what remains of an earlier update, the last round's does not set the size of the sum."""
+BASE_SAMPLE_LENGTH = 4096
 OWN_FILE_NAME = re.compile(r"[0-9a-f]{32}\.(npz|tmp)")
 
 Key: TypeAlias = int | str
@@ -50,8 +50,8 @@ class Progress:
     """The factor with which the deltas are sent. One factor for all rounds keeps each record's share of the sum."""
     round_token_count: int = 0
     """The tokens of the last round, with which the deltas are sent."""
-    base_checksum: int = -1
-    """Of the weights that the last round started from, or -1 if they are unknown."""
+    base_sample: NDArray[np.float32] | None = None
+    """The `sample_weights` that the last round started from. Release 0.3.1 stored none."""
 
     def __add__(self, other: "Progress") -> "Progress":
         deltas, record_sets = self.deltas | other.deltas, self.record_sets | other.record_sets
@@ -119,6 +119,10 @@ class CarryStore:
         entries = self._entries | {key: (self._write_file(progress), progress.token_count)}
         self._write_index(entries, self._previous_entries, self.pending_base_version)
 
+    def discard_progress(self, key: Key) -> None:
+        entries = {other: entry for other, entry in self._entries.items() if other != key}
+        self._write_index(entries, self._previous_entries, self.pending_base_version)
+
     def move_deltas(self, source: str, targets: Mapping[str, str]) -> None:
         """Move each delta of `source` that `targets` names to the key that it gives, atomically.
 
@@ -182,7 +186,7 @@ class CarryStore:
             raise StorageError(f"cannot read {self._directory / file_name} ({error}); open the site again") from error
         progress, summary = Progress(groups["deltas"], token_count, groups["record_sets"]), groups["sum"]
         if "scale" in summary:
-            progress = replace(progress, base_checksum=int(summary.get("base_checksum", -1)))
+            progress = replace(progress, base_sample=summary.get("base_sample"))
             return replace(progress, scale=float(summary["scale"]), round_token_count=int(summary["round_token_count"]))
         # Format 1 has only the norm of the largest round.
         scale = min(1.0, float(summary["max_round_norm"]) / (math.sqrt(progress.compute_product(progress)) or 1))
@@ -194,15 +198,18 @@ class CarryStore:
         if not progress.has_changes():
             return carried
         total = carried + replace(progress, record_sets=self.hash_record_sets(progress.record_sets))
-        scale, base_checksum = 1.0, progress.base_checksum
+        scale, previous_base, base = 1.0, carried.base_sample, progress.base_sample
         if carried.deltas:
             squared_norm = total.compute_product(total) or 1
             scale = total.compute_product(progress) / squared_norm
-            if carried.base_checksum == base_checksum >= 0:
-                carried_scale = carried.scale * total.compute_product(carried) / squared_norm
+            if base is not None and previous_base is not None and base.shape == previous_base.shape:
+                # Other sites can have made at most as much of the earlier update as the weights have moved.
+                carried_norm = math.sqrt(carried.compute_product(carried)) or 1
+                remaining_scale = max(0.0, carried.scale - float(np.linalg.norm(base - previous_base)) / carried_norm)
+                carried_scale = remaining_scale * total.compute_product(carried) / squared_norm
                 scale = carried_scale if scale < MIN_LAST_ROUND_SHARE * carried_scale else scale
         scale = min(max(scale, 0.0), 1.0)
-        return replace(total, scale=scale, round_token_count=progress.token_count, base_checksum=base_checksum)
+        return replace(total, scale=scale, round_token_count=progress.token_count, base_sample=base)
 
     def compute_scale(self, total: Progress) -> float:
         """Return the factor of the deltas to send, which keeps them within the cluster's limit."""
@@ -262,7 +269,8 @@ class CarryStore:
         members: dict[str, Any] = {f"record_sets/{name}": array for name, array in progress.record_sets.items()}
         members |= {f"deltas/{name}": delta for name, delta in progress.deltas.items()}
         members |= {"sum/scale": progress.scale, "sum/round_token_count": progress.round_token_count}
-        members["sum/base_checksum"] = progress.base_checksum
+        if progress.base_sample is not None:
+            members["sum/base_sample"] = progress.base_sample
         if not self._directory.exists():
             with convert_os_errors():
                 self._directory.mkdir(mode=0o700)
@@ -289,11 +297,11 @@ class CarryStore:
                     path.unlink()
 
 
-def compute_checksum(arrays: Mapping[str, NDArray[np.float32]], names: Iterable[str]) -> int:
-    checksum = 0
-    for name in sorted(names):
-        checksum = zlib.crc32(np.ascontiguousarray(arrays[name]).data, checksum)
-    return checksum
+def sample_weights(arrays: Mapping[str, NDArray[np.float32]], names: Iterable[str]) -> NDArray[np.float32]:
+    """Return a vector whose distance from that of other values of these arrays estimates their distance."""
+    vectors = [arrays[name].reshape(-1) for name in sorted(names)]
+    stride = sum(map(len, vectors)) // BASE_SAMPLE_LENGTH | 1
+    return np.concatenate([np.zeros(0, np.float32), *(vector[::stride] * stride**0.5 for vector in vectors)])
 
 
 def compute_magnitude(delta: NDArray[np.float32]) -> float:

@@ -87,7 +87,7 @@ class Receipt:
     @property
     def next_step(self) -> str:
         if self.status == Status.WITHHELD:
-            return "Nothing was sent (see `withheld_experts`). Train on more records in the next round."
+            return "Nothing was sent. `withheld_experts` has the experts below the privacy floors, and what they lack."
         return NEXT_STEPS[self.reason]
 
 

@@ -7,18 +7,14 @@ A row that mixes several records counts as one, and only if none of them has cou
 what selected the expert, so the count must not exceed the fewest records that could explain every row.
 """
 
-import copy
 import hashlib
 import itertools
 import numbers
 import os
 import uuid
-from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field, replace
-from enum import IntEnum
-from functools import cached_property
-from typing import Any, Literal, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,8 +28,6 @@ RecordSets: TypeAlias = dict[str, Keys]
 
 KEY_BITS = 40
 KEY_MASK = 2**KEY_BITS - 1
-MAX_WORD_DENSITY = 0.25
-USAGE_OVERHEAD_BYTES = 2048
 NO_KEYS: Keys = np.empty(0, np.int64)
 
 
@@ -78,6 +72,10 @@ def rank_duplicates(values: NDArray[np.int64]) -> Indexes:
     return ranks
 
 
+def _map_entries(entries: Keys, indexes: Indexes | None) -> Keys:
+    return entries if indexes is None else indexes[entries >> KEY_BITS] << KEY_BITS | entries & KEY_MASK
+
+
 class KeySets:
     """A set of at most `limit` keys for each of `set_count` indexes, as one sorted array of (index, key) entries."""
 
@@ -88,18 +86,13 @@ class KeySets:
         self._addition_count = 0
         self.is_full: Flags = np.zeros(set_count, bool) if limit else np.ones(set_count, bool)
         """May lag behind the latest additions."""
-        self.are_all_full = limit == 0
-
-    def copy_sets(self) -> "KeySets":
-        (sets := copy.copy(self))._additions = list(self._additions)
-        return sets
 
     def add_keys(self, indexes: Indexes, keys: Keys) -> None:
         self._add_entries([indexes << KEY_BITS | keys & KEY_MASK])
 
-    def add_sets(self, other: "KeySets") -> None:
+    def add_sets(self, other: "KeySets", indexes: Indexes | None) -> None:
         if other._additions or len(other._entries):
-            self._add_entries([other._entries, *other._additions])
+            self._add_entries([_map_entries(entries, indexes) for entries in (other._entries, *other._additions)])
 
     def _add_entries(self, arrays: list[Keys]) -> None:
         # Sorting waits until the size has doubled, which keeps the cost per key logarithmic.
@@ -116,16 +109,12 @@ class KeySets:
             is_kept[self._limit :] = indexes[self._limit :] != indexes[: max(0, len(indexes) - self._limit)]
             self._entries = entries[is_kept]
             self._additions, self._addition_count = [], 0
-            self._update_full_flags()
+            self.is_full = self.count_keys() >= self._limit
 
     def retain_sets(self, is_kept: Flags) -> None:
         entries = self.get_entries()
         self._entries = entries[is_kept[entries >> KEY_BITS]]
-        self._update_full_flags()
-
-    def _update_full_flags(self) -> None:
         self.is_full = self.count_keys() >= self._limit
-        self.are_all_full = bool(self.is_full.all())
 
     def count_keys(self) -> Indexes:
         self._merge_additions()
@@ -153,8 +142,9 @@ class MixedSets:
     def add_rows(self, indexes: Indexes, keys: Keys) -> None:
         self._add_entries(indexes[:, None] << KEY_BITS | keys)
 
-    def add_sets(self, other: "MixedSets") -> None:
-        self._add_entries(other._rows)
+    def add_sets(self, other: "MixedSets", indexes: Indexes | None) -> None:
+        if len(other._rows):
+            self._add_entries(_map_entries(other._rows, indexes))
 
     def _add_entries(self, rows: Keys) -> None:
         while len(rows) and len(rows := rows[~np.isin(rows, self._rows).any(1)]):
@@ -164,15 +154,11 @@ class MixedSets:
             width = max(self._rows.shape[1], rows.shape[1])
             merged = np.concatenate([it.take(range(width), 1, mode="clip") for it in (self._rows, new_rows)])
             self._rows = merged[rank_duplicates(merged[:, 0] >> KEY_BITS) < self._limit]
-            rows = rows[self.count_rows(NO_KEYS)[rows[:, 0] >> KEY_BITS] < self._limit]
+            row_counts = np.bincount(self._rows[:, 0] >> KEY_BITS, minlength=self._set_count)
+            rows = rows[row_counts[rows[:, 0] >> KEY_BITS] < self._limit]
 
     def retain_sets(self, is_kept: Flags) -> None:
         self._rows = self._rows[is_kept[self._rows[:, 0] >> KEY_BITS]]
-
-    def count_rows(self, counted_entries: Keys) -> Indexes:
-        """Return, for each index, the rows that have no record in `counted_entries`."""
-        rows = self._rows[~np.isin(self._rows, counted_entries).any(1)]
-        return np.bincount(rows[:, 0] >> KEY_BITS, minlength=self._set_count)
 
     def get_members(self, index: int) -> Keys:
         """Return (row number, key) entries. The numbers are random, so that those of other ranks and rounds differ."""
@@ -202,36 +188,17 @@ def count_records(record_sets: RecordSets) -> int:
 
 
 class Usage:
-    """Token counts, records and (record, position) pairs for the `size` experts, or words, of one module."""
+    """Token counts, records and (record, position) pairs for each of `size` experts or tensors."""
 
     def __init__(self, size: int, record_limit: int, position_limit: int) -> None:
         self.token_counts: Indexes = np.zeros(size, np.int64)
         self.has_output_gradient: Flags = np.zeros(size, bool)
         """Whether any of the counted tokens had a gradient."""
-        self._record_limit, self._position_limit = record_limit, position_limit
-        self.clear_records()
+        self.records = KeySets(size, record_limit)
+        self.mixed_rows = MixedSets(size, record_limit)
+        self.positions = KeySets(size, position_limit)
         self.error: InvalidInputError | None = None
         """Why some tokens could not be assigned to records."""
-        self.has_skipped_step = False
-        self.has_gradient = False
-        """Whether the module was called, and its parameters then had a gradient, even if no token was counted."""
-        self.is_uncountable = False
-        """Whether the module or matrix was used in a way that hides its records."""
-        self.has_only_placeholders = False
-        """Whether the branch's input was constant on this rank. Its records then count only if it was on all ranks."""
-
-    def copy_counts(self) -> "Usage":
-        """The copy shares the arrays of keys, which are never modified in place."""
-        usage = copy.copy(self)
-        usage.token_counts, usage.has_output_gradient = self.token_counts.copy(), self.has_output_gradient.copy()
-        usage.records, usage.positions = self.records.copy_sets(), self.positions.copy_sets()
-        usage.mixed_rows = copy.copy(self.mixed_rows)
-        return usage
-
-    def clear_records(self) -> None:
-        self.records = KeySets(len(self.token_counts), self._record_limit)
-        self.mixed_rows = MixedSets(len(self.token_counts), self._record_limit)
-        self.positions = KeySets(len(self.token_counts), self._position_limit)
 
     def add_records(self, indexes: Indexes, keys: Keys) -> None:
         """Credit each of `indexes` with a row of `keys`, which has a column for each record that is mixed."""
@@ -241,196 +208,78 @@ class Usage:
             indexes, keys = indexes[~is_mixed], keys[~is_mixed]
         self.records.add_keys(indexes, keys[:, 0])
 
-    def count_records(self) -> Indexes:
-        return self.records.count_keys() + self.mixed_rows.count_rows(self.records.get_entries())
-
-    def estimate_bytes(self) -> int:
-        arrays = self.token_counts, self.records.get_entries(), self.positions.get_entries(), self.mixed_rows._rows
-        return USAGE_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
-
     def retain_indexes(self, is_kept: Flags) -> None:
         self.token_counts[~is_kept] = 0
         for sets in (self.records, self.mixed_rows, self.positions):
             sets.retain_sets(is_kept)
 
-    def add_usage(self, other: "Usage") -> None:
-        self.token_counts += other.token_counts
-        self.has_output_gradient |= other.has_output_gradient
-        self.records.add_sets(other.records)
-        self.mixed_rows.add_sets(other.mixed_rows)
-        self.positions.add_sets(other.positions)
+    def add_usage(self, other: "Usage", indexes: Indexes | None = None) -> None:
+        """Index `i` of `other` is `indexes[i]` here."""
+        selection = slice(None) if indexes is None else indexes
+        self.token_counts[selection] += other.token_counts
+        self.has_output_gradient[selection] |= other.has_output_gradient
+        self.records.add_sets(other.records, indexes)
+        self.mixed_rows.add_sets(other.mixed_rows, indexes)
+        self.positions.add_sets(other.positions, indexes)
         self.error = self.error or other.error
-
-
-@dataclass(frozen=True)
-class ExpertGroup:
-    """Index `i` of the usage is expert `experts[i]`."""
-
-    experts: tuple[int, ...]
-
-
-@dataclass(frozen=True)
-class FrozenExperts:
-    """Index `i` of the usage has the tokens that reached `experts[i]` while it was frozen. They shape its router."""
-
-    experts: tuple[int, ...]
-
-
-@dataclass(frozen=True)
-class Branch:
-    """A module whose shared tensors are `names`. Only some of the records may reach it."""
-
-    path: str
-    names: tuple[str, ...]
-    is_fallback: bool = False
-    """Whether it counts only if the model bypasses the `forward` of the branch around it."""
-
-
-@dataclass(frozen=True)
-class Vocabulary:
-    """Index `i` of the usage is a word. `axes` pairs each tensor that has an element per word with that axis."""
-
-    path: str
-    axes: tuple[tuple[str, int], ...]
-    kind: Literal["embedding", "linear", "parameter", "tokenizer", "output", "possible output"]
-    """A linear layer's words are its non-zero inputs, and its usage has a last index for all tokens. The words of a
-    bare parameter cannot be seen: index 0 counts its rows without a gradient, and index 1 those with one. An output
-    layer's words are its labels, and its last two indexes count the tokens that resemble a label's, and the others. A
-    tokenizer multiplies each row of a bare parameter by one input, and has the indexes of a linear layer."""
-    padding_count: int = 0
-    """The last outputs, which would only align the layer. If most of them are labels, its outputs are no words."""
-    is_restarted: bool = False
-    """Whether it counts only the words since one of its tensors alone was assigned earlier values."""
-
-
-EXTRA_INDEX_COUNTS = {"linear": 1, "tokenizer": 1, "output": 2, "possible output": 2}
-
-
-Subject: TypeAlias = ExpertGroup | FrozenExperts | Branch | Vocabulary
-
-
-class GradientSource(IntEnum):
-    """What gave a parameter its gradients in a round. `PENALTY` includes gradients that are zero."""
-
-    NONE = 0
-    PENALTY = 1
-    DATA = 2
 
 
 @dataclass
 class RoundUsage:
     """What one process trained in a round. Adding those of several ranks sums the tokens and unites the records."""
 
-    usages: list[tuple[Subject, Usage]] = field(default_factory=list)
-    parameter_records: dict[str, set[int]] = field(default_factory=dict)
-    """By part name, the records of the steps that trained it."""
+    expert_count: int
+    tensor_indexes: Mapping[str, int]
+    """By part name, the index of its parameter in each of `usages`. The experts' own indexes precede those."""
+    usages: list[Usage]
+    """One for each rank."""
+    frozen_usages: list[Usage] = field(default_factory=list)
+    """The tokens that reached an expert while it was frozen. They shape its router."""
+    has_skipped_step: bool = False
+    has_gradient: dict[str, bool] = field(default_factory=dict)
+    """For each part whose parameter or adapter has had a gradient, whether any was non-zero."""
+    common_indexes: dict[tuple[str, int], Flags] = field(default_factory=dict)
+    """By part name and axis, the rows or columns that enough patients have trained."""
+    sparse_axes: set[tuple[str, int]] = field(default_factory=set)
+    """The keys of `common_indexes` for which a record may have trained only some of the indexes."""
     record_shares: dict[str, float] = field(default_factory=dict)
-    """By the name of a running statistic, the largest weight of one record in it."""
-    first_rank: "RoundUsage | None" = None
-    """In a sum, the usage of the rank whose buffers are sent."""
-    gradient_sources: dict[str, GradientSource] = field(default_factory=dict)
-    """By the name of a shared part, where it is known."""
-    names_with_gradient: set[str] = field(default_factory=set)
-    """The parts that have had a gradient, or whose adapter has. With FSDP, `parameter_records` lacks them."""
+    """By the name of a running statistic, the largest weight of one record in it on the first rank."""
 
     def __add__(self, other: "RoundUsage") -> "RoundUsage":
-        if not self.usages:
-            return other
-        records = {
-            name: keys | self.parameter_records.get(name, set()) for name, keys in other.parameter_records.items()
-        }
-        names = self.gradient_sources.keys() & other.gradient_sources.keys()
-        return RoundUsage(
-            self.usages + other.usages,
-            self.parameter_records | records,
-            self.record_shares,
-            self.first_rank or self,
-            {name: max(self.gradient_sources[name], other.gradient_sources[name]) for name in names},
-            self.names_with_gradient | other.names_with_gradient,
+        return replace(
+            self,
+            usages=self.usages + other.usages,
+            frozen_usages=self.frozen_usages + other.frozen_usages,
+            has_skipped_step=self.has_skipped_step or other.has_skipped_step,
+            has_gradient=_unite_flags(self.has_gradient, other.has_gradient),
+            common_indexes=_unite_flags(self.common_indexes, other.common_indexes),
+            sparse_axes=self.sparse_axes | other.sparse_axes,
         )
 
+    def select_first_rank(self) -> "RoundUsage":
+        return replace(self, usages=self.usages[:1])
+
     def select_frozen_experts(self) -> "RoundUsage":
-        return RoundUsage(
-            [(ExpertGroup(it.experts), usage) for it, usage in self.usages if isinstance(it, FrozenExperts)]
-        )
+        return replace(self, usages=self.frozen_usages)
 
     @property
     def token_counts(self) -> dict[int, int]:
-        counts: Counter[int] = Counter()
-        for subject, usage in self.usages:
-            if isinstance(subject, ExpertGroup):
-                for expert, count in zip(subject.experts, usage.token_counts.tolist(), strict=True):
-                    counts[expert] += count
-        return dict(sorted((+counts).items()))
+        counts = np.sum([usage.token_counts[: self.expert_count] for usage in self.usages], 0)
+        return {expert: count for expert, count in enumerate(counts.tolist()) if count}
 
-    @property
-    def has_skipped_step(self) -> bool:
-        return any(usage.has_skipped_step for _, usage in self.usages)
-
-    @cached_property
-    def _indexes(self) -> dict[int | Subject, list[tuple[Usage, int]]]:
-        indexes: dict[int | Subject, list[tuple[Usage, int]]] = {}
-        for subject, usage in self.usages:
-            for index, key in enumerate(subject.experts if isinstance(subject, ExpertGroup) else [subject]):
-                if usage.token_counts[index]:
-                    indexes.setdefault(key, []).append((usage, index))
+    def get_record_sets(self, *keys: int | str) -> RecordSets:
+        """Return the records, and the (record, position) pairs, that trained any of the experts or parts `keys`."""
+        indexes = {key if isinstance(key, int) else self.tensor_indexes[key] for key in keys}
+        entries = [(usage, index) for usage in self.usages for index in indexes]
+        members = _unite_keys([usage.mixed_rows.get_members(index) for usage, index in entries])
         return {
-            key: [it for it in entries if not it[0].has_only_placeholders] or entries
-            for key, entries in indexes.items()
-        }
-
-    def has_gradient(self, branch: Branch) -> bool:
-        return any(usage.has_gradient for subject, usage in self.usages if subject == branch)
-
-    def has_data(self, branch: Branch) -> bool:
-        return any(not usage.has_only_placeholders for usage, _ in self._indexes.get(branch, ()))
-
-    def count_tokens(self, branch: Branch) -> int:
-        return sum(int(usage.token_counts[index]) for usage, index in self._indexes.get(branch, ()))
-
-    def get_record_sets(self, *keys: int | Branch) -> RecordSets:
-        """Return the records, and the (record, position) pairs, that reached any of the experts or branches `keys`."""
-        indexes = [entry for key in keys for entry in self._indexes.get(key, ())]
-        members = _unite_keys([usage.mixed_rows.get_members(index) for usage, index in indexes])
-        return {
-            "records": _unite_keys([usage.records.get_keys(index) for usage, index in indexes]),
-            "positions": _unite_keys([usage.positions.get_keys(index) for usage, index in indexes]),
+            "records": _unite_keys([usage.records.get_keys(index) for usage, index in entries]),
+            "positions": _unite_keys([usage.positions.get_keys(index) for usage, index in entries]),
         } | ({"mixed": members} if len(members) else {})
 
-    def find_rare_words(self, min_records: int) -> dict[Vocabulary, Flags]:
-        """Return, for each word, whether it occurred in fewer than `min_records` records."""
-        totals: dict[Vocabulary, Usage] = {}
-        for subject, usage in self.usages:
-            if isinstance(subject, Vocabulary):
-                totals.setdefault(subject, Usage(len(usage.token_counts), min_records, 0)).add_usage(usage)
-        rare_words = {}
-        for vocabulary, usage in totals.items():
-            record_counts, token_counts = usage.count_records(), usage.token_counts
-            if vocabulary.kind == "parameter":
-                rare_words[vocabulary] = np.full(len(token_counts), token_counts[0] > 0 or token_counts[1] == 0)
-                continue
-            if vocabulary.kind == "embedding":
-                rare_words[vocabulary] = record_counts < min_records
-                continue
-            if vocabulary.kind in ("output", "possible output"):
-                padding_counts = token_counts[-2 - vocabulary.padding_count : -2]
-                if 2 * np.count_nonzero(padding_counts) > len(padding_counts):
-                    rare_words[vocabulary] = np.zeros(len(token_counts) - 2, bool)
-                elif vocabulary.kind == "output" or token_counts[-2] > token_counts[-1]:
-                    rare_words[vocabulary] = record_counts[:-2] < min_records
-                continue
-            # A feature that many of the tokens have is no word, unless nearly all of them belong to a few records.
-            is_word = token_counts[:-1] < MAX_WORD_DENSITY * token_counts[-1]
-            is_word |= record_counts[:-1] < MAX_WORD_DENSITY * record_counts[-1]
-            rare_words[vocabulary] = is_word & (record_counts[:-1] < min_records)
-        for tokenizer in (it for it in totals if it.kind == "tokenizer"):
-            record_counts = totals[tokenizer].count_records()
-            # A gradient in every step does not make a word common, since one record may be in every step. Sorted or
-            # selected rows have no known records, so their counts cannot override that rule.
-            if record_counts[-1] > 0:
-                rare_words[replace(tokenizer, kind="parameter")] |= rare_words[tokenizer]
-            rare_words[tokenizer] = record_counts[:-1] < min_records
-        return rare_words
+
+def _unite_flags(first: dict[Any, Any], second: dict[Any, Any]) -> dict[Any, Any]:
+    return first | {key: flags | first.get(key, False) for key, flags in second.items()}
 
 
 def _unite_keys(arrays: list[Keys]) -> Keys:

@@ -11,6 +11,7 @@ from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.routing import TokenCounter
 from plain_model import EXPERT_COUNT, WIDTH
 
+ALL_ROWS = {"": "all_rows"}
 ROW_COUNT = 8
 CHOICES = torch.tensor([1] + [0] * (ROW_COUNT - 1))
 """Only the first row reaches expert 1."""
@@ -62,10 +63,12 @@ def train_steps(model, counter, create_arguments, step_count=3, run_model=None):
 
 
 def read_record_counts(counter):
+    """Return the records of each trained expert, and of each trained shared module."""
     usage = counter.read_usage()
-    branches = {it.path: it for it, _ in usage.usages if isinstance(it, moefed.usage.Branch) and usage.has_gradient(it)}
-    subjects = {expert: expert for expert in usage.token_counts} | branches
-    return {key: moefed.usage.count_records(usage.get_record_sets(subject)) for key, subject in subjects.items()}
+    keys = {expert: [expert] for expert in usage.token_counts}
+    for name in usage.has_gradient.keys() & counter.shared.groups.keys():
+        keys.setdefault(name.rpartition(".")[0] or name, []).append(name)
+    return {key: moefed.usage.count_records(usage.get_record_sets(*names)) for key, names in keys.items()}
 
 
 def create_features():
@@ -99,8 +102,9 @@ def create_layout(model):
     return Layout(gate, tuple(experts), Group((), (), 0))
 
 
-def create_counter(model, limit=0, description=None, is_manual=False, layout=None):
-    return TokenCounter(ModelBinding(model, layout or create_layout(model)), limit, limit, description, is_manual)
+def create_counter(model, limit=0, description=None, is_manual=False, layout=None, shared=ALL_ROWS):
+    binding = ModelBinding(model, layout or create_layout(model))
+    return TokenCounter(binding, limit, limit, description, is_manual, shared)
 
 
 def take_step(model):

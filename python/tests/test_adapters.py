@@ -59,7 +59,7 @@ def test_adapter_training_equals_merged_adapters(start_cluster, case, timing):
                 run_step(trained)
             reference = reference.merge_and_unload()
             if timing == "in_round":
-                adapted.merge_and_unload()
+                training_round.create_writer(adapted.merge_and_unload)
             token_count = sum(training_round.submit().selection.tokens.values())
             assert token_count == 2 * (6 if case == "modules" else 2 * 2 * 4 * 15)
             cluster.close_round()
@@ -123,7 +123,8 @@ def test_adapter_that_does_not_start_at_zero_is_published_or_refused(
     ):
         adapted = add_adapters(model, targets) if timing == "before_loop" else model
         training_round = next(site.iterate_rounds())
-        adapted = add_adapters(model, targets) if timing == "in_round" else adapted
+        if timing == "in_round":
+            adapted = training_round.create_writer(lambda: add_adapters(model, targets))
         if initialization == "checkpoint":
             model.experts[3][0].lora_B["default"].weight.data.fill_(0.1)
         run_training_step(adapted, range(6))
@@ -144,7 +145,7 @@ def test_modules_to_save_are_published_if_their_records_can_be_counted(start_clu
     cluster = start_cluster(create_classifier(0), "--preset=fused", "--backbone=shared", has_floors=True)
     model, targets = create_classifier(1), {"target_modules": ["q_proj"], "task_type": "SEQ_CLS"}
     adapted = add_adapters(model, targets) if timing == "before_site" else model
-    with moefed.torch.Site(cluster.get_site_config(0), adapted) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), adapted, shared={"": "all_rows"}) as site:
         training_round, notes = next(site.iterate_rounds()), torch.randint(1, 32, (256, 16))
         adapted = adapted if timing == "before_site" else add_adapters(model, targets)
         model.model.layers[0].mlp.experts.requires_grad_()
@@ -152,7 +153,7 @@ def test_modules_to_save_are_published_if_their_records_can_be_counted(start_clu
         adapted(input_ids=notes, labels=notes[:, -1] % 2).loss.backward()
         torch.optim.SGD(adapted.parameters(), lr=1).step()
         if timing == "merged_in_round":
-            adapted.merge_and_unload()
+            training_round.create_writer(adapted.merge_and_unload)
         if timing != "before_site":
             with pytest.raises(moefed.ModelMismatchError, match=r"score\.weight was replaced .* modules_to_save"):
                 training_round.submit()
@@ -163,89 +164,36 @@ def test_modules_to_save_are_published_if_their_records_can_be_counted(start_clu
     assert torch.equal(base, model.score.original_module.weight) and not torch.allclose(base, published)
 
 
-def run_adapter_rounds(cluster, model, train):
-    """Call `train(factors, base_version)` in two rounds, and return the error of the second submission, if any."""
+@pytest.mark.parametrize("kind", ["master", "checkpoint", "average"])
+def test_outdated_copy_of_an_adapter_is_refused(cluster, model, kind):
     adapted = add_adapters(model, CASES["modules"][2])
+    factors = [parameter for parameter in adapted.parameters() if parameter.requires_grad]
     with moefed.torch.Site(cluster.get_site_config(0), adapted) as site:
-        for training_round in site.iterate_rounds(2):
-            adapted.zero_grad()
-            adapted(*create_batch(range(6))).square().mean().backward()
-            train([it for it in adapted.parameters() if it.requires_grad], training_round.base_version)
-            try:
-                assert training_round.submit().is_acknowledged
-            except moefed.InvalidInputError as error:
-                if training_round.base_version == 0:
-                    raise
-                return str(error)
-            cluster.close_round()
-    return ""
-
-
-TB1B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="TB1b: an average equals no earlier adapter")
-
-
-@pytest.mark.parametrize(
-    ("kind", "is_outdated"),
-    [
-        *((kind, is_outdated) for kind in ("master", "checkpoint") for is_outdated in (False, True)),
-        ("average", False),
-        pytest.param("average", True, marks=TB1B),
-    ],
-)
-def test_copy_of_an_adapter_is_refused_only_if_it_is_outdated(cluster, model, kind, is_outdated):
-    def train(factors, base_version):
-        if kind != "master":
-            torch.optim.Adam(factors).step()
-        if not (is_outdated and base_version):
-            copies[:] = [it.detach().clone() for it in factors]
+        training_round = next(rounds := site.iterate_rounds())
+        run_training_step(adapted, range(6))
+        copies = [factor.detach().clone() for factor in factors]
+        assert training_round.submit().is_acknowledged
+        cluster.close_round()
+        training_round = next(rounds)
+        adapted(*create_batch(range(6))).square().mean().backward()
         for factor, duplicate in zip(factors, copies, strict=True):
             duplicate.grad = factor.grad
         torch.optim.Adam(copies if kind == "master" else factors).step()
         for factor, duplicate in zip(factors, copies, strict=True):
             factor.data.lerp_(duplicate, 0.5 if kind == "average" else 1)
-
-    copies = []
-    error = run_adapter_rounds(cluster, model, train)
-    assert "from an earlier round" in error if is_outdated else not error
-
-
-def test_outdated_checkpoint_after_current_master_weights_is_refused(cluster, model):
-    def train(factors, base_version):
-        masters = [it.detach().clone() for it in factors]
-        for factor, master in zip(factors, masters, strict=True):
-            master.grad = factor.grad
-        torch.optim.Adam(masters).step()
-        checkpoint[:] = checkpoint or masters
-        for factor, values in zip(factors, checkpoint, strict=True):
-            factor.data.copy_(values)
-
-    checkpoint = []
-    assert "from an earlier round" in run_adapter_rounds(cluster, model, train)
-
-
-def test_master_weights_that_each_step_refreshes_are_accepted(cluster, model):
-    class RefreshingOptimizer(torch.optim.Optimizer):
-        def step(self, factors, learning_rate):
-            for factor, master in zip(factors, masters, strict=True):
-                factor.data.copy_(master.copy_(factor.data).sub_(learning_rate * factor.grad))
-
-    def train(factors, base_version):
-        masters[:] = masters or [it.detach().clone() for it in factors]
-        RefreshingOptimizer(masters, {}).step(factors, 0.1**base_version)
-
-    masters = []
-    assert not run_adapter_rounds(cluster, model, train)
+        with pytest.raises(moefed.InvalidInputError, match="create_writer"):
+            training_round.submit()
 
 
 @pytest.mark.parametrize(
     ("initialization", "experts", "is_refused"),
-    [("pissa", "[0-5]", True), ("olora", "5", True), ("pissa", "0", False), ("orthogonal", "5", False)],
+    [("pissa", "[0-5]", True), ("olora", "5", True), ("orthogonal", "5", False)],
 )
 def test_load_experts_overwrites_no_residual_weight(cluster, model, initialization, experts, is_refused):
     with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[0]) as site:
         training_round = next(site.iterate_rounds())
         add_adapters(model, {"target_modules": rf"experts\.{experts}\.0", "init_lora_weights": initialization})
-        with pytest.raises(moefed.InvalidInputError, match="before you add") if is_refused else nullcontext():
+        with pytest.raises(moefed.InvalidInputError, match="create_writer") if is_refused else nullcontext():
             training_round.load_experts()
 
 
@@ -270,7 +218,8 @@ def test_orthogonal_adapter_reports_metrics_only_while_its_product_is_zero(clust
 def test_restored_pissa_adapter_reports_no_metrics(cluster, model):
     with moefed.torch.Site(cluster.get_site_config(0), model) as site:
         training_round = next(site.iterate_rounds())
-        run_training_step(add_adapters(model, CASES["modules"][2] | {"init_lora_weights": "pissa"}), range(6))
+        targets = CASES["modules"][2] | {"init_lora_weights": "pissa"}
+        run_training_step(training_round.create_writer(lambda: add_adapters(model, targets)), range(6))
         training_round.submit()
         version = site.load_latest(cluster.close_round())
         assert site.report_metrics({"loss": 1}, version=version, record_count=99) == "accepted"
@@ -289,9 +238,12 @@ def test_restored_orthogonal_adapter_is_not_merged_again(cluster, model, is_adde
                 adapted = add_adapters(model if adapted is None else adapted.unload(), targets)
             if is_refused := is_restored and bool(checkpoint):
                 peft.set_peft_model_state_dict(adapted, checkpoint)
-            run_training_step(adapted, range(6))
-            checkpoint = copy.deepcopy(peft.get_peft_model_state_dict(adapted))
-            with pytest.raises(moefed.ModelMismatchError, match="not start at zero") if is_refused else nullcontext():
+            refusal = pytest.raises(
+                moefed.MoefedError, match="not start at zero" if is_added_again else "create_writer"
+            )
+            with refusal if is_refused else nullcontext():
+                run_training_step(adapted, range(6))
+                checkpoint = copy.deepcopy(peft.get_peft_model_state_dict(adapted))
                 assert training_round.submit().is_acknowledged
                 cluster.close_round()
 

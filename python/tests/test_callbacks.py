@@ -11,6 +11,7 @@ import transformers
 import moefed.torch.lightning
 import moefed.torch.trainer
 from plain_model import create_plain_model, wait_until
+from planted_notes import create_mixtral
 from test_transformers import create_model
 
 TOKEN_IDS = torch.randint(2, 48, (1024, 24), generator=torch.Generator().manual_seed(0))
@@ -200,11 +201,8 @@ def test_lightning_continues_the_pass_of_a_reloaded_loader(start_cluster, tmp_pa
     assert set(module.rows) == set(range(320))
 
 
-OD4B = pytest.mark.xfail(strict=True, raises=AssertionError, reason="OD4b: each dataset object has its own pass")
-
-
 @pytest.mark.parametrize("is_shuffled", [False, True])
-@pytest.mark.parametrize("is_rebuilt", [False, pytest.param(True, marks=OD4B)])
+@pytest.mark.parametrize("is_rebuilt", [False, True])
 def test_lightning_repeats_no_row_in_three_partial_epochs(start_cluster, tmp_path, is_rebuilt, is_shuffled):
     cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
     module.train_dataloader = lambda: torch.utils.data.DataLoader(list(ROWS) if is_rebuilt else ROWS, 16, is_shuffled)
@@ -222,12 +220,26 @@ def test_lightning_resumes_a_checkpoint_after_its_rows(start_cluster, tmp_path):
     cluster, module = start_cluster(create_plain_model(seed=0)), RecordingModule()
     module.configure_optimizers = lambda: torch.optim.AdamW(module.parameters())
     options = {"accelerator": "cpu", "logger": False, "default_root_dir": tmp_path}
-    for max_steps, checkpoint_path in ((3, None), (10, tmp_path / "step=3.ckpt")):
-        with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), module.model) as site:
+        training_round = next(site.iterate_rounds())
+        for max_steps, checkpoint_path in ((3, None), (10, tmp_path / "step=3.ckpt")):
             callbacks = [
-                moefed.torch.lightning.DeadlineCallback(next(site.iterate_rounds())),
+                moefed.torch.lightning.DeadlineCallback(training_round),
                 lightning.pytorch.callbacks.ModelCheckpoint(tmp_path, "{step}", every_n_train_steps=3),
             ]
             trainer = lightning.Trainer(callbacks=callbacks, max_steps=max_steps, **options)
             trainer.fit(module, torch.utils.data.DataLoader(ROWS, 32), ckpt_path=checkpoint_path)
     assert module.rows == list(range(320))
+
+
+def test_trainer_refuses_to_restore_a_checkpoint_that_has_other_names_than_the_model(tmp_path):
+    options = {"eval_strategy": "epoch", "save_strategy": "epoch", "load_best_model_at_end": True, "use_cpu": True}
+    arguments, callback = (
+        transformers.TrainingArguments(tmp_path, **options),
+        moefed.torch.trainer.DeadlineCallback(None),
+    )
+    trainer = transformers.Trainer(
+        create_mixtral(16), arguments, train_dataset=DATASET, eval_dataset=DATASET, callbacks=[callback]
+    )
+    with pytest.raises(moefed.InvalidInputError, match="load_best_model_at_end would restore only a part"):
+        trainer.train()

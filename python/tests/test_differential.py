@@ -2,7 +2,7 @@
 
 import copy
 import shutil
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from functools import partial
 
 import pytest
@@ -12,24 +12,25 @@ from torch.nn.utils import parameters_to_vector
 import moefed
 import moefed.torch
 import training_techniques as techniques
-from moefed.torch.model.stale_copy import StaleCopyDetector
 from plain_model import export_tensors
 from training_techniques import DEVICE, create_batches, create_model, run_plain_round
 
 ROUND_COUNT = 3
 TECHNIQUES_WITHOUT_COPY = {
     "adamw": techniques.build_adamw,
-    "manual_sgd": techniques.build_manual_sgd,
     "compiled_model": techniques.build_compiled_model,
     "autocast": techniques.build_autocast,
 }
 TECHNIQUES_WITH_COPY = {
     "fedprox": techniques.build_fedprox,
+    "restored_checkpoint": techniques.build_restored_checkpoint,
+}
+WRITERS = {
+    "manual_sgd": techniques.build_manual_sgd,
     "master_weights": techniques.build_master_weights,
     "lookahead": techniques.build_lookahead,
     "weight_average": techniques.build_weight_average,
     "moving_average": techniques.build_moving_average,
-    "restored_checkpoint": techniques.build_restored_checkpoint,
     "expert_rollback": techniques.build_expert_rollback,
     "merged_lora": techniques.build_merged_lora,
     "deepspeed_zero1_bf16": partial(techniques.build_deepspeed_zero, stage=1, uses_bf16=True),
@@ -58,19 +59,22 @@ def deepspeed_process_group(tmp_path_factory):
 def build_technique(request):
     if request.param.startswith("deepspeed"):
         request.getfixturevalue("deepspeed_process_group")
-    return (TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY)[request.param]
+    return (TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY | WRITERS)[request.param]
 
 
 def build_in_each_round(build_technique, model):
-    def train_round(batches):
-        trainer = build_technique(model)
+    def train_round(batches, training_round=None):
+        build = partial(build_technique, model)
+        trainer = (
+            training_round.create_writer(build) if training_round and build_technique in WRITERS.values() else build()
+        )
         trainer(batches)
         getattr(trainer, "close", lambda: None)()
 
     return train_round
 
 
-def compare_federations(cluster, builders, seeds):
+def compare_federations(cluster, builders, seeds, passes_round=False):
     """Require each version to equal plain PyTorch's. Each site's builder runs before the site connects."""
     models, plain_models = ([create_model(seed) for seed in seeds] for _ in range(2))
     trainers, plain_trainers = (
@@ -83,7 +87,7 @@ def compare_federations(cluster, builders, seeds):
         for round_index in range(ROUND_COUNT):
             for site_index, train_round in enumerate(trainers):
                 training_round = next(loops[site_index])
-                train_round(create_batches(site_index, round_index))
+                train_round(create_batches(site_index, round_index), *[training_round] * passes_round)
                 assert training_round.submit().status == "accepted"
             base, expected = expected, run_plain_round(expected, plain_models, plain_trainers, round_index)
             assert torch.dist(base["experts.1.0.weight"], expected["experts.1.0.weight"]) > 1e-3
@@ -95,9 +99,9 @@ def cluster(start_cluster):
     return start_cluster(create_model(seed=0), "--backbone=shared")
 
 
-@pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY, indirect=True)
+@pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY | WRITERS, indirect=True)
 def test_technique_built_inside_the_round_equals_plain_pytorch(cluster, build_technique):
-    compare_federations(cluster, [partial(build_in_each_round, build_technique)] * 2, seeds=(1, 2))
+    compare_federations(cluster, [partial(build_in_each_round, build_technique)] * 2, seeds=(1, 2), passes_round=True)
 
 
 @pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY, indirect=True)
@@ -105,20 +109,14 @@ def test_technique_without_a_copy_can_be_built_before_connecting(cluster, build_
     compare_federations(cluster, [build_technique] * 2, seeds=(1, 2))
 
 
-@pytest.mark.parametrize(
-    ("build_technique", "seed"),
-    [(name, seed) for name in TECHNIQUES_WITH_COPY for seed in (0, 1)],
-    indirect=["build_technique"],
-)
-def test_copy_made_before_the_loop_is_refused_in_the_first_round_that_it_is_outdated(cluster, build_technique, seed):
-    with pytest.raises(moefed.InvalidInputError, match="Create everything that copies the weights inside the round"):
-        compare_federations(cluster, [build_technique, techniques.build_adamw], seeds=(seed, 2))
-    # With seed 0 the copy is of version 0, which the first round loads. An average copies at its first update.
-    is_average = build_technique in (techniques.build_weight_average, techniques.build_moving_average)
-    expected_bases = [0] if seed == 0 or is_average else []
+@pytest.mark.parametrize("build_technique", WRITERS, indirect=True)
+def test_writer_that_the_round_did_not_create_is_refused_before_anything_is_sent(cluster, build_technique):
+    with pytest.raises(moefed.InvalidInputError, match=r"training_round\.create_writer"):
+        compare_federations(cluster, [build_technique, techniques.build_adamw], seeds=(0, 2))
     with moefed.Site(cluster.get_site_config(0)) as site:
         assert site.resume_submissions() == []
-        assert [receipt.base_version for receipt in site.list_receipts()] == expected_bases
+        # Until its base is outdated, the merge of a parametrization writes the weights of the last step.
+        assert len(site.list_receipts()) == (build_technique is techniques.build_merged_lora)
 
 
 @pytest.mark.parametrize("loses_state", [False, True])
@@ -141,32 +139,9 @@ def test_checkpoint_from_before_a_restart_is_refused_and_the_round_can_be_repeat
     checkpoint, _ = run_process(0), run_process(1)
     cluster.close_round()
     for _ in range(2):
-        with pytest.raises(moefed.InvalidInputError, match="restore no checkpoint from an earlier round"):
+        with pytest.raises(moefed.InvalidInputError, match="restore no checkpoint of an earlier round"):
             run_process(0, checkpoint)
     run_process(0)
-
-
-def test_checkpoint_of_the_same_round_has_its_tokens_after_a_restart(cluster):
-    def run_process(batches, checkpoint=None):
-        model = create_model(seed=3)
-        with moefed.torch.Site(cluster.get_site_config(0), model) as site:
-            training_round = next(site.iterate_rounds())
-            if checkpoint is not None:
-                model.load_state_dict(checkpoint)
-            techniques.run_steps(model, torch.optim.SGD(model.parameters(), lr=0.1), batches)
-            token_counts = training_round.get_token_counts()
-        with (site.client.state_directory / "step-tokens-1.bin").open("ab") as file:
-            file.write(b"incomplete entry")
-        return model.state_dict(), token_counts
-
-    batches = [list(create_batches(0, index)) for index in range(3)]
-    checkpoint, first_counts = run_process(batches[0])
-    assert run_process(batches[0])[1] == first_counts
-    assert run_process([], checkpoint)[1] == first_counts
-    assert run_process([])[1] == {}
-    run_process(batches[2], checkpoint)
-    checkpoint, _ = run_process(batches[1], checkpoint)
-    assert run_process(batches[2], checkpoint)[1] == run_process([*batches[0], *batches[1], *batches[2]])[1]
 
 
 @pytest.mark.parametrize("dtypes", [(torch.float32, torch.bfloat16), (torch.bfloat16, torch.float32)])
@@ -213,47 +188,3 @@ def test_training_that_converges_back_to_the_sites_own_optimum_is_sent(start_clu
                 site.record_routing(torch.arange(4), is_training=True)
                 assert training_round.submit().status == "accepted"
             cluster.close_round()
-
-
-@pytest.mark.parametrize("build_technique", TECHNIQUES_WITHOUT_COPY | TECHNIQUES_WITH_COPY, indirect=True)
-def test_technique_passes_at_a_site_that_joins_late(tmp_path, build_technique):
-    model = create_model(seed=1)
-    detector = StaleCopyDetector(lambda: dict(model.named_parameters()), tmp_path)
-    with detector.record_load(version=7):
-        model.load_state_dict(create_model(seed=0).state_dict())
-    build_in_each_round(build_technique, model)(create_batches(0, 0))
-    detector.stop_observing()
-    detector.check_weights()
-    assert detector.find_changed_parameter()
-
-
-def test_merged_adapters_of_a_sole_site_are_not_taken_for_a_return_along_their_curve(tmp_path):
-    torch.manual_seed(0)
-    weight, update, curvature = torch.randn(3, 256)
-    parameter, checkpoints = torch.nn.Parameter(weight), []
-    detector = StaleCopyDetector(lambda: {"weight": parameter}, tmp_path)
-    for version in range(5):
-        with detector.record_load(version):
-            checkpoints.append(parameter.detach().clone())
-        parameter.data += 0.01 * update + 0.001 * version * curvature
-        detector.check_weights()
-    parameter.data.copy_(checkpoints[1])
-    with pytest.raises(moefed.InvalidInputError, match="moved back"):
-        detector.check_weights()
-
-
-@pytest.mark.parametrize("is_outdated", [False, True])
-def test_idle_rows_of_a_fused_parameter_expose_an_outdated_anchor_under_adamw(tmp_path, is_outdated):
-    torch.manual_seed(0)
-    first_version, change = torch.randn(2, 64, 8, 32).transpose(1, 2)
-    bank = torch.nn.Parameter(first_version.clone())
-    detector = StaleCopyDetector(lambda: {"bank": bank}, tmp_path)
-    with detector.record_load(0):
-        bank.data += 0.05 * change
-    anchor, optimizer = first_version if is_outdated else bank.detach().clone(), torch.optim.AdamW([bank])
-    for _ in range(3):
-        optimizer.zero_grad()
-        ((bank[:3] * change[:3]).sum().neg() + 1e-3 * (bank - anchor).square().sum()).backward()
-        optimizer.step()
-    with pytest.raises(moefed.InvalidInputError, match="proximal anchor") if is_outdated else nullcontext():
-        detector.check_weights(("bank", row) for row in range(3, 8))

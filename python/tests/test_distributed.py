@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import shutil
 import subprocess
 import time
 from collections import Counter
@@ -23,11 +22,11 @@ import moefed.torch.trainer
 from moefed.testing import find_binary
 from moefed.torch.model.computed_buffers import restore_computed_buffers
 from moefed.torch.model.ranks import FIRST_TRANSFER_BYTES, RankGroup
-from moefed.torch.observe import routing
-from moefed.torch.observe.step_log import StepLog
 from plain_model import TIMEOUT_SECONDS, create_batch, create_plain_model, export_tensors, run_training_step
 from test_adapters import CASES, add_adapters
 from test_callbacks import ROWS, RecordingModule, run_default_lightning, run_default_trainer
+from test_floors import publish_deltas
+from test_tensor_floors import Classifier
 from test_transformers import create_model as create_language_model
 
 multiprocessing.set_forkserver_preload(
@@ -77,7 +76,7 @@ def distribute_model(model, strategy):
         return DistributedDataParallel(model)
     mesh = init_device_mesh("cpu", (distributed.get_world_size(),))
     for name, module in list(model.named_modules()):
-        if name.endswith(("experts.1", "layers.0")):
+        if name.endswith(("experts.1", "layers.0", "stem")):
             fully_shard(module, mesh=mesh)
     return fully_shard(model, mesh=mesh)
 
@@ -345,34 +344,6 @@ def test_trainer_gives_each_rank_the_string_identifiers_of_a_stream(start_cluste
     run_ranks(2, train_on_stream, start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=frozen"))
 
 
-def resume_from_checkpoint(job, storage):
-    def run_process(checkpoint=None):
-        model = DistributedDataParallel(create_plain_model(1))
-        with moefed.torch.Site(job.kits[0], model) as site:
-            training_round = next(site.iterate_rounds())
-            if checkpoint is not None:
-                model.load_state_dict(checkpoint)
-            run_step(model, "modules", [job.rank])
-            return model.state_dict(), training_round.get_token_counts()
-
-    if job.rank and storage != "shared":  # As on a host without that file system.
-        routing.StepLog = lambda _, *arguments: StepLog(job.directory / "absent", *arguments)
-    checkpoint, token_counts = run_process()
-    if job.rank and storage == "ephemeral":
-        shutil.rmtree(job.directory / "absent")
-    torch.save((token_counts, run_process(checkpoint)[1]), job.directory / f"counts-{job.rank}")
-
-
-QB6D = pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB6d: that rank's counts are lost with its disk")
-
-
-@pytest.mark.parametrize("storage", ["shared", "local", pytest.param("ephemeral", marks=QB6D)])
-def test_checkpoint_of_the_same_round_has_the_tokens_of_every_rank(cluster, storage):
-    run_ranks(2, resume_from_checkpoint, cluster, storage)
-    first_counts, resumed_counts = torch.load(cluster.directory / "counts-0")
-    assert resumed_counts == {expert: 2 * first_counts[expert] for expert in range(6)}
-
-
 def report_with_sharded_adapter(job):
     model = add_adapters(create_plain_model(1), CASES["modules"][2] | {"init_lora_weights": "orthogonal"})
     fully_shard(model, mesh=init_device_mesh("cpu", (job.rank_count,)))
@@ -394,48 +365,58 @@ def test_product_of_a_sharded_adapter_includes_every_rank(cluster):
     run_ranks(2, report_with_sharded_adapter, cluster)
 
 
-def resume_sharded_round(job):
-    checkpoint = None
-    for _ in range(2):
-        model = distribute_model(create_plain_model(1), "fsdp")
-        with moefed.torch.Site(job.kits[0], model) as site:
-            training_round = next(site.iterate_rounds())
-            if checkpoint is not None:
-                model.load_state_dict(checkpoint)
-            training_round.add_records(range(600 * job.rank, 600 * (job.rank + 1)))
-            model(*create_batch([0, 1, 2, 3, 4, 5] * 100)).sin().mean().backward()
-            torch.optim.SGD(model.parameters(), lr=0.1).step()
-            receipt = None if checkpoint is None else training_round.submit()
-            checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
-    assert receipt.is_acknowledged and not receipt.withheld_tensors
+def restore_checkpoints(job, strategy):
+    def train_step():
+        run_step(model, "modules", [job.rank])
+        return {name: tensor.clone() for name, tensor in model.state_dict().items()}
+
+    model = distribute_model(create_plain_model(1), strategy)
+    with moefed.torch.Site(job.kits[0], model) as site:
+        next(site.iterate_rounds())
+        train_step()
+        earlier_checkpoint = train_step()
+    with moefed.torch.Site(job.kits[0], model) as site:
+        training_round = next(site.iterate_rounds())
+        checkpoint = train_step()
+        model.load_state_dict(earlier_checkpoint)
+        with pytest.raises(moefed.InvalidInputError, match="create_writer"):
+            training_round.submit()
+        model.load_state_dict(checkpoint)
+        train_step()
+        model.load_state_dict(checkpoint)
+        assert training_round.submit().selection.tokens[5] == job.rank_count
 
 
-def test_resumed_round_sends_the_sharded_parameters_that_it_trains(start_cluster):
-    run_ranks(2, resume_sharded_round, start_cluster(create_plain_model(0), has_floors=True))
+@pytest.mark.parametrize("strategy", ["ddp", "fsdp"])
+def test_ranks_may_restore_only_a_checkpoint_of_this_round_and_process(cluster, strategy):
+    run_ranks(2, restore_checkpoints, cluster, strategy)
 
 
-def retry_with_the_same_model(job, strategy):
-    model, checkpoint = distribute_model(create_plain_model(1), strategy), None
-    for _ in range(2):
-        with moefed.torch.Site(job.kits[0], model) as site:
-            training_round = next(site.iterate_rounds())
-            if checkpoint is not None:
-                model.load_state_dict(checkpoint)
-            model.zero_grad()
-            model(*create_batch([0, 1, 2, 3, 4, 5])).sin().sum().backward()
-            torch.optim.SGD(model.parameters(), lr=0.1).step()
-            assert checkpoint is None or training_round.submit().is_acknowledged
-            checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+def train_shared_modules(job, strategy):
+    model = distribute_model(create_word_model(), strategy)
+    with moefed.torch.Site(job.kits[0], model, shared={"stem": "all_rows", "head": "named_rows"}) as site:
+        training_round, rows = next(site.iterate_rounds()), torch.arange(40) + 40 * job.rank
+        training_round.add_records(rows, rows={"head": rows % 2 == 0})
+        model((rows == 0).long(), 0 * rows).square().mean().backward()
+        torch.optim.SGD(model.parameters(), lr=0.1).step()
+        withheld_tensors = training_round.submit().withheld_tensors
+    assert withheld_tensors == {
+        "head": "40 of 64 records",
+        "stem.weight": "1 of 2 rows, each not shown to have 8 patients",
+    }
 
 
-PB9B = pytest.mark.xfail(
-    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="PB9b: the logged step is not found"
-)
+def create_word_model():
+    model = Classifier(stem=torch.nn.Embedding(2, 8))
+    model.experts[1:].requires_grad_(False)
+    return model
 
 
-@pytest.mark.parametrize("strategy", ["ddp", pytest.param("fsdp", marks=PB9B)])
-def test_retry_with_the_same_distributed_model_is_accepted(cluster, strategy):
-    run_ranks(2, retry_with_the_same_model, cluster, strategy)
+@pytest.mark.parametrize("strategy", ["ddp", "fsdp"])
+def test_ranks_unite_the_records_of_shared_modules(start_cluster, strategy):
+    cluster = start_cluster(create_word_model(), "--backbone=shared", has_floors=True)
+    run_ranks(2, train_shared_modules, cluster, strategy)
+    assert publish_deltas(cluster)["stem.weight"].any(1).tolist() == [True, False]
 
 
 def skip_manual_update_of_new_adapter(job, strategy):
@@ -446,7 +427,7 @@ def skip_manual_update_of_new_adapter(job, strategy):
             if expected_status == "skipped":
                 torch.manual_seed(0)
                 wrapped_model = distribute_model(add_adapters(model, CASES["modules"][2]), strategy)
-            wrapped_model.zero_grad()
+            training_round.create_writer(wrapped_model.zero_grad)
             (compute_loss(wrapped_model, "modules", job.rank) * loss_scale).backward()
             with torch.no_grad():
                 for parameter in (it for it in model.parameters() if it.grad is not None):

@@ -12,8 +12,10 @@ from torch import nn
 
 import moefed
 import moefed.torch
-from moefed.torch.loop.withholding import Withholding
+from moefed.carry import Progress
 from plain_model import WIDTH, PlainModel, export_tensors
+
+SHARED = {"stem": "all_rows", "": "all_rows"}
 
 
 class SharedModel(PlainModel):
@@ -41,7 +43,7 @@ def run_site_command(cluster, *arguments, expected_status=0):
 def train_round(cluster, patients_by_expert, learning_rate=1):
     """Take one step with a new model and a new `Site`, as after a restart. Return the receipt and the local deltas."""
     pairs = [(expert, patient) for expert, patients in patients_by_expert.items() for patient in patients]
-    with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel()) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel(), shared=SHARED) as site:
         training_round = next(site.iterate_rounds())
         base = {name: tensor.clone() for name, tensor in model.state_dict().items()}
         training_round.add_records([f"patient-{patient}" for _, patient in pairs])
@@ -185,12 +187,14 @@ def test_many_rounds_on_the_same_patients_are_sent_at_the_size_of_one_round(clus
 def test_site_whose_data_cannot_meet_the_floors_is_told_and_stops_writing(
     cluster, caplog, patients_by_expert, can_reserve
 ):
-    assert "never" not in train_round(cluster, patients_by_expert)[0].next_step
+    first_receipt, _ = train_round(cluster, patients_by_expert)
     paths = set(cluster.directory.rglob("carry/*.npz"))
     receipt, _ = train_round(cluster, patients_by_expert)
     assert paths and paths == set(cluster.directory.rglob("carry/*.npz"))
     assert receipt.selection.omitted_tokens == receipt.selection.carried_tokens
-    assert "expert 1, has 60 of 64 records. Without more records it will never send" in receipt.next_step
+    assert "expert 1, has 60 of 64 records" in receipt.next_step == first_receipt.next_step
+    assert ("may or may not meet the floors" if can_reserve else "only 60 records") in receipt.next_step
+    assert not re.search("never|Train on more", receipt.next_step)
     assert '"differential"' in receipt.next_step in caplog.text
     assert ("--sites site-000" in receipt.next_step) == can_reserve
 
@@ -231,9 +235,9 @@ def test_rare_branch_leaks_neither_through_momentum_nor_through_the_statistics_o
     cluster = start_cluster(model := MultimodalModel(), "--backbone=shared", has_floors=True)
     model.image_encoder.requires_grad_(not is_frozen)
     optimizer = torch.optim.SGD(model.parameters(), lr=1, momentum=0.9)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared={"image_encoder": "named_rows"}) as site:
         for image_count, training_round in zip([1, 0], site.iterate_rounds(2), strict=True):
-            training_round.add_records(range(64))
+            training_round.add_records(range(64), rows={"image_encoder": torch.arange(64) < image_count})
             optimizer.zero_grad()
             model(torch.randn(64, WIDTH), torch.randn(image_count, WIDTH, 4)).square().mean().backward()
             optimizer.step()
@@ -317,7 +321,7 @@ def test_full_log_replaces_its_older_half_by_totals(cluster):
 
 def test_patient_who_is_mixed_with_new_partners_in_each_round_counts_once(cluster):
     for round_index, expected_count in enumerate([2, 3, 4]):
-        with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel()) as site:
+        with moefed.torch.Site(cluster.get_site_config(0), model := SharedModel(), shared=SHARED) as site:
             training_round, first_id = next(site.iterate_rounds()), 100 * (round_index + 1)
             training_round.add_records(range(first_id, first_id + 70), [0] * 69 + [first_id + 70])
             model(torch.randn(70, WIDTH), torch.ones(70)).square().mean().backward()
@@ -325,7 +329,6 @@ def test_patient_who_is_mixed_with_new_partners_in_each_round_counts_once(cluste
             assert training_round.submit().withheld_experts == {1: f"{expected_count} of 64 records"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S20b: any change of the base counts as a correction")
 def test_small_last_round_keeps_carried_progress_after_a_negligible_change_of_its_weights(cluster):
     train_round(cluster, {1: range(60)})
     with moefed.Site(cluster.get_site_config(1)) as site:
@@ -345,50 +348,49 @@ class ImageModel(PlainModel):
         return super().forward(tokens + self.stem(images), choices)
 
 
-VC10C = pytest.mark.xfail(strict=True, raises=AssertionError, reason="VC10c: unmarked progress may be a constant's")
+@pytest.mark.parametrize(("marker", "expected_count"), [({}, 1), ({"has_data": np.zeros(0, np.int64)}, 41)])
+def test_carried_records_of_an_earlier_release_count_unless_they_may_be_placeholders(
+    start_cluster, marker, expected_count
+):
+    cluster = start_cluster(model := ImageModel(), "--backbone=shared", has_floors=True)
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared={"stem": "named_rows"}) as site:
+        progress = Progress({"stem.bias": np.ones(WIDTH, np.float32)}, 40, {"records": np.arange(40), **marker})
+        site._session.carry.write_progress([("stem", progress)])
+        training_round, has_image = next(site.iterate_rounds()), torch.arange(64) == 0
+        training_round.add_records(range(64), rows={"stem": has_image})
+        images = torch.randn(64, WIDTH) * has_image[:, None]
+        model(torch.randn(64, WIDTH), torch.ones(64, dtype=torch.long), images).square().mean().backward()
+        torch.optim.SGD(model.parameters(), lr=0.1).step()
+        receipt = training_round.submit()
+    assert (receipt.status, receipt.withheld_tensors["stem"]) == ("accepted", f"{expected_count} of 64 records")
 
 
-@pytest.mark.parametrize("image_round", [1, pytest.param(0, marks=VC10C)])
-def test_placeholders_add_no_record_to_an_image_across_an_upgrade(start_cluster, monkeypatch, image_round):
-    torch.manual_seed(0)
-    cluster = start_cluster(ImageModel(), "--backbone=shared", has_floors=True)
-    for index in range(2):
-        with (
-            monkeypatch.context() as patch,
-            moefed.torch.Site(cluster.get_site_config(0), model := ImageModel()) as site,
-        ):
-            if index == 0:  # Release 0.3.0 stores the record sets without a marker.
-                patch.setattr(Withholding, "_read_branch_records", lambda _, usage, it: usage.get_record_sets(it))
-            training_round = next(site.iterate_rounds())
-            training_round.add_records(range(40 * index, 40 * index + 40))
-            images = torch.zeros(40, WIDTH)
-            images[0] = torch.randn(WIDTH) * (index == image_round)
-            model(torch.randn(40, WIDTH), torch.ones(40, dtype=torch.long), images).square().mean().backward()
-            torch.optim.SGD(model.parameters(), lr=0.1).step()
-            receipt = training_round.submit()
-    assert (receipt.status, receipt.withheld_tensors.get("stem")) == ("accepted", "1 of 64 records")
-
-
-@pytest.mark.parametrize(("returns_to_base", "expected_tokens"), [(False, {1: 128}), (True, {})])
-def test_restarted_round_has_the_records_of_the_steps_in_its_delta(start_cluster, returns_to_base, expected_tokens):
-    def train_steps(steps):
-        for step in steps:
-            training_round.add_records(range(32 * step, 32 * step + 32))
-            model.zero_grad()
-            model(features[step], torch.ones(32, dtype=torch.long)).square().mean().backward()
-            torch.optim.SGD(model.parameters(), lr=0.1).step()
-
-    torch.manual_seed(0)
-    cluster, features = start_cluster(PlainModel(16), has_floors=True), torch.randn(4, 32, WIDTH)
+def train_positions(cluster, patients, positions):
+    """Each patient has 4 tokens for expert 0, of which `positions` reach the loss."""
     with moefed.torch.Site(cluster.get_site_config(0), model := PlainModel(16)) as site:
         training_round = next(site.iterate_rounds())
-        train_steps(range(4))
-    checkpoint = model.state_dict()
-    with moefed.torch.Site(cluster.get_site_config(0), model := PlainModel(16)) as site:
-        training_round = next(site.iterate_rounds())
-        if returns_to_base:
-            model.load_state_dict(checkpoint)
-            train_steps(range(4))
-            model.load_state_dict(export_tensors(cluster, 0))
-        train_steps([3] if returns_to_base else range(4))  # The latter repeats the logged steps exactly.
-        assert training_round.submit().selection.tokens == expected_tokens
+        training_round.add_records(patients)
+        output = model(torch.randn(len(patients), 4, WIDTH), torch.zeros(len(patients), 4))
+        output[:, positions].square().mean().backward()
+        torch.optim.SGD(model.parameters(), lr=0.1).step()
+        return training_round.submit()
+
+
+@pytest.fixture
+def position_cluster(start_cluster):
+    cluster = start_cluster(PlainModel(16), has_floors=True)
+    with cluster.get_site_config(0).open("a") as kit:
+        kit.write("min_positions_per_width = 20\n")
+    return cluster
+
+
+@pytest.mark.parametrize(("positions", "expected"), [([0], {}), ([3], {}), ([0, 1], {0: "128 of 160 positions"})])
+def test_layer_in_which_one_token_of_each_row_has_a_gradient_needs_only_records(position_cluster, positions, expected):
+    assert train_positions(position_cluster, range(64), positions).withheld_experts == expected
+
+
+def test_round_of_single_tokens_neither_releases_nor_waits_for_carried_positions(position_cluster, caplog):
+    assert train_positions(position_cluster, range(10), [0, 1]).selection.carried_tokens == {0: 20}
+    receipt = train_positions(position_cluster, range(100, 164), [0])
+    assert (receipt.status, receipt.selection.carry_scales) == ("accepted", {})
+    assert "discarding the carried progress of 0" in caplog.text

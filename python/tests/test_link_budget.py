@@ -36,7 +36,8 @@ def clock(monkeypatch):
     return clock
 
 
-def add_noise(model, deviation):
+def add_noise(training_round, model, deviation):
+    training_round.create_writer(lambda: None)
     for parameter in model.parameters():
         parameter.data += deviation * torch.randn_like(parameter)
 
@@ -65,7 +66,7 @@ def test_first_upload_is_on_time_after_training_for_a_third_of_the_round(
         while training_round.has_time_left():
             site.record_routing(torch.arange(used_count), is_training=True)
             clock.seconds += 2
-        add_noise(model, delta_deviation)
+        add_noise(training_round, model, delta_deviation)
         receipt = training_round.submit()
     assert (receipt.encoding, receipt.weights_format) == (expected_encoding, "f32")
     assert len(receipt.selection.tokens) in expected_counts
@@ -74,7 +75,7 @@ def test_first_upload_is_on_time_after_training_for_a_third_of_the_round(
 
 def run_fixed_round(site, model, training_round):
     site.record_routing(torch.arange(6), is_training=True)
-    add_noise(model, 4e-4)
+    add_noise(training_round, model, 4e-4)
     return training_round.submit()
 
 
@@ -127,7 +128,7 @@ def test_site_follows_the_clusters_schedule_and_byte_budget(start_cluster, clock
         while training_round.has_time_left():
             site.record_routing(torch.arange(40), is_training=True)
             clock.seconds += 2
-        add_noise(model, 4e-4)
+        add_noise(training_round, model, 4e-4)
         selection = training_round.submit().selection
     assert selection.tokens.keys() | selection.carried_tokens.keys() == set(range(40))
     assert 32_000 < training_round.upload.encoded_bytes < 41_000

@@ -155,6 +155,7 @@ def test_scores_of_a_trained_model_are_not_reported_as_its_base_versions(cluster
         if uses_optimizer:
             torch.optim.SGD(model.parameters()).step()
         else:
+            training_round.create_writer(lambda: None)
             model.experts[0][0].weight.data -= model.experts[0][0].weight.grad
         with pytest.raises(moefed.InvalidInputError, match="trained since version 0"):
             training_round.report_metrics({"loss": 0}, record_count=100)

@@ -16,16 +16,16 @@ RECORD_COUNT, PIXEL_COUNT, COMMON_WORD_COUNT = 320, 256, 8
 RARE_WORDS = [50, 90, 130]
 
 
-def train_round(cluster, model, optimizer_name, batches, compute_loss):
+def train_round(cluster, model, optimizer_name, batches, compute_loss, shared=None, named_rows=None):
     """Return the receipt, and the change of each published tensor."""
     with moefed.torch.Site(
-        cluster.get_site_config(0), model, moefed.torch.UploadPolicy(assumed_uplink_mbps=1e4)
+        cluster.get_site_config(0), model, moefed.torch.UploadPolicy(assumed_uplink_mbps=1e4), shared=shared
     ) as site:
         training_round = next(site.iterate_rounds())
         learning_rate = {"SGD": 0.1, "Adam": 1e-4}[optimizer_name]
         optimizer = getattr(torch.optim, optimizer_name)(model.parameters(), learning_rate)
         for rows in batches:
-            training_round.add_records(rows)
+            training_round.add_records(rows, rows={key: mask[rows] for key, mask in (named_rows or {}).items()})
             optimizer.zero_grad()
             compute_loss(rows).backward()
             optimizer.step()
@@ -71,7 +71,8 @@ def test_augmented_image_in_an_expert_a_router_and_an_encoder(start_cluster, has
     epoch = torch.arange(-49, RECORD_COUNT).clamp(min=0)
     batches = torch.cat([epoch[torch.randperm(len(epoch))] for _ in range(2)]).split(41)
     cluster = start_cluster(model, "--backbone=shared", has_floors=has_floors)
-    receipt, deltas = train_round(cluster, model, optimizer_name, batches, compute_loss)
+    shared, named_rows = {"embedding": "all_rows", "rare_encoder": "named_rows"}, {"rare_encoder": choices[:, 1] == 4}
+    receipt, deltas = train_round(cluster, model, optimizer_name, batches, compute_loss, shared, named_rows)
 
     router = deltas["gate.weight"]
     candidates = {name: deltas[name] for name in ("experts.4.weight", "rare_encoder.weight")} | {"row": router[4:]}
@@ -111,8 +112,14 @@ def test_rare_words_in_a_shared_embedding_and_output_layer(start_cluster, tmp_pa
     model.save_pretrained(tmp_path / "initial")
     cluster = start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=shared", has_floors=has_floors)
     batches = [torch.arange(RECORD_COUNT)]
-    _, deltas = train_round(cluster, model, "SGD", batches, lambda it: model(notes[it], labels=notes[it]).loss)
-    for name in ("model.embed_tokens.weight", "lm_head.weight"):
+    arguments = cluster, model, "SGD", batches, lambda it: model(notes[it], labels=notes[it]).loss, {"": "all_rows"}
+    if has_floors:
+        with pytest.raises(moefed.ModelMismatchError, match=r"'lm_head'\).requires_grad_\(False\)"):
+            train_round(*arguments)
+        model.lm_head.requires_grad_(False)
+    _, deltas = train_round(*arguments)
+    assert deltas["lm_head.weight"].any() != has_floors
+    for name in ("model.embed_tokens.weight", "lm_head.weight")[: 2 - has_floors]:
         common_rows, other_rows = deltas[name].split([COMMON_WORD_COUNT, WORD_COUNT - COMMON_WORD_COUNT])
         outliers = COMMON_WORD_COUNT + (other_rows - other_rows.median(0).values).norm(dim=1).topk(3).indices
         assert common_rows.any(1).all()

@@ -3,7 +3,6 @@
 import copy
 import os
 import random
-import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
@@ -12,24 +11,21 @@ import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-import moefed
 from moefed.torch import ModelDescription
-from moefed.usage import Branch, hash_identifiers
+from moefed.usage import hash_identifiers
 from observed_models import FusedExperts
 from plain_model import EXPERT_COUNT, WIDTH
 
 SEED_COUNT = int(os.environ.get("MOEFED_TEST_SEEDS", 200))
-REGRESSION_SEEDS = (797, 1232)
 STEP_COUNT = 3
 OPTIONS = {
     "input": ["features", "words", "few words", "bytes"],
-    "stem": ["none", "linear", "batch norm", "attention", "no_grad", "sorted recurrence", "square mask"],
+    "stem": ["none", "linear", "attention", "no_grad", "sorted recurrence", "square mask"],
     "experts": ["fused", "modules", "sorted modules", "dense"],
     "routes_rows": [False, False, True],
     "choice_count": [1, 2],
     "layer_count": [1, 2],
     "layout": ["batch first", "flat", "transposed", "flat transposed", "sequence-first input"],
-    "reordering": [None] * 6 + ["sorted", "sorted and restored", "concatenated"],
     "checkpoint": [None, None, "reentrant", "non-reentrant"],
     "identifiers": ["distinct", "repeated", "packed"],
     "row_count": [1, 2, 4, 8],
@@ -68,9 +64,9 @@ class Layer(nn.Module):
 class RandomModel(nn.Module):
     def __init__(self, case):
         super().__init__()
-        self.case, self.is_reference = case, False
+        self.case = case
         self.embedding, self.image_encoder = nn.Embedding(1000, WIDTH), nn.Linear(3, WIDTH)
-        self.linear, self.norm = nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH)
+        self.linear = nn.Linear(WIDTH, WIDTH)
         self.attention = nn.MultiheadAttention(WIDTH, 2, batch_first=True)
         self.recurrence = nn.GRU(WIDTH, WIDTH, batch_first=True)
         self.layers = nn.ModuleList(Layer(case.experts) for _ in range(case.layer_count))
@@ -79,11 +75,6 @@ class RandomModel(nn.Module):
         match self.case.stem:
             case "linear":
                 return self.linear(tokens)
-            case "batch norm" if tokens[..., 0].numel() > 2 and self.is_reference:
-                variance, mean = torch.var_mean(tokens.detach(), (0, 1), correction=0)
-                return (tokens - mean) / (variance + self.norm.eps).sqrt() * self.norm.weight + self.norm.bias + 1
-            case "batch norm" if tokens[..., 0].numel() > 2:
-                return self.norm(tokens.mT).mT + 1
             case "attention":
                 return tokens + self.attention(tokens, tokens, tokens, need_weights=False)[0]
             case "no_grad":
@@ -96,16 +87,10 @@ class RandomModel(nn.Module):
     def forward(self, inputs, choices, causal_mask, order, patches, patch_tokens):
         case = self.case
         inputs = inputs.transpose(0, 1) if case.layout == "sequence-first input" else inputs
-        if case.reordering == "sorted":
-            inputs, choices = inputs[order], choices[order]
-        tokens = self.embedding(inputs) if "words" in case.input else inputs / 2 ** (5 * (case.input == "bytes"))
+        tokens = self.embedding(inputs) if "words" in case.input else inputs / 2 ** (8 * (case.input == "bytes"))
         tokens = self.run_stem(tokens, causal_mask, order)
         if len(patches):
             tokens = tokens.flatten(0, 1).index_add(0, patch_tokens, self.image_encoder(patches)).view_as(tokens)
-        if case.reordering == "sorted and restored":
-            tokens, choices = tokens[order], choices[order]
-        elif case.reordering == "concatenated":
-            tokens, choices = torch.cat([tokens, 2 * tokens]), torch.cat([choices, choices])
         if is_transposed := case.layout not in ("batch first", "flat"):
             tokens, choices = tokens.transpose(0, 1), choices.transpose(0, 1)
         hidden = tokens.flatten(0, 1) if "flat" in case.layout else tokens
@@ -115,10 +100,7 @@ class RandomModel(nn.Module):
                 hidden = checkpoint(layer, hidden, choices, use_reentrant=case.checkpoint == "reentrant")
             else:
                 hidden = layer(hidden, choices)
-        output = hidden.view_as(tokens).transpose(0, int(is_transposed))
-        if case.reordering == "concatenated":
-            return sum(output.chunk(2))
-        return output[order.argsort()] if case.reordering else output
+        return hidden.view_as(tokens).transpose(0, int(is_transposed))
 
 
 def create_micro_batch(case, first_id):
@@ -153,11 +135,11 @@ def create_micro_batch(case, first_id):
 
 
 def add_reference_records(reference, arguments, records, is_real, expected_records):
-    """Add each record to the experts, and to the image encoder, whose parameters its own loss gives a gradient."""
+    """Add each record to the experts whose parameters its own loss gives a gradient."""
     for record in records[is_real].unique().tolist():
         reference.zero_grad()
         (reference(*arguments) * torch.rand(WIDTH))[is_real & (records == record)].sum().backward()
-        gradients = {"image_encoder": reference.image_encoder.weight.grad}
+        gradients = {}
         for index in range(EXPERT_COUNT * len(reference.layers)):
             experts, row = reference.layers[index // EXPERT_COUNT].experts, index % EXPERT_COUNT
             is_fused = isinstance(experts, FusedExperts)
@@ -167,42 +149,33 @@ def add_reference_records(reference, arguments, records, is_real, expected_recor
                 expected_records[key].add(int(hash_identifiers([record])[0]))
 
 
-@pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *REGRESSION_SEEDS}))
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_counted_records_are_those_whose_own_backward_pass_reaches_the_parameters(observe_model, seed):
     torch.manual_seed(seed)
     generator = random.Random(seed)
     case = SimpleNamespace(**{name: generator.choice(values) for name, values in OPTIONS.items()})
     print(case)
     reference = copy.deepcopy(model := RandomModel(case))
-    reference.is_reference = True
-    description = ModelDescription(batch_axis=1) if case.layout == "sequence-first input" else None
+    token_order = "batch_first" if case.layout in ("batch first", "flat") else "sequence_first"
+    description = ModelDescription(
+        batch_axis=int(case.layout == "sequence-first input"), token_orders={"*": token_order}
+    )
     counter, expected_records, expected_counts = observe_model(model, 1000, description), defaultdict(set), Counter()
-    try:
-        for step in range(STEP_COUNT):
-            batches = [create_micro_batch(case, 1000 * step + 100 * it) for it in range(case.micro_batch_count)]
-            ids = torch.cat([records for _, records, _ in batches])
-            counter.add_records(ids if case.identifiers == "packed" else ids[:, 0])
-            for arguments, records, is_real in batches:
-                output = (model.forward if case.calls_forward else model)(*arguments)
-                (output * torch.rand(WIDTH))[is_real].sum().backward()
-                add_reference_records(reference, arguments, records, is_real, expected_records)
-                view_count = 2 if case.reordering == "concatenated" else 1
-                for layer in range(case.layer_count):
-                    expected_counts.update(
-                        view_count * (arguments[1][is_real] + layer * EXPERT_COUNT).flatten().tolist()
-                    )
-            torch.optim.SGD(model.parameters(), lr=0).step()
-            model.zero_grad()
-    except moefed.InvalidInputError as error:
-        assert case.reordering and re.search(
-            "before the model is called|do not match a layer|is not a subset", str(error)
-        )
-        return
+    for step in range(STEP_COUNT):
+        batches = [create_micro_batch(case, 1000 * step + 100 * index) for index in range(case.micro_batch_count)]
+        ids = torch.cat([records for _, records, _ in batches])
+        counter.add_records(ids if case.identifiers == "packed" else ids[:, 0])
+        for arguments, records, is_real in batches:
+            output = (model.forward if case.calls_forward else model)(*arguments)
+            (output * torch.rand(WIDTH))[is_real].sum().backward()
+            add_reference_records(reference, arguments, records, is_real, expected_records)
+            for layer in range(case.layer_count):
+                expected_counts.update((arguments[1][is_real] + layer * EXPERT_COUNT).flatten().tolist())
+        torch.optim.SGD(model.parameters(), lr=0).step()
+        model.zero_grad()
     usage = counter.read_usage()
     assert usage.token_counts == expected_counts
-    [branch] = {it for it, _ in usage.usages if isinstance(it, Branch) and it.path == "image_encoder"}
     may_be_ambiguous = case.experts != "fused" and (case.has_equal_rows or case.input == "few words")
-    for key, subject in {"image_encoder": branch, **{expert: expert for expert in expected_counts}}.items():
-        counted = set(usage.get_record_sets(subject)["records"].tolist())
-        assert counted <= expected_records[key], key
-        assert counted == expected_records[key] or (may_be_ambiguous and subject is not branch), key
+    for expert in expected_counts:
+        counted = set(usage.get_record_sets(expert)["records"].tolist())
+        assert counted <= expected_records[expert] if may_be_ambiguous else counted == expected_records[expert], expert

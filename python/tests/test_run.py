@@ -186,3 +186,41 @@ def test_resumed_run_applies_its_settings_and_reservations_to_its_first_round():
     assert "[site-001] {'lr': 2} [0]" in run_study(script, f"--rounds=1 {options}").stderr
     assert read_weight("run/best.st") == 0
     assert "reserved for site-001" in run_study(script, "--reserve=0=site-000", expected_status=3).stderr
+
+
+TWO_LAYER_SITE = """
+import torch, moefed.torch
+site.close()
+def create_layer():
+    experts = torch.nn.ModuleList([torch.nn.Linear(4, 4, bias=False)])
+    return torch.nn.ModuleDict({"gate": torch.nn.Linear(4, 1, bias=False), "experts": experts})
+model = torch.nn.ModuleDict({"layers": torch.nn.ModuleList([create_layer(), create_layer()])})
+with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], model, routing="manual") as site:
+    for training_round in site.iterate_rounds():
+        for expert, patient_count in enumerate([70, 10] if index == 0 else [20, 0]):
+            training_round.add_records(range(patient_count))
+            site.record_routing(torch.full([patient_count], expert), is_training=True)
+        sum(parameter.sum() for parameter in model.parameters()).backward()
+        torch.optim.SGD(model.parameters(), lr=0.1).step()
+        training_round.submit()
+"""
+
+
+def test_run_ends_with_the_merged_share_and_the_layers_and_sites_without_a_contribution():
+    shapes = {"gate.weight": (1, 4), "experts.0.weight": (4, 4)}
+    tensors = {
+        f"layers.{layer}.{name}": np.zeros(shape, np.float32) for layer in range(2) for name, shape in shapes.items()
+    }
+    save_file(tensors, "model.safetensors")
+    rules = {"{layer}.experts.{expert}.*": "expert", "{layer}.gate.weight": "router"}
+    Path("layout.toml").write_text(
+        "format = 1\n"
+        + "".join(f'[[rule]]\npattern = "{pattern}"\nrole = "{role}"\n' for pattern, role in rules.items())
+    )
+    result = run_study(TWO_LAYER_SITE, "--layout=layout.toml --rounds=1 --json")
+    assert json.loads(result.stdout)["summary"]["sites"]["site-000"] == {"trained": 80, "merged": 70}
+    assert result.stderr.splitlines()[-4:-1] == [
+        "Merged 70 tokens into 1 of 2 experts: 70.0% of the tokens that the sites trained.",
+        "Layers that received no training: layers.1.gate (experts 1 to 1).",
+        "Sites that sent no training: site-001.",
+    ]

@@ -343,33 +343,3 @@ def test_manual_routing_counts_records(observe_model):
     assert count_records(counter) == {0: (2, 3), 1: (2, 2), 2: (1, 1)}
     with pytest.raises(moefed.InvalidInputError, match="expected 0 to 5"):
         counter.record_routing(torch.tensor([0, 6]), True, None)
-
-
-class WordModel(FusedModel):
-    def __init__(self):
-        super().__init__()
-        self.table, self.matrix = nn.Parameter(torch.randn(5, WIDTH)), nn.Parameter(torch.randn(WIDTH, WIDTH))
-        self.embedding, self.position_embedding = nn.Embedding(5, WIDTH), nn.Embedding(2, WIDTH)
-        self.counts, self.head = nn.Linear(40, WIDTH), nn.Linear(WIDTH, 5)
-
-    def forward(self, words):
-        tokens = self.table[words] @ self.matrix + self.embedding(words) + self.position_embedding(torch.arange(2))
-        tokens = tokens + self.counts(nn.functional.one_hot(words, 40).float())
-        return self.head(super().forward(tokens, words))
-
-
-def test_rare_words_are_found_in_each_kind_of_table(observe_model):
-    counter = observe_model(model := WordModel(), limit=9)
-    for _ in range(10):
-        counter.add_records(range(9))
-        model(torch.tensor([[1, 3]] + [[1, 1]] * 8)).square().mean().backward()
-        take_step(model)
-    rare_words = [item for item in counter.read_usage().find_rare_words(9).items() if item[1].any()]
-    common_words = {name: np.flatnonzero(~is_rare).tolist() for it, is_rare in rare_words for name, _ in it.axes}
-    assert common_words == {
-        "table": [],
-        "embedding.weight": [1],
-        "counts.weight": [1],
-        "head.weight": [1],
-        "head.bias": [1],
-    }

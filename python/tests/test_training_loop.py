@@ -111,6 +111,7 @@ def test_expert_with_a_zero_delta_has_no_weight_in_the_merge(cluster):
             training_round = next(site.iterate_rounds())
             model(*create_batch(choices)).sum().backward()
             weight = model.experts[choices[0]][0].weight
+            training_round.create_writer(lambda: None)
             weight.data -= weight.grad
             trained_weights.append(weight.data)
             selection = training_round.submit().selection

@@ -188,7 +188,7 @@ def test_conversion_to_the_models_dtype_is_not_submitted_as_a_delta(start_family
         assert training_round.submit().status == "withheld"
         training_round = next(site.iterate_rounds())
         model(**create_batch("olmoe", 1)).loss.backward()
-        model.model.layers[0].mlp.experts.down_proj.data += 1
+        training_round.create_writer(lambda: model.model.layers[0].mlp.experts.down_proj.data.add_(1))
         training_round.submit()
     base, merged = export_tensors(cluster, 0), export_tensors(cluster, cluster.close_round())
     changed_names = {name for name in base if not torch.equal(base[name], merged[name])}
@@ -237,7 +237,6 @@ def test_counts_of_experts_that_receive_sorted_tokens(start_cluster, tmp_path, c
 
 @pytest.mark.parametrize("imaged_count", [1, 63, 64])
 def test_vision_tower_counts_the_patients_that_have_an_image(start_cluster, tmp_path, imaged_count):
-    """The batch has as many images as rows, and the model reads them through a hook that collects hidden states."""
     vision = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "image_size": 16, "patch_size": 4}
     config = transformers.LlavaConfig(
         vision_config=transformers.CLIPVisionConfig(num_hidden_layers=2, **vision),
@@ -250,9 +249,12 @@ def test_vision_tower_counts_the_patients_that_have_an_image(start_cluster, tmp_
         token_ids[image % imaged_count, 16 * (image // imaged_count) :][:16] = 47
     model.save_pretrained(tmp_path / "initial", save_original_format=False)
     cluster = start_cluster(tmp_path / "initial", "--preset=fused", "--backbone=shared", has_floors=True)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    keys, has_image = ("*.vision_tower", "*.multi_modal_projector"), torch.arange(80) < imaged_count
+    model.lm_head.requires_grad_(False)
+    shared = {"": "all_rows"} | dict.fromkeys(keys, "named_rows")
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared=shared) as site:
         training_round = next(site.iterate_rounds())
-        training_round.add_records(range(80))
+        training_round.add_records(range(80), rows=dict.fromkeys(keys, has_image))
         model(pixel_values=torch.randn(image + 1, 3, 16, 16), input_ids=token_ids, labels=token_ids).loss.backward()
         torch.optim.SGD(model.parameters(), lr=0.1).step()
         assert training_round.submit().status == "accepted"

@@ -9,7 +9,7 @@ import moefed
 import moefed.torch
 from moefed.torch.loop.own_session import OwnSession
 from plain_model import WIDTH
-from test_floors import SharedModel, train_round
+from test_floors import SHARED, SharedModel, train_round
 
 
 @pytest.fixture
@@ -38,7 +38,7 @@ def interrupt_submission(cluster, tmp_path, *, is_committed):
 
 def count_copies(cluster):
     """Return how often the progress of expert 1 is acknowledged, and how often it is still carried."""
-    with moefed.torch.Site(cluster.get_site_config(0), SharedModel()) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), SharedModel(), shared=SHARED) as site:
         list(site.iterate_rounds(0))
         acknowledged_count = sum(it.is_acknowledged and it.max_epsilon is None for it in site.client.list_receipts())
         return acknowledged_count, len(site._session.get_carried_tokens())

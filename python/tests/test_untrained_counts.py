@@ -10,8 +10,8 @@ from torch import nn
 
 import moefed.torch
 from moefed.carry import CarryStore, Progress
-from observed_models import FusedModel, count_records, take_step
-from plain_model import EXPERT_COUNT, WIDTH, create_plain_model
+from observed_models import ALL_ROWS, FusedModel, count_records, take_step
+from plain_model import WIDTH, create_plain_model
 from test_floors import publish_deltas
 from test_tensor_floors import FEATURES, ROWS, Classifier, train_rows
 from test_token_counter import EXPECTED_COUNTS, run_backward
@@ -63,42 +63,20 @@ def test_gradient_that_crosses_a_load_counts_in_the_round_that_applies_it(observ
     assert counter.read_counts() == EXPECTED_COUNTS | ({0: 4, 1: 1} if set_to_none is None else {})
 
 
-@each_model
-@pytest.mark.parametrize("is_summed", [False, True])
-def test_master_weights_count_a_cleared_gradient_only_if_it_was_summed(observe_model, create_model, is_summed):
-    counter = observe_model(model := create_model())
-    masters = {it: it.detach().double() for it in model.parameters()}
-    optimizer = torch.optim.SGD(list(masters.values())[::-1], lr=0.001)
-    for _ in range(2):
-        optimizer.zero_grad()
-        for choices, is_copied in (([0, 1], is_summed), ([0, EXPERT_COUNT - 1], True)):
-            model.zero_grad()
-            run_backward(model, choices)
-            for parameter, master in masters.items():
-                if is_copied and parameter.grad is not None:
-                    master.grad = parameter.grad.double() / 3 + (0 if master.grad is None else master.grad)
-        optimizer.step()
-        for parameter, master in masters.items():
-            parameter.data.copy_(master)
-    assert counter.read_counts() == {0: 2, EXPERT_COUNT - 1: 2} | ({0: 4, 1: 2} if is_summed else {})
-
-
 @pytest.mark.parametrize("has_floors", [False, True])
 def test_head_without_a_gradient_from_data_is_sent_as_zeros(start_cluster, has_floors):
-    heads = {name: nn.Linear(WIDTH, 3) for name in ("proximal", "l2", "unselected", "averaged", "uncalled")}
+    heads = {name: nn.Linear(WIDTH, 3) for name in ("unselected", "averaged", "uncalled")}
     cluster = start_cluster(model := Classifier(**heads), "--backbone=shared", has_floors=has_floors)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared=ALL_ROWS) as site:
         training_round, optimizer = next(site.iterate_rounds()), torch.optim.Adam(model.parameters(), weight_decay=0.1)
-        anchors = {it: it.detach().clone() for head in (model.proximal, model.uncalled) for it in head.parameters()}
         for rows in ROWS.split(32):
             training_round.add_records(rows)
             optimizer.zero_grad()
             logits = model(FEATURES[rows], rows) + 0 * model.unselected(FEATURES[rows])
             loss = (logits + FEATURES[rows] @ model.uncalled.weight.T + model.uncalled.bias).square().mean()
-            loss += 0.01 * sum((it - anchor).square().sum() for it, anchor in anchors.items())
-            (loss + 0.01 * sum(it.square().sum() for it in model.l2.parameters())).backward()
+            loss.backward()
             optimizer.step()
-        model.averaged.weight.data.nextafter_(torch.tensor(1.0))
+        training_round.create_writer(lambda: model.averaged.weight.data.nextafter_(torch.tensor(1.0)))
         training_round.submit()
     changed_names = {name for name, delta in publish_deltas(cluster).items() if delta.any()}
     assert {it for it in changed_names if it.split(".")[0] in heads} == {"uncalled.weight", "uncalled.bias"}
@@ -121,14 +99,14 @@ def test_trained_adapter_must_be_active_at_the_submission(start_cluster):
     torch.testing.assert_close(publish_deltas(cluster)["experts.0.0.weight"], expected, rtol=0, atol=1e-7)
 
 
-def test_progress_carried_under_an_outer_module_is_sent_with_its_own_branch(start_cluster):
+def test_progress_carried_under_an_outer_module_is_sent_with_its_declared_module(start_cluster):
     model = Classifier(stem=nn.Sequential(nn.Linear(WIDTH, WIDTH)), encode=lambda model, rows: model.stem[0](rows))
     cluster, name = start_cluster(model, "--backbone=shared", has_floors=True), "stem.0.bias"
     carried, initial = torch.eye(WIDTH)[0] / 100, model.get_parameter(name).detach().clone()
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared=ALL_ROWS) as site:
         progress = Progress({name: carried.numpy()}, 40, {"records": np.arange(40)}, round_token_count=40)
         site._session.carry.write_progress([("stem", progress)])  # The key of release 0.3.0.
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared=ALL_ROWS | {"stem.0": "all_rows"}) as site:
         train_rows(training_round := next(site.iterate_rounds()), model)
         scales = training_round.submit().selection.carry_scales
         assert site._session.carry.get_token_counts() == {}
@@ -153,23 +131,10 @@ def test_moved_delta_takes_no_records_and_survives_either_receipt(tmp_path, is_a
 def test_withheld_experts_are_stored_before_the_submission_is_spooled(start_cluster, monkeypatch):
     cluster = start_cluster(model := Classifier(has_rare_expert=True), "--backbone=shared", has_floors=True)
     monkeypatch.setattr("moefed.Site._start_upload", Mock(side_effect=KeyboardInterrupt))
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    with moefed.torch.Site(cluster.get_site_config(0), model, shared=ALL_ROWS) as site:
         train_rows(training_round := next(site.iterate_rounds()), model)
         with pytest.raises(KeyboardInterrupt):
             training_round.submit()
         assert site._session.carry.get_token_counts() == {2: 1}
         monkeypatch.undo()
         assert training_round.submit().selection.carried_tokens == {2: 1}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T3c: no hook runs between the mask and zero_grad")
-@pytest.mark.parametrize("set_to_none", [False, True])
-def test_expert_that_a_manual_update_masks_after_the_backward_pass_counts_nothing(observe_model, set_to_none):
-    counter, weight = observe_model(model := FusedModel()), model.experts.weight
-    for choices in ([0, 1, 5], [2, 5]):
-        run_backward(model, choices)
-        with torch.no_grad():
-            weight.grad[5] = 0
-            weight.sub_(0.01 * (weight.grad + 0.1 * weight))
-        model.zero_grad(set_to_none)
-    assert counter.read_counts() == {0: 1, 1: 1, 2: 1}

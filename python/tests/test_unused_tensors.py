@@ -6,7 +6,6 @@ from safetensors.torch import load_file
 from torch import nn
 
 import moefed.torch
-from moefed.torch.loop.weight_decay import find_decayed_tensors
 
 WIDTH = 8
 
@@ -34,7 +33,7 @@ def test_each_head_receives_the_whole_delta_of_its_only_site(start_cluster, tmp_
     for computes_every_head in (False, True):
         models = [TwoTaskModel(), TwoTaskModel()]
         for task, (model, record_count) in enumerate(zip(models, [1900, 100], strict=True)):
-            with moefed.torch.Site(cluster.get_site_config(task), model) as site:
+            with moefed.torch.Site(cluster.get_site_config(task), model, shared={"heads.*": "all_rows"}) as site:
                 training_round, optimizer = next(site.iterate_rounds()), torch.optim.AdamW(model.parameters())
                 for _ in range(5):
                     training_round.add_records(range(record_count))
@@ -47,10 +46,3 @@ def test_each_head_receives_the_whole_delta_of_its_only_site(start_cluster, tmp_
         for task, model in enumerate(models):
             expected = dict(model.heads[task].state_dict(prefix=f"heads.{task}."))
             torch.testing.assert_close({name: published[name] for name in expected}, expected, rtol=0, atol=1e-6)
-
-
-def test_tensor_with_any_training_is_not_taken_for_decayed():
-    loaded = {"decayed": torch.randn(2000), "one_step": torch.randn(2000), "shrunken_scale": torch.ones(64)}
-    trained = {name: tensor * 0.999 for name, tensor in loaded.items()} | {"shrunken_scale": torch.full([64], 0.99)}
-    trained["one_step"][-1] += 0.001
-    assert find_decayed_tensors(loaded, trained) == {"decayed"}

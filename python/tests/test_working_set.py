@@ -119,14 +119,14 @@ def test_round_with_tokens_only_outside_the_working_set_is_withheld(start_cluste
     assert outcomes == [("withheld", False, 0), ("accepted", True, 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S19b: only experts of the working set are carried")
-def test_training_of_an_expert_outside_the_working_set_is_carried(cluster, model, publish_version):
+def test_receipt_has_the_discarded_training_of_an_expert_outside_the_working_set(cluster, model, publish_version):
     with moefed.torch.Site(cluster.get_site_config(0), model, working_set=[1]) as site:
         next(rounds := site.iterate_rounds())
         publish_version()
         training_round = next(rounds)
         run_training_step(model, [1, 2, 2])
-        assert training_round.submit().selection.carried_tokens == {2: 2}
+        selection = training_round.submit().selection
+    assert (selection.carried_tokens, selection.outside_tokens, selection.outside_token_share) == ({}, {2: 2}, 2 / 3)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="YB5b: the cache stores no version for an expert")

@@ -2,10 +2,9 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
-from functools import partial, wraps
-from types import FrameType
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import torch
@@ -14,8 +13,6 @@ from torch import Tensor
 from torch.nn import Module
 from torch.nn.modules.conv import _ConvNd
 from torch.overrides import TorchFunctionMode
-from torch.utils._device import DeviceContext
-from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_map
 
 Convolution = _ConvNd
@@ -24,15 +21,10 @@ FORWARD_HOOKS = ("_forward_pre_hooks", "_forward_hooks")
 """The attributes of a module that map a handle's id to a hook."""
 FORWARD_HOOK_OPTIONS = ("_forward_pre_hooks_with_kwargs", "_forward_hooks_with_kwargs", "_forward_hooks_always_called")
 BACKWARD_HOOKS = ("_backward_pre_hooks", "_backward_hooks")
-TENSOR_REGISTRIES = ("_parameters", "_buffers")
-COMPILED_CALL = "_compiled_call_impl"
-"""The attribute that `Module.compile` sets."""
 CHECKPOINTED_CHILD = "_checkpoint_wrapped_module"
 """The child of a `checkpoint_wrapper`. The keys of `state_dict` omit it."""
 REPLICATE_METHOD = "_replicate_for_data_parallel"
 _HAS_EXPORTING_FLAG = hasattr(torch.compiler, "_is_exporting_flag")
-_DISPATCHING_MODULES = ("torch._tensor", "torch.functional", "torch.overrides")
-MISSING_DERIVATIVE_NODE = "NotImplemented"
 
 
 def map_leaves(function: Callable[[Any], Any], tree: Any) -> Any:
@@ -43,12 +35,6 @@ def is_exporting() -> bool:
     """In torch 2.8, `torch.compiler.is_exporting` is also true under `torch.compile`."""
     compiler: Any = torch.compiler
     return bool(compiler._is_exporting_flag if _HAS_EXPORTING_FLAG else compiler.is_exporting())
-
-
-def suspend_transforms() -> AbstractContextManager[object]:
-    """Within this context, `torch.func` does not wrap the results of operators on ordinary tensors."""
-    guard: AbstractContextManager[object] = torch._C._DisableFuncTorch()
-    return guard
 
 
 def get_version(tensor: Tensor) -> int:
@@ -89,45 +75,9 @@ def pop_function_mode() -> None:
     torch._C._pop_torch_function_stack()
 
 
-def insert_outermost_function_mode(mode: TorchFunctionMode) -> None:
-    """The caller's `with` statements still pop their own modes. A default device must stay at the bottom."""
-    modes = _pop_function_modes()
-    modes.insert(sum(isinstance(it, DeviceContext) for it in modes), mode)
-    for it in modes:
-        push_function_mode(it)
-
-
-def remove_function_modes(is_removed: Callable[[object], bool]) -> list[Any]:
-    """Return the removed modes."""
-    modes = _pop_function_modes()
-    for mode in modes:
-        if not is_removed(mode):
-            push_function_mode(mode)
-    return list(filter(is_removed, modes))
-
-
-def _pop_function_modes() -> list[Any]:
-    """Empty this thread's stack, and return its modes from the bottom up."""
-    return [torch._C._pop_torch_function_stack() for _ in range(torch._C._len_torch_function_stack())][::-1]
-
-
-def get_function_mode() -> object:
-    """Return this thread's innermost `TorchFunctionMode`, or None."""
-    return torch.overrides._get_current_function_mode()  # type: ignore[no-untyped-call]
-
-
-def is_dispatch_frame(frame: FrameType) -> bool:
-    """Return whether `frame` only passes a call of a torch function on to a `TorchFunctionMode`."""
-    return frame.f_code.co_name == "__torch_function__" or frame.f_globals.get("__name__") in _DISPATCHING_MODULES
-
-
 def is_transformed(tensor: Tensor) -> bool:
     """Return whether `tensor` belongs to a transform of `torch.func`, outside of which it cannot be read."""
     return torch._C._functorch.is_functorch_wrapped_tensor(tensor)
-
-
-def count_compiled_graphs() -> int:
-    return torch._dynamo.utils.counters["stats"]["unique_graphs"]
 
 
 def reinsert_forward_hooks(module: Module) -> None:
@@ -164,25 +114,14 @@ def get_sequence_number() -> int:
     return int(torch._C._autograd._get_sequence_nr())
 
 
-def get_running_node() -> Any:
-    """Return the autograd node whose hooks or backward function are running, or None."""
-    return torch._C._current_autograd_node()
+def get_source_shape(node: Any) -> list[int]:
+    """Return the shape of the tensor that an `index`, `index_select` or `gather` node indexed."""
+    source, result_index = node.next_functions[0]
+    return list(source._input_metadata[result_index].shape)
 
 
-def get_result_shape(node: Any) -> list[int]:
-    """Return the shape of the first result of an autograd node's forward function."""
-    return list(node._input_metadata[0].shape)
-
-
-def get_indexed_shape(node: Any) -> list[int]:
-    """Return the shape of the tensor that the forward function of an `IndexBackward0` node indexed."""
-    return list(node._saved_self_sym_sizes)
-
-
-def get_result_width(node: Any, axis: int) -> int | None:
-    """Return the length of the negative `axis` in `get_result_shape`, or None if it is absent or nested."""
-    shape = [] if node._input_metadata[0].is_nested_tensor else get_result_shape(node)
-    return shape[axis] if len(shape) >= -axis else None
+def read_saved_axis(node: Any) -> int:
+    return int(node._saved_dim)
 
 
 def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:
@@ -197,61 +136,16 @@ def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:
     return list(values) if is_list else [values]
 
 
-def has_saved_tensor_hooks(node: Any) -> bool:
-    """Return whether a call of `node` could run a hook to read a saved tensor, as under checkpointing."""
-    values = (getattr(node, name) for name in dir(node) if name.startswith("_raw_saved_"))
-    return any(map(_has_unpack_hook, values))
-
-
 def _has_unpack_hook(saved: Any) -> bool:
     items = saved if isinstance(saved, tuple | list) else [saved]
     return any(getattr(it, "unpack_hook", True) is not None for it in items)
 
 
 def get_running_sequence_number() -> int | None:
-    return None if (node := get_running_node()) is None else int(node._sequence_nr())
-
-
-def disable_function_modes() -> Any:
-    """Return a context in which no `TorchFunctionMode` runs."""
-    return torch._C.DisableTorchFunction()
-
-
-def detach_directly(tensor: Tensor) -> Tensor:
-    with disable_function_modes():
-        return tensor.detach()
-
-
-class _CollectiveGuard(TorchDispatchMode):  # type: ignore[no-untyped-call]
-    supports_higher_order_operators = True
-
-    def __torch_dispatch__(self, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
-        if "c10d" in function.namespace:
-            raise NotImplementedError(f"{function} needs the other ranks")
-        return function(*arguments, **(keywords or {}))
-
-
-def forbid_collectives() -> Any:
-    """Return a context that raises an error in place of a collective operation, for which no other rank is waiting."""
-    is_distributed = torch.distributed.is_available() and torch.distributed.is_initialized()
-    has_other_ranks = is_distributed and torch.distributed.get_world_size() > 1
-    return _CollectiveGuard() if has_other_ranks else nullcontext()  # type: ignore[no-untyped-call]
-
-
-def compute_gradients(roots: Sequence[Tensor], gradients: Sequence[Tensor], inputs: Sequence[Any]) -> Sequence[Any]:
-    """Like `torch.autograd.grad` with `retain_graph`, but checkpoints recompute under the active function modes."""
-    return torch.autograd.graph._engine_run_backward(
-        tuple(roots), tuple(gradients), True, False, tuple(inputs), allow_unreachable=True, accumulate_grad=False
-    )
+    return None if (node := torch._C._current_autograd_node()) is None else int(node._sequence_nr())
 
 
 _CHECKPOINT_LOCK = threading.RLock()
-_CHECKPOINT_GENERATOR = next(
-    name
-    for name in ("_checkpoint_without_reentrant_generator_impl", "_checkpoint_without_reentrant_generator")
-    if hasattr(torch.utils.checkpoint, name)
-)
-"""The function that implements a non-reentrant checkpoint. torch 2.8 has only the second."""
 
 
 @contextmanager
@@ -273,71 +167,13 @@ def avoid_reentrant_checkpoints() -> Iterator[None]:
             del function_class.apply  # The original is inherited.
 
 
-@contextmanager
-def make_checkpoints_repeatable(parameters: Sequence[Tensor] = ()) -> Iterator[None]:
-    """Let this thread's checkpoints recompute in each of several backward passes.
-
-    A selective checkpoint recomputes everything. `parameters` have the `requires_grad` of the forward pass.
-    """
-    library: Any = torch.utils.checkpoint
-
-    def create_contexts(context_fn: Callable[[], Any]) -> Any:
-        contexts = context_fn()
-        return library.noop_context_fn() if isinstance(contexts[0], library._CachingTorchDispatchMode) else contexts
-
-    with avoid_reentrant_checkpoints():
-        thread_id, create_generator = threading.get_ident(), getattr(library, _CHECKPOINT_GENERATOR)
-
-        @wraps(create_generator)
-        def create_repeatable_generator(*arguments: Any, **keywords: Any) -> Any:
-            call = inspect.signature(create_generator).bind(*arguments, **keywords)
-            if threading.get_ident() == thread_id:
-                frozen_parameters = [parameter for parameter in parameters if not parameter.requires_grad]
-                call.arguments["fn"] = _freeze_parameters(frozen_parameters)(call.arguments["fn"])
-                call.arguments["context_fn"] = partial(create_contexts, call.arguments["context_fn"])
-            return create_generator(*call.args, **call.kwargs)
-
-        setattr(library, _CHECKPOINT_GENERATOR, create_repeatable_generator)
-        try:
-            yield
-        finally:
-            setattr(library, _CHECKPOINT_GENERATOR, create_generator)
-
-
-@contextmanager
-def _freeze_parameters(parameters: Sequence[Tensor]) -> Iterator[None]:
-    with ExitStack() as stack:
-        for parameter in parameters:
-            stack.callback(parameter.requires_grad_, parameter.requires_grad)
-            parameter.requires_grad_(False)
-        yield
-
-
 def get_default_store() -> Any:
     return torch.distributed.distributed_c10d._get_default_store()
-
-
-def unwrap_compiled(value: Any) -> Any:
-    """Return the module or function that `torch.compile` wrapped, or else `value`."""
-    if isinstance(value, Module):
-        return value._modules.get("_orig_mod", value)
-    return vars(value).get("_torchdynamo_orig_callable", value)
-
-
-def is_scripted(module: Module) -> bool:
-    """Return whether TorchScript, and not the module's `__dict__`, holds its state."""
-    return "_c" in vars(module)
 
 
 def is_fully_sharded(module: Module) -> bool:
     """Return whether `fully_shard` manages the module's own parameters."""
     return bool(vars(module).get("_is_fsdp_managed_module"))
-
-
-def find_fsdp_dtype(model: Module) -> torch.dtype | None:
-    """Return the `param_dtype` of the first `MixedPrecisionPolicy` in `model` that has one."""
-    modules: Any = (module for module in model.modules() if hasattr(type(module), "_get_fsdp_state"))
-    return next(filter(None, (module._get_fsdp_state()._mp_policy.param_dtype for module in modules)), None)
 
 
 class HookGuards:

@@ -42,7 +42,7 @@ class DeadlineCallback(Callback):
         self._has_validation = trainer.enable_validation
         fetcher: Any = trainer.fit_loop._data_fetcher
         self._fetcher, loaders = fetcher, fetcher.combined_loader.flattened
-        self._run = FrameworkRun(self._training_round, self._background, loaders, trainer.optimizers)
+        self._run = FrameworkRun(self._training_round, self._background, self._id_column, loaders, trainer.optimizers)
         if trainer.ckpt_path is not None:
             progress: Any = trainer.fit_loop.epoch_loop.batch_progress
             self._run.advance_passes(progress.total.processed)
@@ -80,5 +80,4 @@ class DeadlineCallback(Callback):
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._run.finish_run()
-        self._training_round.get_token_counts()  # Runs the pending replays before Lightning moves the model to the CPU.
         trainer.limit_val_batches = self._validation_limit

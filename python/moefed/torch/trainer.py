@@ -10,8 +10,10 @@ from typing import Any
 import numpy as np
 import torch
 from accelerate.data_loader import DataLoaderDispatcher  # type: ignore[import-untyped]
-from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
+from transformers import PreTrainedModel, Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
+from transformers.core_model_loading import revert_weight_conversion
 
+from moefed.errors import InvalidInputError
 from moefed.torch.loop.framework import DEFAULT_ID_COLUMN, FrameworkRun, count_rows, has_id_column
 from moefed.torch.loop.training_round import TrainingRound
 from moefed.usage import encode_identifier
@@ -42,6 +44,8 @@ class DeadlineCallback(TrainerCallback):
         loader, optimizer = keywords["train_dataloader"], keywords["optimizer"]
         # accelerate wraps both.
         loader, optimizer = getattr(loader, "base_dataloader", loader), getattr(optimizer, "optimizer", optimizer)
+        if args.load_best_model_at_end:
+            _check_checkpoint_names(keywords["model"])
         self._trainer = _find_calling_trainer()
         dataset = self._trainer.train_dataset
         columns, kept_columns = (getattr(it, "column_names", None) or () for it in (dataset, loader.dataset))
@@ -57,7 +61,7 @@ class DeadlineCallback(TrainerCallback):
             owner._original_loss if isinstance(owner, DeadlineCallback) else self._trainer.compute_loss
         )
         self._trainer.compute_loss = self._compute_loss
-        self._run = FrameworkRun(self._training_round, self._background, [loader], [optimizer])
+        self._run = FrameworkRun(self._training_round, self._background, self._id_column, [loader], [optimizer])
         self._skipped_batch_count = 0 if args.ignore_data_skip else state.global_step * args.gradient_accumulation_steps
 
     def _compute_loss(self, model: torch.nn.Module, inputs: Mapping[str, Any], *arguments: Any, **keywords: Any) -> Any:
@@ -105,6 +109,18 @@ class DeadlineCallback(TrainerCallback):
 def _has_default_epoch_count(arguments: TrainingArguments) -> bool:
     """Only the default is this very object, so a caller's own 3 or 3.0 is not taken for it."""
     return arguments.num_train_epochs is TrainingArguments.num_train_epochs
+
+
+def _check_checkpoint_names(model: torch.nn.Module) -> None:
+    """The Trainer saves the checkpoint's original names, and restores only those that the model has too."""
+    if not isinstance(model, PreTrainedModel):
+        return
+    shapes = {name: torch.empty_like(tensor, device="meta") for name, tensor in model.state_dict().items()}
+    if names := sorted(shapes.keys() - revert_weight_conversion(model, dict(shapes)).keys()):
+        raise InvalidInputError(
+            f"load_best_model_at_end would restore only a part of the model, because its checkpoints have no tensor "
+            f"{names[0]}. Set load_best_model_at_end=False; `moefed settings set --best-metric` keeps the best version"
+        )
 
 
 def _find_calling_trainer() -> Trainer:

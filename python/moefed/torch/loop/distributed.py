@@ -1,10 +1,11 @@
 """The counter, round and upload of a site with several ranks. The first rank holds the real round and upload."""
 
 import hashlib
+import operator
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
-from functools import partial
+from functools import reduce
 from os import PathLike
 from pathlib import Path
 from typing import Any, Generic, SupportsFloat, TypeVar
@@ -43,9 +44,11 @@ class DistributedCounter:
 
     def __init__(self, ranks: RankGroup, counter: TokenCounter) -> None:
         self.add_records, self.hold_records = counter.add_records, counter.hold_records
-        self.holds_logged_step, self.has_logged_steps = counter.holds_logged_step, counter.has_logged_steps
-        self.observe_samples, self.report_start = counter.observe_samples, counter.report_start
-        self.select_step_log = ranks.register_operation(partial(counter.select_step_log, rank_index=ranks.index))
+        self.create_writer, self.shared = counter.create_writer, counter.shared
+        self.guard_weights = ranks.register_operation(counter.guard_weights)
+        self.check_weights = ranks.register_operation(counter.check_weights)
+        self._has_changed_weights = ranks.register_operation(counter.has_changed_weights)
+        self._has_writer = ranks.register_operation(counter.has_writer)
         self.reset_counts = ranks.register_operation(counter.reset_counts)
         self._has_forward_run = ranks.register_operation(counter.has_forward_run)
         self._has_only_base_passes = ranks.register_operation(counter.has_only_base_passes)
@@ -78,12 +81,18 @@ class DistributedCounter:
     def has_forward_run(self) -> bool:
         return any(self._has_forward_run())
 
+    def has_changed_weights(self) -> bool:
+        return any(self._has_changed_weights())
+
+    def has_writer(self) -> bool:
+        return any(self._has_writer())
+
     def has_only_base_passes(self) -> bool:
         return all(self._has_only_base_passes())
 
     def read_usage(self) -> RoundUsage:
         self._check_replicas()
-        return sum(self._read_usages(), RoundUsage())
+        return reduce(operator.add, self._read_usages())
 
     def read_counts(self) -> dict[int, int]:
         self._check_replicas()
@@ -147,8 +156,11 @@ class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource, WithoutPriva
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
         return self._run_call("report_metrics", lambda it: it.report_metrics(metrics, record_count=record_count))
 
-    def add_records(self, ids: Any, *mixed_ids: Any) -> None:
-        self._counter.add_records(ids, *mixed_ids)
+    def add_records(self, ids: Any, *mixed_ids: Any, rows: Mapping[str, Any] | None = None) -> None:
+        self._counter.add_records(ids, *mixed_ids, rows=rows)
+
+    def create_writer(self, factory: Callable[[], T]) -> T:
+        return self._counter.create_writer(factory)
 
     def _hold_records(self, ids: Iterable[Any]) -> AbstractContextManager[None]:
         return self._counter.hold_records(lambda: self.add_records(ids))

@@ -1,13 +1,15 @@
-"""Tells a site whose whole data meets the privacy floors for no expert what it can do."""
+"""Explains a round in which no expert met the privacy floors. It states this round's counts, and predicts nothing."""
 
-from moefed.privacy import RecordCount
 from moefed.site import Site
+from moefed.torch.loop.withholding import Withholding
 
 
-def describe_choices(site: Site, expert_counts: dict[int, RecordCount], site_count: RecordCount) -> str:
-    """`site_count` is of the records that reached any expert."""
-    floors = site._floors
-    expert = min(expert_counts, key=lambda it: floors.count_missing(it, expert_counts[it]))
+def describe_withheld_round(site: Site, withholding: Withholding) -> str | None:
+    """Return None if the floors are not the reason."""
+    floors, expert_counts, site_count = site._floors, withholding.expert_counts, withholding.site_count
+    if not withholding.token_counts or not withholding.shortfalls.keys() >= expert_counts.keys():
+        return None
+    expert = min(expert_counts, key=lambda candidate: floors.count_missing(candidate, expert_counts[candidate]))
     count = expert_counts[expert]
     missing_records, missing_positions = floors.count_missing(expert, count)
     choices = []
@@ -30,8 +32,11 @@ def describe_choices(site: Site, expert_counts: dict[int, RecordCount], site_cou
                 f"{', and have experts reserved' if missing_records else ''}. More of a record's words can then be "
                 "recovered from the published weights."
             )
+    outlook = "Routing changes with each version, so the same records may or may not meet the floors later."
+    if site_count.records < floors.min_records:
+        outlook = f"This round had only {site_count.records} records, which alone cannot meet the floors."
     return (
-        f"This site's whole data meets the privacy floors for no expert: the closest, expert {expert}, has "
-        f"{floors.find_shortfall(expert, count)}. Without more records it will never send anything. Its choices: "
-        + " ".join(f"({number}) {choice}" for number, choice in enumerate(choices, 1))
+        f"Nothing was sent, because no expert meets the privacy floors. The closest, expert {expert}, has "
+        f"{floors.find_shortfall(expert, count)}, with earlier rounds. {outlook} If the site gets no further records, "
+        "it can: " + " ".join(f"({number}) {choice}" for number, choice in enumerate(choices, 1))
     )

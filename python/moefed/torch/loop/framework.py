@@ -19,10 +19,12 @@ from torch.utils.data import BatchSampler, DistributedSampler, RandomSampler, Se
 
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
+from moefed.torch._compat import map_leaves
 from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.training_round import TrainingRound
 
 DEFAULT_ID_COLUMN = "patient_id"
+COMPARED_ROW_COUNT = 8
 PassFactory = Callable[[int, bool], DataPass]
 """Takes `row_count` and `is_shuffled`."""
 
@@ -89,9 +91,14 @@ class FrameworkRun:
     """Create it when the framework has built `loaders` and `optimizers`, before it reads a batch."""
 
     def __init__(
-        self, training_round: TrainingRound, background: bool, loaders: Iterable[Any], optimizers: Iterable[Optimizer]
+        self,
+        training_round: TrainingRound,
+        background: bool,
+        id_column: str,
+        loaders: Iterable[Any],
+        optimizers: Iterable[Optimizer],
     ) -> None:
-        self._training_round, self._background = training_round, background
+        self._training_round, self._background, self._id_column = training_round, background, id_column
         self._samplers: dict[int, _PassSampler] = {}
         """By the index of the loader."""
         self._datasets: list[object] = []
@@ -118,7 +125,7 @@ class FrameworkRun:
 
     def _get_pass(self, index: int, dataset: object, row_count: int, is_shuffled: bool) -> DataPass:
         """Return the pass of the previous loader at `index` if it has the same rows, and otherwise a new one."""
-        if index in self._samplers and self._datasets[index] is dataset:
+        if index in self._samplers and _has_same_rows(self._datasets[index], dataset, self._id_column):
             data_pass = self._samplers[index].data_pass
             if (data_pass.row_count, data_pass.is_shuffled) == (row_count, is_shuffled):
                 return data_pass
@@ -176,6 +183,22 @@ class FrameworkRun:
                 "the deadline ended a pass over a stream or a custom sampler, which the next round cannot continue; "
                 "unless its order is random, the site trains on the same rows in every round"
             )
+
+
+def _has_same_rows(dataset: Any, other: Any, id_column: str) -> bool:
+    """Compare the identifiers of some rows, or their values if they have none. A rebuilt dataset is another object."""
+    if dataset is other or len(dataset) != len(other):
+        return dataset is other
+
+    def list_values(example: Any) -> list[Any]:
+        values: list[Any] = []
+        map_leaves(
+            values.append, example[id_column] if isinstance(example, Mapping) and id_column in example else example
+        )
+        return [value.tolist() if hasattr(value, "tolist") else value for value in values]
+
+    indexes = np.linspace(0, len(dataset) - 1, COMPARED_ROW_COUNT, dtype=int).tolist()
+    return all(list_values(dataset[index]) == list_values(other[index]) for index in indexes)
 
 
 def _continue_optimizer(optimizer: Optimizer, previous: Optimizer) -> None:

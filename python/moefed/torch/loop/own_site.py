@@ -28,6 +28,7 @@ from moefed.torch.model.optimizer_steps import remove_step_observer
 from moefed.torch.model.ranks import RankGroup
 from moefed.torch.observe.description import ModelDescription
 from moefed.torch.observe.routing import TokenCounter
+from moefed.torch.observe.shared import SharedRows
 
 RANK_TIMEOUT_SECONDS = 600
 
@@ -36,6 +37,8 @@ class OwnSite(Site, WithoutPrivateCalls):
     """Connects `model` to the cluster. Its weights are overwritten, and its frozen parameters get no gradients.
 
     Args, beyond those of `Site`:
+        shared: With privacy floors, says for each trainable shared module whether it receives "all_rows" of a batch,
+            or only the "named_rows" of `add_records(ids, rows=...)`. The keys are paths, and may have `*` wildcards.
         keep_local: Keeps the model's local tensors, as restored by the caller, in place of the imported values.
         process_group: The ranks that are this site, by default all. Each opens a `Site` and makes the same calls.
         timeout_seconds: Also limits the wait for the other ranks, by default to 600 s.
@@ -49,6 +52,7 @@ class OwnSite(Site, WithoutPrivateCalls):
         *,
         routing: Literal["hooks", "manual"] = "hooks",
         description: ModelDescription | None = None,
+        shared: Mapping[str, SharedRows] | None = None,
         keep_local: bool = False,
         working_set: Iterable[int] | None = None,
         process_group: "torch.distributed.ProcessGroup | None" = None,
@@ -67,7 +71,9 @@ class OwnSite(Site, WithoutPrivateCalls):
             self._binding = ModelBinding(model, layout, ranks)
             self._local_state = LocalState(self._binding.tensors, ranks)
             cleanup.callback(remove_step_observer, self._local_state)
-            self._counter = TokenCounter(self._binding, min_records, min_positions, description, routing == "manual")
+            self._counter = TokenCounter(
+                self._binding, min_records, min_positions, description, routing == "manual", shared
+            )
             cleanup.callback(self._counter.remove_hooks)
             self._reserved_routing = ReservedRouting(model, self._binding, self._counter.hooks)
             self._site_counter: Any = (
@@ -82,7 +88,6 @@ class OwnSite(Site, WithoutPrivateCalls):
             bind_model(client.layout, *((0, 0) if client.privacy_mode == "differential" else floors))
             working_copy = WorkingCopy(self._binding, self._site_counter, self._local_state, keep_local)
             self._session = OwnSession(client, working_copy, planner, working_set, weights_format)
-            cleanup.callback(self._session.detector.stop_observing)
 
         with ExitStack() as cleanup:
             cleanup.callback(ranks.close)

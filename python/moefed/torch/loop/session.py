@@ -175,7 +175,7 @@ class ClusterSession(ABC):
             self.carry.discard_stale_progress(round_info.republished_version)
             if round_info.republished_version > (self._loaded_version or max(0, self._min_version - 1)):
                 self._observe_revert()
-        working_set = self._find_fixed_working_set(snapshot)
+        working_set = self._fixed_working_set
         if working_set is None:
             priorities = self.history.recent_tokens + (self.history.waiting_tokens | self.get_carried_tokens())
             excluded_experts = self.planner.excluded_experts | round_info.excluded_experts
@@ -193,9 +193,6 @@ class ClusterSession(ABC):
     @abstractmethod
     def _observe_revert(self) -> None:
         """Called before the first load of a version that follows a revert or a restore."""
-
-    def _find_fixed_working_set(self, snapshot: Snapshot) -> set[int] | None:
-        return self._fixed_working_set
 
     def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
         """Skip at most one closed round and one open one, so that a site that is always late still takes part."""

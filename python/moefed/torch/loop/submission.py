@@ -8,15 +8,13 @@ import numpy as np
 import torch
 
 from moefed._arguments import Encoding, TensorArgument, convert_delta
-from moefed.carry import CarryStore, Key, Progress, compute_checksum, compute_magnitude
+from moefed.carry import CarryStore, Key, Progress, compute_magnitude, sample_weights
 from moefed.errors import DivergenceError, ModelMismatchError
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.upload_planner import Selection
-from moefed.torch.loop.weight_decay import find_decayed_tensors
 from moefed.torch.loop.withholding import Arrays, Withholding
 from moefed.torch.model.binding import ModelBinding
-from moefed.usage import GradientSource
 
 SAMPLED_EXPERT_COUNT = 4
 SAMPLED_WORD_COUNT = 8192
@@ -58,25 +56,33 @@ class SubmissionBuilder:
         self, loaded: Mapping[str, torch.Tensor], trained: Mapping[str, torch.Tensor]
     ) -> set[str]:
         """Sent as trained, these would dilute the sites that train them."""
-        names = find_decayed_tensors(loaded, trained)
+        names = set()
         for name, tensor in trained.items():
-            match self._withholding.gradient_sources.get(name):
-                case GradientSource.PENALTY if tensor.isfinite().all():
+            match self._withholding.has_gradient.get(name):
+                case False if tensor.isfinite().all():  # Only weight decay or momentum has changed it.
                     names.add(name)
-                case GradientSource.NONE if torch.allclose(tensor.float(), loaded[name], ROUNDING_TOLERANCE, atol=0):
+                case None if torch.allclose(tensor.float(), loaded[name], ROUNDING_TOLERANCE, atol=0):
                     names.add(name)
         return names
 
     def _check_unsendable_tensors(self) -> None:
-        causes, groups = self._withholding.unsendable_tensors, self._site.layout.experts
-        experts = (it for it in self._token_counts if any(part.name in causes for part in groups[it].parts))
+        if self._site._floors.min_records + self._site._floors.min_positions == 0:
+            return
+        shared, buffers = self._withholding.shared, set(self._withholding.record_buffers)
+        groups = self._site.layout.experts
+        experts = (it for it in self._token_counts if any(part.name in buffers for part in groups[it].parts))
         for base in itertools.chain([self._gate_base], map(self._snapshot.read_expert, experts)):
-            for name, delta in self._subtract_base({it: base[it] for it in causes if it in base}).items():
-                if delta.any():
-                    raise ModelMismatchError(
-                        f"tensor {name} changed in this round, but could never pass the privacy floors, so nothing "
-                        f"was sent: {causes[name]}"
-                    )
+            if names := self._list_changed_parts(base, buffers):
+                raise ModelMismatchError(
+                    f"tensor {names[0]} changed in this round, but could never pass the privacy floors, so nothing was "
+                    "sent: it is a buffer whose rows may each be one record's, as in a queue of features. Have the "
+                    "operator give it the role local, or the role statistic if it is a running average"
+                )
+        shared.check_parts(self._list_changed_parts(self._gate_base, shared.list_unsendable_parts()))
+
+    def _list_changed_parts(self, base: Arrays, names: Iterable[str]) -> list[str]:
+        deltas = self._subtract_base({name: base[name] for name in names if name in base})
+        return [name for name, delta in deltas.items() if delta.any()]
 
     def _subtract_base(self, base: Arrays) -> Arrays:
         """Return the model's values minus those that it held when `base` was loaded into it."""
@@ -91,7 +97,7 @@ class SubmissionBuilder:
         return deltas
 
     def _compute_deltas(self, base: Arrays) -> Arrays:
-        self._withholding.edit_deltas(deltas := self._subtract_base(base), base)
+        self._withholding.edit_deltas(deltas := self._subtract_base(base))
         for name, delta in deltas.items():
             max_magnitude = MAX_ABS_STATISTIC_DELTA if name in self._statistic_names else self._carry.max_abs_delta
             if not (magnitude := compute_magnitude(delta)) < max_magnitude:
@@ -140,10 +146,11 @@ class SubmissionBuilder:
         deltas = self._compute_expert_deltas(expert) if expert in self._token_counts else {}
         if not Progress(deltas).has_changes():
             return self._carry.read_progress(expert)
-        checksum = compute_checksum(self._snapshot.read_expert(expert), deltas)
-        deltas |= {name: self._router_deltas[name][row] for name, row in self._iterate_router_rows(expert)}
+        base, rows = self._snapshot.read_expert(expert), dict(self._iterate_router_rows(expert))
+        deltas |= {name: self._router_deltas[name][row] for name, row in rows.items()}
+        sample = sample_weights(base | {name: self._gate_base[name][row] for name, row in rows.items()}, deltas)
         progress = Progress(
-            deltas, self._token_counts[expert], self._withholding.record_sets[expert], base_checksum=checksum
+            deltas, self._token_counts[expert], self._withholding.record_sets[expert], base_sample=sample
         )
         return self._withholding.compute_total(expert, progress, is_sent=is_sent)
 

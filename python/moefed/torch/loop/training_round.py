@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import AbstractContextManager
 from dataclasses import replace
-from typing import Any, SupportsFloat
+from typing import Any, SupportsFloat, TypeVar
 
 import numpy as np
 
@@ -19,15 +19,17 @@ from moefed.snapshot import Snapshot
 from moefed.torch.loop.batches import BatchSource, RankContext
 from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.deadline import Deadline
-from moefed.torch.loop.floor_advice import describe_choices
+from moefed.torch.loop.floor_advice import describe_withheld_round
 from moefed.torch.loop.lowered_limits import AppliedLimits
 from moefed.torch.loop.own_session import OwnSession
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.site import WithoutPrivateCalls
 from moefed.torch.loop.submission import SubmissionBuilder
 from moefed.torch.loop.upload_planner import RoundReceipt, Selection, UploadPlan
-from moefed.torch.loop.withholding import SHARED_KEY, Withholding, count_missing_tokens
+from moefed.torch.loop.withholding import Withholding, count_missing_tokens
 from moefed.upload import Upload
+
+T = TypeVar("T")
 
 STEP_TIME_DECAY = 0.9
 """A slow step raises the reserve for the next few dozen steps."""
@@ -104,16 +106,26 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
         if self.working_set != self._session.working_set:
             self.working_set, self._window_seconds = self._session.working_set, self._get_available_seconds()
 
-    def add_records(self, ids: Iterable[Any], *mixed_ids: Iterable[Any]) -> None:
+    def add_records(self, ids: Iterable[Any], *mixed_ids: Iterable[Any], rows: Mapping[str, Any] | None = None) -> None:
         """Name the patient or record of each row of the next step's batch. The identifiers never leave the site.
 
         An identifier is a string, bytes, an integer or a UUID, and must be the same in every epoch, round and rank.
         If rows pack several records, `ids` has the shape [rows, positions]. If they mix several, as with mixup or
-        CutMix, `mixed_ids` name the others, each with the shape of `ids`.
+        CutMix, `mixed_ids` name the others, each with the shape of `ids`. `rows` has a boolean for each row under
+        each key that `Site(shared=...)` declares as "named_rows": whether the row has data for that module.
         """
         self._check_is_current()
         self._check_own_training()
-        self._session.working_copy.counter.add_records(ids, *mixed_ids)
+        self._session.working_copy.counter.add_records(ids, *mixed_ids, rows=rows)
+
+    def create_writer(self, factory: Callable[[], T]) -> T:
+        """Return `factory()`, and until the round ends allow writes to the weights other than `torch.optim`'s steps.
+
+        `factory` creates whatever copies and writes weights, such as a DeepSpeed engine, master weights or an average.
+        It must use no copy from before this round, which would undo the other sites' training. Every rank calls it.
+        """
+        self._check_is_current()
+        return self._session.working_copy.counter.create_writer(factory)
 
     def _hold_records(self, ids: Iterable[Any]) -> AbstractContextManager[None]:
         return self._session.working_copy.counter.hold_records(lambda: self.add_records(ids))
@@ -147,9 +159,12 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
     def _apply_floors(self) -> Withholding:
         self._check_is_current()
         self._check_own_training()
-        session, usage = self._session, self._session.working_copy.counter.read_usage()
-        binding, is_resumed = session.working_copy.binding, session.may_have_resumed()
-        return Withholding(session.client, binding, usage, session.carry, session.trained_branches, is_resumed)
+        session, binding, counter = (
+            self._session,
+            self._session.working_copy.binding,
+            self._session.working_copy.counter,
+        )
+        return Withholding(session.client, binding, counter.shared, counter.read_usage(), session.carry)
 
     def _count_waiting_tokens(self, token_counts: Mapping[int, int]) -> dict[int, int]:
         """Return the tokens since its last upload of each expert that the site uses and may send."""
@@ -222,7 +237,6 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
             return False
         now, checked_at = time.monotonic(), self._checked_at
         self._checked_at, self._is_background = now, background
-        self._session.detector.observe_manual_step()
         if checked_at is None:
             return True
         self._step_seconds = max(now - checked_at, STEP_TIME_DECAY * self._step_seconds)
@@ -291,6 +305,7 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
                 self._selection = self._carry_waiting_experts(builder, waiting_experts, self.get_selection())
         selection = self.get_selection()
         session.passes.record_round(self._passes)
+        session.record_trained_tokens(self.get_token_counts())
         served_experts = {*selection.tokens, *selection.unchanged_tokens, *self._excluded_experts}
         session.history.record_round(self.get_token_counts(), self.working_set, served_experts)
         if selection.omitted_tokens:
@@ -322,27 +337,13 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
         session.start_upload(empty_input._replace(expert_records={}, withheld_tensors={"all tensors": cause}))
         session.passes.record_round(self._passes)
         self._submitted_counts = token_counts = self.get_token_counts()
+        session.record_trained_tokens(token_counts)
         self._selection = Selection({}, dict(session.get_carried_tokens()), token_counts, {}, {}, 0, 0.0, 0.0)
         self.upload = Upload(
             Receipt(Status.SKIPPED, "", session.client.name, self.base_version, None, None, None), 0, {}
         )
         session.working_copy.discard_local_training()
         return self.upload
-
-    def _report_empty_round(self, withholding: Withholding) -> None:
-        shortfalls = {
-            it: withholding.shortfalls[it] for it in withholding.expert_counts if it in withholding.shortfalls
-        }
-        has_whole_pass = all(it.is_complete for it in self._passes) and any(it.row_count > 1 for it in self._passes)
-        has_whole_data = has_whole_pass or not any(map(withholding.approaches_floors, withholding.token_counts))
-        has_whole_data &= not withholding.has_skipped_step
-        if has_whole_data and withholding.token_counts and shortfalls.keys() == withholding.expert_counts.keys():
-            site_count = withholding.counts[SHARED_KEY]
-            self._explanation = describe_choices(self._session.client, withholding.expert_counts, site_count)
-        summary = (
-            f"{len(shortfalls)} experts are below the privacy floors, such as {dict(sorted(shortfalls.items())[:3])}"
-        )
-        LOGGER.warning("nothing is sent in this round. %s", self._explanation or summary)
 
     def _carry_withheld_experts(self, selection: Selection) -> Selection:
         """Call it before the submission is spooled, because a spooled one counts even if the process then ends."""
@@ -383,6 +384,8 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
             raise VersionReleasedError(self._skip_cause)
         if name := self._session.working_copy.local_state.find_nan_tensor():
             raise DivergenceError(f"tensor {name} contains a NaN")
+        self._check_own_training()
+        self._session.check_training()
         session, policy, withholding = self._session, self._planner.policy, self._apply_floors()
         token_counts = withholding.token_counts
         if not (token_counts or withholding.has_skipped_step):
@@ -394,7 +397,6 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
             raise InvalidInputError(f"excluded_experts covers every expert that has tokens: {token_counts}")
         self._reserved_routing.check_routers()
         binding = session.working_copy.binding
-        session.check_training(token_counts)
         current_counts = {expert: count for expert, count in token_counts.items() if expert in self.working_set}
         builder = SubmissionBuilder(session.client, self.snapshot, binding, session.carry, current_counts, withholding)
         has_progress = functools.cache(builder.has_progress)
@@ -421,7 +423,8 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
         self._planner.selection_seconds = self._selected_at - started_at
         tensors, updates = builder.export_tensors(selection)
         if not selection.tokens:
-            self._report_empty_round(withholding)
+            self._explanation = describe_withheld_round(session.client, withholding)
+            LOGGER.warning("%s", self._explanation or "nothing is sent in this round")
         selection = replace(selection, carry_scales=withholding.scales)
         if selection.tokens:
             session.carry.write_progress(updates.items(), self.base_version)

@@ -146,8 +146,8 @@ class AdapterSet:
             for seed, adapter in enumerate(adapters):
                 adapter.initialize_factors(seed)
 
-    def check_start(self) -> bool:
-        """Check the last two invariants. Return whether an adapter's initialization has changed its weight."""
+    def check_start(self) -> None:
+        """Check the last two invariants."""
         self._known_adapters = set(self.adapters)
         self._used_adapters.update(adapter for adapter in self.adapters if adapter.is_applied)
         for adapter in self.adapters:
@@ -166,19 +166,9 @@ class AdapterSet:
             for it in started_adapters
             if it in self._initial_factors and self._has_initialization(it, ORTHOGONAL_INITIALIZATIONS)
         }
-        nonzero_adapters = [it for it in started_adapters if self._start_flags[it]]
-        for adapter in nonzero_adapters:
+        for adapter in (it for it in started_adapters if self._start_flags[it]):
             if not (has_zero_start.get(adapter) or self._has_initialization(adapter, RESIDUAL_INITIALIZATIONS)):
                 raise ModelMismatchError(_describe_nonzero_start(adapter))
-        return bool(nonzero_adapters)
-
-    def find_residual_adapter(self, weight_ids: set[int]) -> Adapter | None:
-        """Return an adapter whose initial product has been subtracted from one of the weights `weight_ids`."""
-        for adapter in (it for it in self.adapters if it.is_applied and id(it.get_weight()) in weight_ids):
-            is_nonzero = get_local_shard(adapter.get_b_matrix()).any()
-            if is_nonzero and self._has_initialization(adapter, RESIDUAL_INITIALIZATIONS):
-                return adapter
-        return None
 
     def has_nonzero_product(self) -> bool:
         """Return whether an adapter changes the function that the model's weights compute."""
@@ -250,5 +240,5 @@ def _describe_nonzero_start(adapter: Adapter) -> str:
     return (
         f"adapter {adapter.name!r} of {adapter.path} does not start at zero, so the model would not be the round's "
         "version. Use the default init_lora_weights, and load no adapter checkpoint. Merge a pretrained adapter into "
-        "the cluster's model; add a PiSSA, OLoRA or CorDA adapter inside each round"
+        "the cluster's model; add a PiSSA, OLoRA or CorDA adapter in each round, with create_writer"
     )

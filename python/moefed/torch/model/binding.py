@@ -56,10 +56,10 @@ class _SavedTensors:
         tensor = self._saved[part.tensor_name]
         return tensor if part.row is None else tensor[part.row]
 
-    def write_to_model(self, is_complete: bool = False) -> None:
+    def write_to_model(self) -> None:
         results = self._conversion.convert_to_model(self._saved) if self._is_copy else self._values
         for name, values in zip(self._conversion.model_names, results, strict=True):
-            self._tensors.write_tensor(name, values, is_complete)
+            self._tensors.write_tensor(name, values)
 
 
 class ModelBinding:
@@ -194,7 +194,7 @@ class ModelBinding:
                     loaded = saved.get_part(part).copy_(torch.from_numpy(arrays[part.name]))
                     self.loaded_dtypes[part.name] = loaded.dtype
                 if self.locations[parts[0].name].row is None:
-                    saved.write_to_model(is_complete=True)
+                    saved.write_to_model()
                 else:
                     fused[conversion] = saved
             for name in arrays.keys() & self._absent_values.keys():

@@ -7,7 +7,7 @@ The first rank calls the methods, and the other ranks take part through `RankGro
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Container, Mapping
 
 import torch
 from torch import Tensor
@@ -39,8 +39,6 @@ class ModelTensors:
         self._local_names: list[str] = []
         self._originals: dict[str, Tensor] = {}
         """The tensors of which peft's `modules_to_save` trains a copy. They run while the adapters are disabled."""
-        self.load_observers: list[Callable[[Tensor], None]] = []
-        """Called on every rank with each tensor that a load has overwritten completely."""
         self.adapter_set = AdapterSet(self.model)
         self._adapters_by_weight: dict[int, list[Adapter]] = {}
         self._refresh_on_every_rank = ranks.register_operation(self._refresh_own_tensors)
@@ -199,11 +197,11 @@ class ModelTensors:
                 values = values + adapter.compute_product() if adapter.is_applied else values
         return values.cpu() if self._ranks.index == 0 else None
 
-    def write_tensor(self, name: str, values: Tensor, is_complete: bool = False) -> None:
+    def write_tensor(self, name: str, values: Tensor) -> None:
         """Give every rank `values`, which may be the modified result of `read_tensor`."""
-        self._assign_on_every_rank(name, is_complete, values=values)
+        self._assign_on_every_rank(name, values=values)
 
-    def _assign_tensor(self, name: str, is_complete: bool, values: Tensor | None = None) -> None:
+    def _assign_tensor(self, name: str, values: Tensor | None = None) -> None:
         tensor = self.tensors[name]
         if values is None:
             values = (
@@ -217,8 +215,6 @@ class ModelTensors:
         assign_tensor(tensor, values)
         if name in self._originals:
             assign_tensor(self._originals[name], values)
-        for observe_load in self.load_observers if is_complete else ():
-            observe_load(tensor)
 
     def check_replicas(self) -> None:
         """Require equal parameters on all ranks. The first rank's are sent, with the token counts of all."""

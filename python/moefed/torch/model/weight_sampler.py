@@ -1,8 +1,7 @@
 """Samples a model's parameters cheaply enough to do so around each optimizer step."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Sequence
 
 import torch
 from torch import Tensor
@@ -16,14 +15,13 @@ MAX_SAMPLE_STRIDE = 16381
 class WeightSampler:
     """Reads evenly spaced elements of all `parameters` as one vector, with one concatenation."""
 
-    def __init__(self, parameters: Mapping[str, Tensor]) -> None:
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
         self.parameters = parameters
-        self.parameter_ids = set(map(id, parameters.values()))
         self._create_views()
 
     def _list_local_tensors(self) -> list[Tensor]:
         """A distributed parameter is sampled from this rank's shard."""
-        return [get_local_shard(it) if is_sharded(it) else it for it in self.parameters.values()]
+        return [get_local_shard(tensor) if is_sharded(tensor) else tensor for tensor in self.parameters]
 
     def _create_views(self) -> None:
         tensors = self._list_local_tensors()
@@ -42,26 +40,9 @@ class WeightSampler:
         views = self._views if self._device_count <= 1 else [view.to(self._views[0].device) for view in self._views]
         return torch.cat(views or [torch.zeros(0)]).float()
 
-    def iterate_slices(self) -> Iterator[tuple[str, slice]]:
-        """Yield each parameter's name and its range in a sample."""
-        start = 0
-        for name, view in zip(self.parameters, self._views, strict=True):
-            yield name, slice(start, start := start + len(view))
-
-    def select_rows(self, rows: Iterable[tuple[str, int | None]]) -> Tensor:
-        """Return a mask of a sample. Each of `rows` is a parameter's name, with an index on axis 0 or None for all."""
-        rows_by_name = defaultdict(list)
-        for name, row in rows:
-            rows_by_name[name].append(row)
-        mask = torch.zeros(sum(map(len, self._views)), dtype=torch.bool, device="cpu")
-        for (name, elements), tensor in zip(self.iterate_slices(), self._list_local_tensors(), strict=True):
-            if None in rows_by_name[name]:
-                mask[elements] = True
-            elif rows_by_name[name]:
-                offsets = torch.arange(0, tensor.numel(), _choose_stride(tensor), device="cpu")
-                indexes = offsets // math.prod(tensor.shape[1:])
-                mask[elements] = torch.isin(indexes, indexes.new_tensor(rows_by_name[name]))
-        return mask
+    def list_lengths(self) -> list[int]:
+        """Return the number of each parameter's elements in the last sample."""
+        return list(map(len, self._views))
 
 
 def _choose_stride(tensor: Tensor) -> int:

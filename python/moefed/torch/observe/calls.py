@@ -34,17 +34,6 @@ class Call:
         values |= {name: self.keywords[name] for name in self.names if name in self.keywords} | self.keywords
         return {name: tensor for key, value in values.items() for name, tensor in _iterate_tensors(key, value, 0)}
 
-    def has_opaque_input(self) -> bool:
-        """Return whether an argument may have rows outside of a tensor, as a list of strings or an array does."""
-        values = (*self.arguments, *self.keywords.values())
-        return not all(isinstance(it, int | float | str | None) or _has_only_tensors(it) for it in values)
-
-
-def _has_only_tensors(value: Any) -> bool:
-    if isinstance(value, tuple | list | Mapping):
-        return all(map(_has_only_tensors, value.values() if isinstance(value, Mapping) else value))
-    return isinstance(value, Tensor) and not value.is_nested
-
 
 def _iterate_tensors(name: str, value: Any, depth: int) -> Iterator[tuple[str, Tensor]]:
     if isinstance(value, Tensor):
@@ -83,13 +72,9 @@ def find_tensor(value: Any) -> Tensor | None:
     return tensors[0] if tensors else None
 
 
-def list_outputs(value: Any) -> list[Tensor]:
-    """Return the outputs that can hold tokens. An auxiliary loss or a selection cannot."""
-    return [tensor for tensor in list_tensors(value) if tensor.ndim > 0 and tensor.is_floating_point()]
-
-
 def find_output(value: Any) -> Tensor | None:
-    return find_tensor(list_outputs(value))
+    """Return the first output that can hold tokens. An auxiliary loss or a selection cannot."""
+    return find_tensor([tensor for tensor in list_tensors(value) if tensor.ndim > 0 and tensor.is_floating_point()])
 
 
 def flatten_value(value: Any, tensors: list[Tensor], integers: list[int], string_depth: int = 2) -> str:

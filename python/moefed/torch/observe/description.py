@@ -1,4 +1,4 @@
-"""What the client takes to be true of a model. Inference proposes each value that the caller does not declare."""
+"""What the client takes to be true of a model. structure.py proposes each value that the caller does not declare."""
 
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, fields
@@ -12,7 +12,7 @@ Dispatch: TypeAlias = Literal["indexes", "one_hot", "repeated_tokens", "sorted_t
 TokenOrder: TypeAlias = Literal["batch_first", "sequence_first", "broadcast", "traced"]
 
 ROW_ORDERS: tuple[TokenOrder, ...] = ("batch_first", "sequence_first")
-"""The orders in which every row has the same number of tokens. Experts allow only these."""
+"""The orders that experts allow. Release 0.3.1 printed the others for shared modules, where they have no effect."""
 MANUAL_ADVICE = 'pass routing="manual" and call Site.record_routing with the chosen experts'
 
 
@@ -28,13 +28,11 @@ class ModelDescription:
             real tokens are those with a gradient.
         dispatch: How the experts below each module path receive their tokens.
         expert_indexes: For a dispatch by "indexes" or "one_hot", the parameter of `forward` that has the choices.
-        token_orders: The order of the tokens in each MoE layer, branch and word table. The tokens of a "broadcast"
-            branch serve every row. Those of a "traced" branch are assigned to rows by autograd, in each step.
-        branches: The shared modules that count their own records.
-        position_tables: The embeddings and matrices that are indexed by position, so that no row is a rare word.
-        output_layers: The linear layers with a row for each word of an embedding of their size.
+        token_orders: The order of the tokens in each MoE layer.
+        position_tables: The shared embeddings and matrices that are sent whole, because no row or column is a word.
+        output_layers: The linear layers with a row for each word of a vocabulary. They cannot be trained with floors.
         replica_ranks: The ranks, this one included, that receive the same batches, as with tensor parallelism.
-        verify: False trusts the description, for a model whose `forward` cannot be repeated on a copy.
+        branches, verify: Accepted for descriptions that release 0.3.1 printed. They have no effect.
     """
 
     batch_input: str | None = None
@@ -65,7 +63,7 @@ class ModelDescription:
     def __str__(self) -> str:
         """Return Python source that can be edited and passed to `Site`."""
         lines = ["ModelDescription("]
-        for name in (it.name for it in fields(self)):
+        for name in (member.name for member in fields(self) if member.name not in ("branches", "verify")):
             if isinstance(value := getattr(self, name), Mapping) and len(value) > 1:
                 lines += [f"    {name}={{", *(f"        {key!r}: {it!r}," for key, it in value.items()), "    },"]
             else:

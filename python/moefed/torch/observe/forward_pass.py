@@ -11,9 +11,31 @@ from moefed.errors import InvalidInputError
 from moefed.torch.observe.layouts import Credits
 from moefed.usage import Flags, Indexes, Usage
 
-TokenLocator: TypeAlias = Callable[[Indexes], Credits | None]
+TokenLocator: TypeAlias = Callable[[Indexes], Credits]
 
 TRAINING_PRIORITY = (True, True)
+
+
+class LayerPasses:
+    """The calls of one layer's experts in one batch."""
+
+    def __init__(self) -> None:
+        self.passes: list[ForwardPass] = []
+        self._has_positions: bool | None = None
+
+    def clear_result(self) -> None:
+        self._has_positions = None
+
+    def has_positions(self) -> bool:
+        """Return whether several tokens of one row have a gradient.
+
+        Otherwise the experts' gradients are those of one vector for each row, as in a classifier's last layer.
+        """
+        if self._has_positions is None:
+            pairs = np.concatenate([forward_pass.list_trained_positions() for forward_pass in self.passes], 1)
+            rows, positions = pairs[:, np.argsort(pairs[0])]
+            self._has_positions = bool(((rows[1:] == rows[:-1]) & (positions[1:] != positions[:-1])).any())
+        return self._has_positions
 
 
 @dataclass
@@ -33,8 +55,9 @@ class ForwardPass:
     """Whether the model was in training mode, and whether no input was differentiable."""
     gradient_flags: Tensor | None = None
     """The tokens with a gradient in the last backward pass."""
-    direct_flags: list[Tensor] = field(default_factory=list)
-    """For each backward pass of a model with a BatchNorm, the tokens whose gradient is not only from its statistics."""
+    is_reached: bool = False
+    """Whether a backward pass has reached it, or it counts without one."""
+    layer: LayerPasses = field(default_factory=LayerPasses)
     counted_tokens: dict[Usage, Flags] = field(default_factory=dict)
 
     def find_real_tokens(self, gradient_flags: Tensor | None) -> tuple[Flags, Flags]:
@@ -53,17 +76,18 @@ class ForwardPass:
         return is_real, has_gradient
 
     def copy_gradient_flags(self, gradient: Tensor) -> Tensor | None:
-        if gradient.numel() % self.token_count:
-            return None
-        self.gradient_flags = self._find_nonzero_tokens(gradient)
+        self.is_reached = True
+        self.layer.clear_result()
+        if gradient.numel() % self.token_count == 0:
+            self.gradient_flags = gradient.reshape(self.token_count, -1).any(1).to("cpu", non_blocking=True)
         return self.gradient_flags
 
-    def add_direct_gradient(self, gradient: Tensor) -> None:
-        if gradient.numel() % self.token_count == 0:
-            self.direct_flags.append(self._find_nonzero_tokens(gradient))
-
-    def _find_nonzero_tokens(self, gradient: Tensor) -> Tensor:
-        return gradient.reshape(self.token_count, -1).any(1).to("cpu", non_blocking=True)
+    def list_trained_positions(self) -> Indexes:
+        """Return the row and the position of each real token that has a gradient, as [2, tokens]."""
+        tokens = np.flatnonzero(np.logical_and(*self.find_real_tokens(self.gradient_flags)) & self.is_reached)
+        if self.locate_tokens is None or not len(tokens) or (credits := self.locate_tokens(tokens)).positions is None:
+            return np.zeros((2, 0), np.int64)
+        return np.stack([credits.rows, credits.positions])
 
     def list_choices(self, size: int) -> Indexes:
         """Return [tokens, k] indexes, in which `size` stands for every placeholder, including the negative ones."""
@@ -72,8 +96,8 @@ class ForwardPass:
             selection = np.where(selection > 0, np.arange(size), size)
         return np.minimum(selection.astype(np.int64, copy=False).view(np.uint64), size).view(np.int64)
 
-    def measure_usage(self, is_real: Flags, has_gradient: Flags, total: Usage, usage: Usage) -> Usage:
-        """Fill `usage` from the tokens in `is_real`, without the records that `total` no longer needs."""
+    def measure_usage(self, is_real: Flags, has_gradient: Flags, is_full: tuple[Flags, Flags], usage: Usage) -> Usage:
+        """Fill `usage` from the tokens in `is_real`. `is_full` marks the experts with enough records and positions."""
         if self.selection is None and self.locate_tokens is None:
             usage.token_counts[0] += np.count_nonzero(is_real)
             return usage
@@ -85,24 +109,23 @@ class ForwardPass:
             usage.has_output_gradient |= usage.token_counts > 0
         else:
             usage.has_output_gradient |= np.bincount(selection[has_gradient].reshape(-1), minlength=size)[:size] > 0
-        is_needed = (usage.token_counts > 0) & ~(total.records.is_full & total.positions.is_full)
+        is_needed = (usage.token_counts > 0) & ~np.logical_and(*is_full)
         if self.locate_tokens is None or not is_needed.any():
             return usage
         needed_choices = np.flatnonzero(np.append(is_needed, False).take(choices))
         tokens = needed_choices // selection.shape[1]
         is_trained = (is_real & has_gradient).take(tokens)
-        if self.direct_flags:
-            is_trained &= np.any([it.numpy() for it in self.direct_flags], 0).take(tokens)
-        tokens, indexes = tokens[is_trained], choices.take(needed_choices[is_trained])
+        if not is_trained.any():
+            return usage
         try:
-            credits = self.locate_tokens(tokens) if len(tokens) else None
+            credits = self.locate_tokens(tokens[is_trained])
+            has_positions = credits.positions is not None and self.layer.has_positions()
         except InvalidInputError as error:
             usage.error = type(error)(*error.args)
             return usage
-        if credits is not None:
-            indexes = indexes[credits.selection]
-            is_incomplete = ~total.records.is_full[indexes]
-            usage.add_records(indexes[is_incomplete], credits.keys[is_incomplete])
-            if credits.positions is not None:
-                usage.positions.add_keys(indexes, credits.keys.min(1) + credits.positions)
+        indexes = choices.take(needed_choices[is_trained])[credits.selection]
+        is_incomplete = ~is_full[0][indexes]
+        usage.add_records(indexes[is_incomplete], credits.keys[is_incomplete])
+        if has_positions:
+            usage.positions.add_keys(indexes, credits.keys.min(1) + credits.positions)
         return usage

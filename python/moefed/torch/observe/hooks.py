@@ -27,10 +27,9 @@ from moefed.torch.observe.calls import (
     find_output,
     find_tensor,
     flatten_value,
-    list_outputs,
+    list_tensors,
     rebuild_value,
 )
-from moefed.torch.observe.row_moves import suspend_recording
 from moefed.torch.observe.wrappers import WrapperListener, add_wrapper_listener
 
 Selector: TypeAlias = Callable[[Arguments, Keywords, Any], Sequence[Any]]
@@ -94,8 +93,7 @@ def call_observer(handle: Tensor, values: Sequence[Any], output: Tensor | None =
         template = flatten_value(values, tensors, integers)
         receiver_handle = _run_observer(_CALL_ORDER, handle, template, tensors, integers)
         return None if output is None else _ReceiveGradient.apply(output, receiver_handle)
-    with suspend_recording():
-        receiver = _FUNCTIONS[int(handle)](*values)
+    receiver = _FUNCTIONS[int(handle)](*values)
     if receiver is not None and output is not None:
         # The hook of a view is lost if the model then modifies the view in place.
         output = output.clone() if _compat.is_view(output) else output
@@ -111,7 +109,6 @@ class ObserverHook:
     select_output: OutputSelector | None
     """Selects the output whose gradient the observer may receive."""
     has_evaluation_run: Tensor
-    observes_each_output: bool = False
     observes_training_mode: bool = False
     """Whether it observes the calls in training mode, instead of those with gradients."""
 
@@ -125,16 +122,9 @@ class ObserverHook:
         if not torch.is_grad_enabled():
             self.has_evaluation_run.fill_(True)
             return None
-        if self.observes_each_output:
-            for index, item in enumerate(list_outputs(output)):
-                output = self._call_observer([*self.select(arguments, keywords, output), index, item], item, output)
-            return output
         tensor = self.select_output(output) if self.select_output else None
-        return self._call_observer(self.select(arguments, keywords, output), tensor, output)
-
-    def _call_observer(self, values: Sequence[Any], tensor: Tensor | None, output: Any) -> Any:
         tensor = tensor if tensor is not None and tensor.requires_grad else None
-        replacement = call_observer(self.handle, values, tensor)
+        replacement = call_observer(self.handle, self.select(arguments, keywords, output), tensor)
         return output if replacement is tensor else replace_tensor(output, tensor, replacement)
 
     def __deepcopy__(self, memo: object) -> "ObserverHook":
@@ -189,11 +179,6 @@ class HookSet:
         hook = ObserverHook(module, select, create_handle(observe), select_output, self.has_evaluation_run)
         self._add_output_hook(hook)
 
-    def observe_each_output(self, module: Module, select: Selector, observe: Observer) -> None:
-        """Call `observe` for each of `list_outputs`, with its index and its tensor after the selected values."""
-        hook = ObserverHook(module, select, create_handle(observe), None, self.has_evaluation_run, True)
-        self._add_output_hook(hook)
-
     def _add_output_hook(self, hook: ObserverHook) -> None:
         # It precedes FSDP's hook, which replaces the parameters that the pass used with their shards.
         handle = hook.module.register_forward_hook(hook, with_kwargs=True, prepend=True)
@@ -208,41 +193,22 @@ class HookSet:
             handle.remove()
             self._add_output_hook(replace(hook, module=replacement))
 
-    def observe_forward(
-        self,
-        module: Module,
-        enter: Observer,
-        leave: Observer,
-        begin_call: Callable[[Module], None],
-        end_call: Callable[[Module], None],
-    ) -> None:
-        """Observe `forward` itself, which peft and many training steps call directly, so that no hook runs.
-
-        `begin_call` and `end_call` run between the observers, unless the call is compiled.
-        """
+    def observe_forward(self, module: Module, enter: Observer, leave: Observer) -> None:
+        """Observe `forward` itself, which peft and many training steps call directly, so that no hook runs."""
         hooks = [
             ObserverHook(module, select_call, create_handle(enter), None, self.has_evaluation_run),
-            ObserverHook(module, select_nothing, create_handle(leave), find_tensor, self.has_evaluation_run),
+            ObserverHook(module, select_outputs, create_handle(leave), find_tensor, self.has_evaluation_run),
         ]
         own_forward = vars(module).get("forward")
-
-        def run_forward(instance: Module, arguments: Arguments, keywords: Keywords) -> Any:
-            if own_forward is None:
-                return type(instance).forward(instance, *arguments, **keywords)
-            return own_forward(*arguments, **keywords)
 
         def observed_forward(instance: Module, /, *arguments: Any, **keywords: Any) -> Any:
             is_base_pass = not torch.compiler.is_compiling() and instance is module and self._classify_pass(module)
             if hooks:
                 hooks[0](instance, arguments, keywords)
-            if torch.compiler.is_compiling():
-                output = run_forward(instance, arguments, keywords)
+            if own_forward is None:
+                output = type(instance).forward(instance, *arguments, **keywords)
             else:
-                begin_call(instance)
-                try:
-                    output = run_forward(instance, arguments, keywords)
-                finally:
-                    end_call(instance)
+                output = own_forward(*arguments, **keywords)
             replacement = hooks[1](instance, arguments, keywords, output) if hooks else None
             if is_base_pass:
                 self.has_evaluation_run.zero_()
@@ -310,6 +276,10 @@ def select_call(arguments: Arguments, keywords: Keywords, output: Any) -> list[A
 
 def select_nothing(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:
     return []
+
+
+def select_outputs(arguments: Arguments, keywords: Keywords, output: Any) -> list[Tensor]:
+    return list_tensors(output)
 
 
 def replace_tensor(output: Any, tensor: Tensor | None, replacement: Tensor | None) -> Any:

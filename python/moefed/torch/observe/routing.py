@@ -1,59 +1,50 @@
-"""Counts the tokens, and the distinct records, that trained each expert.
+"""Counts the tokens, and the distinct records, that trained each expert and each shared tensor.
 
-inference.py proposes what to observe, observers.py describes each call, verification.py checks that description
-against autograd, and updates.py decides if the call counts.
+structure.py proposes what to observe, observers.py describes each call, updates.py decides if the call counts, and
+write_guard.py keeps the counts in usage_log.py at the step whose weights the model holds.
 """
 
+import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import replace
-from functools import partial
-from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from torch import Tensor
-from torch.nn import Embedding, Module, Parameter
-from torch.utils.hooks import RemovableHandle
+from torch.nn import Module
+from torch.optim import Optimizer
 
 from moefed.errors import InvalidInputError
-from moefed.torch._compat import HookGuards
+from moefed.torch import _compat
 from moefed.torch.model.binding import Location, ModelBinding
-from moefed.torch.observe.batches import BatchTracker, is_within
+from moefed.torch.model.optimizer_steps import add_step_observer, remove_step_observer
+from moefed.torch.observe.batches import BatchTracker
+from moefed.torch.observe.declared_rows import DeclaredRows
 from moefed.torch.observe.description import ModelDescription, find_declared
+from moefed.torch.observe.expert_meter import ExpertMeter, UncalledExperts
 from moefed.torch.observe.hooks import HookSet, call_observer, create_handle
-from moefed.torch.observe.inference import ModelStructure, find_vocabularies
+from moefed.torch.observe.layouts import TokenOrders
 from moefed.torch.observe.observers import (
-    BranchObserver,
+    INDEX_DTYPES,
     DispatcherObserver,
     ManualObserver,
-    ModuleObserver,
     ObservedModel,
     SubsetObserver,
 )
-from moefed.torch.observe.penalties import PenaltyDetector
-from moefed.torch.observe.replay import ProbedModules
 from moefed.torch.observe.replicas import propose_replica_ranks
-from moefed.torch.observe.rollbacks import RollbackDetector, SampleObserver
-from moefed.torch.observe.row_contents import RowOwners
-from moefed.torch.observe.row_matching import INDEX_DTYPES, RowSources
-from moefed.torch.observe.step_log import StepLog
-from moefed.torch.observe.tensor_records import TensorRecords
-from moefed.torch.observe.updates import UpdateTracker, UsageMeter
-from moefed.torch.observe.verification import Verifier
-from moefed.torch.observe.words import LabelObserver, MatrixObserver, TokenizerObserver, WordObserver
-from moefed.usage import (
-    EXTRA_INDEX_COUNTS,
-    ExpertGroup,
-    FrozenExperts,
-    Indexes,
-    RoundUsage,
-    Subject,
-    Usage,
-    Vocabulary,
-    hash_rows,
-)
+from moefed.torch.observe.row_matching import RowSources
+from moefed.torch.observe.shared import SharedDeclaration, SharedRows
+from moefed.torch.observe.statistics import StatisticShares
+from moefed.torch.observe.structure import ModelStructure
+from moefed.torch.observe.tensor_tracker import TensorTracker, index_tensors
+from moefed.torch.observe.updates import GradientMeter, UpdateTracker
+from moefed.torch.observe.usage_log import UsageLog
+from moefed.torch.observe.write_guard import WriteGuard
+from moefed.usage import Indexes, RoundUsage, hash_rows
+
+T = TypeVar("T")
 
 
 class TokenCounter:
@@ -66,120 +57,129 @@ class TokenCounter:
         position_limit: int = 0,
         description: ModelDescription | None = None,
         is_manual: bool = False,
+        shared: Mapping[str, SharedRows] | None = None,
     ) -> None:
-        self._binding, self._model = binding, binding.model
-        self._record_limit, self._position_limit = record_limit, position_limit
+        self._binding, self._model, self._expert_count = binding, binding.model, len(binding.layout.experts)
         self._structure = ModelStructure(binding)
-        self._description = self._structure.complete_description(description or ModelDescription(), not is_manual)
-        is_declared = description is not None and description.position_tables is not None
-        self._proposed_position_tables = () if is_declared else self._description.position_tables or ()
-        self.hooks = HookSet()
-        self._parameter_handles: list[RemovableHandle] = []
-        self._meters: list[tuple[Subject, UsageMeter]] = []
-        self._observers: list[ModuleObserver] = []
-        self.expert_modules: dict[int, tuple[str, Module]] = {}
-        """The path and the module of each expert whose own calls are counted."""
+        description = self._structure.complete_description(description or ModelDescription(), not is_manual)
+        self.shared = SharedDeclaration(binding, {} if shared is None else shared, description.output_layers or ())
+        if record_limit + position_limit > 0:
+            self.shared.check_trainable_parts()
+        self._description, self._tensor_indexes, self.hooks = description, index_tensors(binding), HookSet()
+        self._meters: list[ExpertMeter] = []
         self._dispatchers: list[DispatcherObserver] = []
-        self._sources: dict[str, RowSources] = {}
         self._replica_ranks: tuple[int, ...] | None = None
-        self._batches = batches = BatchTracker(
-            self._model, self.hooks, self._description, self._structure.experts_by_path
-        )
-        self._probed = ProbedModules({module: path for path, module in self._model.named_modules()})
-        self._verifier = verifier = Verifier(self._description, batches, self._probed)
-        self._guards, self._updates = HookGuards(), UpdateTracker(batches)
-        tracks_records = record_limit + position_limit > 0
-        self._observed = ObservedModel(self._model, self.hooks, batches, self._updates, verifier, tracks_records)
-        batches.verify_later = lambda batch: self._updates.queue.add_task(partial(verifier.verify_sample, batch))
-        batches.needs_records = lambda: any(observer.needs_records() for observer in self._observers)
-        batches.observe_rows = RowOwners(self._updates).observe_batch
-        self._tensor_records = TensorRecords(binding, self.hooks, batches, record_limit)
-        self._rollbacks = RollbackDetector(binding, self._updates, self._meters)
-        self._penalties = PenaltyDetector(
-            binding, lambda: batches.is_replaying or self._updates.diverted_passes is not None
-        )
-        self._updates.list_parameters = self._model.parameters
-        self._updates.observe_parameters = self._observe_step
-        self._updates.observe_step_end = self._tensor_records.remember_checksums
-        self._updates.observe_weights = self._rollbacks.observe_weights
+        self._guarded_backward_id = -1
+        self._batches = BatchTracker(self._model, self.hooks, description, self._structure.experts_by_path)
+        index_count = max(self._tensor_indexes.values(), default=self._expert_count) + 1
+        self._log = UsageLog(index_count, record_limit, position_limit)
+        self._updates = UpdateTracker(self._batches, self._log)
+        self._observed = ObservedModel(self._model, self.hooks, self._batches, TokenOrders(description))
+        self._write_guard = WriteGuard(binding, self._updates)
         try:
             if is_manual:
                 self._observe_manual_routing()
             else:
                 self._observe_experts()
-            if tracks_records:
-                self._observe_shared_tensors()
+            self._tensors = TensorTracker(binding, self.hooks, self._updates, description, self.shared)
+            self._statistics = StatisticShares(binding, self.hooks, self._updates)
         except BaseException:
-            self.remove_hooks()
+            self.hooks.remove_hooks()
             raise
+        self._uncalled_experts = UncalledExperts(self._batches, [] if is_manual else self._meters)
+        self._hook_guards = _compat.HookGuards()
+        add_step_observer(self, observes_all_threads=True)
 
-    def _observe_step(self, parameters: Iterable[Tensor]) -> None:
-        self._tensor_records.observe_step(parameters)
-        self._penalties.exclude_frozen_parameters()
+    def _list_meters(self) -> list[GradientMeter[Any]]:
+        return [*self._meters, *self._tensors.list_meters()]
 
     def remove_hooks(self) -> None:
+        remove_step_observer(self)
         self.hooks.remove_hooks()
-        self._updates.remove_hooks()
-        self._tensor_records.remove_hooks()
-        self._penalties.remove_hooks()
-        self._guards.close()
-        for handle in self._parameter_handles:
-            handle.remove()
-        for _, meter in self._meters:
+        self._hook_guards.close()
+        for meter in self._list_meters():
             meter.remove_hooks()
 
     def reset_counts(self) -> None:
         """A load keeps `.grad`, so the tokens that are accumulated in it count in the round that applies them."""
-        meters = (meter for subject, meter in self._meters if isinstance(subject, ExpertGroup))
-        accumulating_meters = {meter for meter in meters if meter.awaits_step()}
+        accumulating_meters = {meter for meter in self._meters if meter.awaits_step()}
         self.hooks.reset_passes()
         self._batches.reset_round()
-        self._verifier.reset_round()
         self._updates.reset_state()
-        self._tensor_records.reset_round()
-        self._rollbacks.reset_round()
-        self._penalties.reset_round()
+        self._log.reset_steps()
+        self._statistics.reset_round()
+        self._uncalled_experts.reset_round()
         self._replica_ranks = None
-        for _, meter in self._meters:
-            if meter in accumulating_meters:
+        for meter in self._list_meters():
+            if isinstance(meter, ExpertMeter) and meter in accumulating_meters:
                 meter.retain_accumulated_tokens()
             else:
                 meter.reset_usage()
+        self._write_guard.record_base()
 
-    def select_step_log(self, state_directory: Path, base_version: int | None, rank_index: int = 0) -> None:
-        """`base_version` is None outside a round of the site's own loop, where no step is stored."""
-        self._rollbacks.step_log = (
-            None if base_version is None else self._open_step_log(state_directory, base_version, rank_index)
-        )
+    def guard_weights(self, is_active: bool) -> None:
+        """Undeclared writes are refused from a round's load until its submission."""
+        self._write_guard.is_active = is_active
 
-    def holds_logged_step(self, state_directory: Path, base_version: int) -> bool:
-        """Return whether the first rank's trainable parameters are those of an earlier run's step on `base_version`."""
-        step_log = self._open_step_log(state_directory, base_version, 0)
-        return self._rollbacks.find_checkpoint_sampler(step_log) is not None
+    def check_weights(self, admits_adapters: bool = False) -> None:
+        self._write_guard.check_weights(admits_adapters=admits_adapters)
+        self._updates.run_tasks(may_wait=True)
 
-    def has_logged_steps(self, state_directory: Path, base_version: int) -> bool:
-        return self._open_step_log(state_directory, base_version, 0).has_entries
+    def has_changed_weights(self) -> bool:
+        self._write_guard.check_weights(may_raise=False)
+        self._updates.queue.run_tasks(may_wait=True)
+        return self._write_guard.has_changed
 
-    def observe_samples(self, observer: SampleObserver) -> None:
-        self._rollbacks.sample_observer = observer
+    def has_writer(self) -> bool:
+        return self._write_guard.has_writer
 
-    def report_start(self) -> None:
-        self._rollbacks.report_start()
+    def create_writer(self, factory: Callable[[], T]) -> T:
+        if not callable(factory) or isinstance(factory, Module):
+            raise InvalidInputError(
+                f"factory has type {type(factory).__name__}, expected a function without arguments that creates the "
+                "writer, such as `lambda: AveragedModel(model)`"
+            )
+        self.check_weights(admits_adapters=True)
+        self._write_guard.has_writer = True
+        return factory()
 
-    def _open_step_log(self, state_directory: Path, base_version: int, rank_index: int) -> StepLog:
-        length = sum(len(subject.experts) for subject, _ in self._meters if isinstance(subject, ExpertGroup))
-        return StepLog(state_directory, base_version, length, rank_index)
+    def observe_step(self, optimizer: Optimizer, has_stepped: bool) -> None:
+        """It is called for every optimizer of the process. A step with a closure runs its passes before it ends."""
+        guard, updates = self._write_guard, self._updates
+        parameter_ids = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
+        if _compat.is_initializing_optimizer():
+            return
+        if parameter_ids.isdisjoint(map(id, self._model.parameters())):
+            if guard.has_writer and has_stepped and threading.get_ident() == self._batches.thread_id:
+                updates.apply_step(optimizer, None)
+                updates.run_tasks()
+            return
+        # With an optimizer for each parameter, the steps within one backward pass are one step of the guard.
+        backward_id = _compat.get_backward_id()
+        if not has_stepped and guard.is_active and (backward_id < 0 or backward_id != self._guarded_backward_id):
+            guard.check_weights(admits_adapters=True)
+            if backward_id >= 0:
+                self._guarded_backward_id = backward_id
+                _compat.call_after_backward(lambda: guard.record_step(optimizer))
+            else:
+                updates.poll_tasks()
+        updates.apply_step(optimizer, parameter_ids)
+        if has_stepped and backward_id < 0:
+            guard.record_step(optimizer)
+            updates.run_tasks()
+        elif backward_id < 0:
+            updates.poll_tasks()
 
     def get_description(self) -> ModelDescription:
         """Return the description, with what the passes so far have shown."""
         description, axes = self._description, set(self._batches.row_axes.values())
+        index_inputs = {observer.path: observer.index_input for observer in self._dispatchers if observer.index_input}
         return replace(
             description,
             batch_input=self._batches.input_name,
             batch_axis=axes.pop() if len(axes) == 1 else description.batch_axis,
-            expert_indexes={it.path: it.index_input for it in self._dispatchers if it.index_input}
-            or description.expert_indexes,
-            token_orders={**description.token_orders, **self._verifier.token_orders},
+            expert_indexes=index_inputs or description.expert_indexes,
+            token_orders={**description.token_orders, **self._observed.orders.observed},
             replica_ranks=list(self.get_replica_ranks()),
         )
 
@@ -203,11 +203,12 @@ class TokenCounter:
         """Return whether the model has run since the last load, and always with its adapters disabled."""
         return self.hooks.has_only_base_passes() and not self._updates.has_pass_run
 
-    def add_records(self, ids: Any, *mixed_ids: Any) -> None:
+    def add_records(self, ids: Any, *mixed_ids: Any, rows: Mapping[str, Any] | None = None) -> None:
         keys = hash_rows(ids, *mixed_ids)
-        if self._observed.tracks_records:
+        masks = self.shared.convert_rows(rows, len(keys))
+        if self._updates.tracks_records:
+            self._tensors.add_records(DeclaredRows(keys, masks))
             self._batches.add_records(keys)
-            self._tensor_records.add_records(keys)
             self._updates.poll_tasks()
 
     def hold_records(self, add_records: Callable[[], None]) -> AbstractContextManager[None]:
@@ -217,57 +218,55 @@ class TokenCounter:
     def count_passes(self) -> Iterator[Callable[[], Indexes]]:
         """Yield a function that returns each expert's tokens in the backward passes since its last call.
 
-        Within this context nothing is verified or added to the round's usage, and no pass affects another's counts.
+        Within this context nothing is added to the round's usage, and no pass affects another's counts.
         """
-        updates, experts_by_meter = self._updates, {meter: subject for subject, meter in self._meters}
+        updates = self._updates
 
         def take_counts() -> Indexes:
             updates.queue.run_tasks(may_wait=True)
-            counts = np.zeros(len(self._binding.layout.experts), np.int64)
+            counts = np.zeros(self._expert_count, np.int64)
             while updates.diverted_passes:
-                meter, forward_pass, gradient_flags = updates.diverted_passes.pop()
-                if isinstance(group := experts_by_meter[meter], ExpertGroup):
-                    size, is_real = len(group.experts), forward_pass.find_real_tokens(gradient_flags)[0]
-                    choices = forward_pass.list_choices(size)[is_real].reshape(-1)
-                    counts[list(group.experts)] += np.bincount(choices, minlength=size)[:size]
+                experts, forward_pass, gradient_flags = updates.diverted_passes.pop()
+                choices = forward_pass.list_choices(len(experts))[forward_pass.find_real_tokens(gradient_flags)[0]]
+                counts[experts] += np.bincount(choices.reshape(-1), minlength=len(experts))[: len(experts)]
             self._batches.reset_batch()
             return counts
 
         updates.run_tasks(may_wait=True)
         self._batches.reset_batch()
-        settings = self._observed.tracks_records, self._batches.is_verifying
-        self._observed.tracks_records, self._batches.is_verifying, updates.diverted_passes = False, False, []
+        updates.diverted_passes = []
         try:
             yield take_counts
         finally:
-            (self._observed.tracks_records, self._batches.is_verifying), updates.diverted_passes = settings, None
+            updates.diverted_passes = None
 
     def read_usage(self) -> RoundUsage:
-        usages, records = self._read_meters(may_wait=True).usages, self._tensor_records
-        shares, sources = records.read_record_shares(), self._penalties.read_sources()
-        usages = [(self._rollbacks.select_tables(subject), usage) for subject, usage in usages]
-        names = records.read_names_with_gradient()
-        return RoundUsage(
-            usages, records.read_parameter_records(), shares, gradient_sources=sources, names_with_gradient=names
-        )
+        self._finish_tasks()
+        (total := self._log.create_usage()).add_usage(self._log.total)
+        for meter in self._list_meters():
+            if (pending := meter.get_pending_usage()) is not None:
+                total.add_usage(pending, meter.indexes)
+        usage = RoundUsage(self._expert_count, self._tensor_indexes, [total], [self._log.frozen_usage])
+        usage.has_skipped_step, usage.record_shares = self._log.has_skipped_step, self._statistics.read_shares()
+        self._tensors.complete_usage(usage)
+        return usage
 
-    def _read_meters(self, may_wait: bool) -> RoundUsage:
-        """Without `may_wait`, it may leave out the last two steps on a device."""
-        for meter in list(self._updates.active_meters):
-            meter.detect_update()
-        if may_wait:
-            self._rollbacks.observe_weights()
-            self._updates.run_tasks(may_wait)
-        else:
-            self._updates.poll_tasks()
-        self._verifier.raise_fault()
-        return RoundUsage([(subject, usage) for subject, meter in self._meters for usage in meter.list_usages()])
+    def _finish_tasks(self) -> None:
+        self._write_guard.check_weights(may_raise=False)
+        self._updates.run_tasks(may_wait=True)
 
     def read_counts(self) -> dict[int, int]:
-        return self._read_meters(may_wait=True).token_counts
+        self._finish_tasks()
+        return self.peek_counts()
 
     def peek_counts(self) -> dict[int, int]:
-        return self._read_meters(may_wait=False).token_counts
+        """It may leave out the last two steps on a device."""
+        self._updates.poll_tasks()
+        counts = self._log.total.token_counts[: self._expert_count].copy()
+        for meter in self._meters:
+            if (pending := meter.get_pending_usage()) is not None:
+                counts[meter.indexes] += pending.token_counts
+        return {expert: count for expert, count in enumerate(counts.tolist()) if count}
 
     def record_routing(self, experts: Tensor, is_training: bool, mask: Tensor | None) -> None:
         if experts.dtype not in INDEX_DTYPES:
@@ -284,24 +283,22 @@ class TokenCounter:
 
     def _observe_manual_routing(self) -> None:
         path = self._binding.list_expert_locations(min(self._structure.experts_by_path[""]))[0].path
-        observer = ManualObserver(
-            self._observed, path, self._add_expert_meter(range(len(self._binding.layout.experts)))
-        )
-        self._observers.append(observer)
+        observer = ManualObserver(self._observed, path, "", self._add_meter(range(self._expert_count), ""))
         self._manual_handle = create_handle(observer.observe_call)
 
     def _observe_experts(self) -> None:
         """Hook the module that dispatches a layer's tokens where there is one, and each expert's module elsewhere."""
         dispatchers: dict[str, dict[int, int]] = defaultdict(dict)
+        blocks: dict[tuple[str, tuple[str, ...]], list[ExpertMeter]] = defaultdict(list)
         for expert in sorted(self._structure.experts_by_path[""]):
             path, row = self._structure.find_expert_module(expert, self._description)
             if row is None:
-                self._register_experts(path, [expert])
-                self.expert_modules[expert] = path, self._model.get_submodule(path)
-                meter, sources = self._add_expert_meter([expert]), self._find_sources(path)
-                self._observers.append(SubsetObserver(self._observed, path, meter, sources))
+                block, children = self._structure.find_block(path)
+                blocks[block, tuple(children)].append(self._add_meter([expert], path))
             else:
                 dispatchers[path][row] = expert
+        for (block, block_children), meters in blocks.items():
+            self._observe_block(block, list(block_children), meters)
         holders: dict[int, list[str]] = defaultdict(list)
         for path, module in self._model.named_modules():
             for parameter in module.parameters(recurse=False):
@@ -311,14 +308,24 @@ class TokenCounter:
             parameter = next(self._model.get_submodule(path).parameters(recurse=False), None)
             experts = [experts_by_row[row] for row in sorted(experts_by_row)]
             self._observe_dispatcher(path, holders.get(id(parameter), [path]), experts)
-        self._observers += self._dispatchers
+
+    def _observe_block(self, block: str, children: list[str], meters: list[ExpertMeter]) -> None:
+        def needs_records() -> bool:
+            return any(meter.needs_records() for meter in meters)
+
+        sources = None
+        if self._updates.tracks_records:
+            sources = RowSources(self._model, block, children, self.hooks, self._batches, needs_records)
+        for meter in meters:
+            SubsetObserver(self._observed, meter.path, meter, sources)
 
     def _observe_dispatcher(self, first_path: str, paths: list[str], experts: list[int]) -> None:
-        dispatch, meter = self._description.dispatch[first_path], self._add_expert_meter(experts)
+        dispatch = self._description.dispatch[first_path]
+        suffix = ".input_linear" if dispatch == "sorted_tokens" else ""
+        fused = [location for location in self._binding.list_expert_locations(experts[0]) if location.row == 0]
+        meter = self._add_meter(experts, first_path + suffix, fused)
         for path in paths:
-            hooked_path = f"{path}.input_linear" if dispatch == "sorted_tokens" else path
-            locations = self._register_experts(hooked_path, experts, "" if hooked_path == path else hooked_path)
-            observer = DispatcherObserver(self._observed, hooked_path, meter, locations, self._dispatchers)
+            self._dispatchers.append(observer := DispatcherObserver(self._observed, path + suffix, path, meter))
             if dispatch == "repeated_tokens":
                 observer.observe_repeated_tokens()
             elif dispatch == "sorted_tokens":
@@ -326,72 +333,6 @@ class TokenCounter:
             else:
                 observer.observe_indexes(find_declared(self._description.expert_indexes, path), dispatch == "one_hot")
 
-    def _register_experts(self, path: str, experts: list[int], prefix: str = "") -> list[list[Location]]:
-        """Declare that only calls of `path` may use the experts' parameters below `prefix`, and return those."""
-        locations = [
-            [
-                it
-                for it in self._binding.list_expert_locations(expert)
-                if isinstance(it.get_tensor(), Parameter) and is_within(prefix, it.path)
-            ]
-            for expert in experts
-        ]
-        names = {(it.module, it.path.rpartition(".")[2]) for group in locations for it in group}
-        self._probed.experts[self._model.get_submodule(path)] = list(names)
-        return locations
-
-    def _observe_shared_tensors(self) -> None:
-        observed, branches = self._observed, self._structure.list_branches(self._description.branches or ())
-        sources = RowSources(self._model, "", [], self.hooks, self._batches)
-        for branch in branches:
-            self._probed.branches.add(self._model.get_submodule(branch.path))
-            meter = self._add_meter(branch, 1)
-            self._observers.append(
-                BranchObserver(observed, branch.path, meter, sources, self._structure.find_counting_parent(branch.path))
-            )
-        for path, module in self._model.named_modules():
-            if isinstance(module, Embedding) and path in self._proposed_position_tables:
-                self._probed.position_tables.add(module)
-        matrices = MatrixObserver(observed)
-        for vocabulary, size in find_vocabularies(self._binding, self._description):
-            index_count = size + EXTRA_INDEX_COUNTS.get(vocabulary.kind, 0)
-            meters = [self._add_meter(it, index_count) for it in self._split_vocabulary(vocabulary)]
-            if vocabulary.kind == "parameter":
-                parameter = self._model.get_parameter(vocabulary.path)
-                self._parameter_handles.append(matrices.observe_matrix(parameter, meters[0]))
-            elif vocabulary.kind == "tokenizer":
-                self._observers.append(TokenizerObserver(observed, vocabulary.path, meters))
-            elif vocabulary.kind in ("output", "possible output"):
-                self._observers.append(LabelObserver(observed, vocabulary.path, meters))
-            else:
-                self._observers.append(WordObserver(observed, vocabulary.path, meters, vocabulary.kind == "linear"))
-
-    def _split_vocabulary(self, vocabulary: Vocabulary) -> list[Vocabulary]:
-        """Each tensor may be restored alone. A router's experts share two counts, since each would repeat them."""
-        axes_by_tensor: dict[int, list[tuple[str, int]]] = defaultdict(list)
-        gate_names = {part.name for part in self._binding.layout.gate.parts}
-        for name, axis in vocabulary.axes:
-            key = name in gate_names if vocabulary.kind == "linear" else id(self._binding.locations[name].get_tensor())
-            axes_by_tensor[key].append((name, axis))
-        groups = [replace(vocabulary, axes=tuple(axes)) for axes in axes_by_tensor.values()]
-        return groups + [replace(it, is_restarted=True) for it in groups if it.kind == "linear" and len(it.axes) > 1]
-
-    def _add_expert_meter(self, experts: Sequence[int]) -> UsageMeter:
-        meter = self._add_meter(ExpertGroup(tuple(experts)), len(experts))
-        if self._observed.tracks_records:
-            meter.frozen_meter = self._add_meter(FrozenExperts(tuple(experts)), len(experts))
-        return meter
-
-    def _add_meter(self, subject: Subject, size: int) -> UsageMeter:
-        meter = UsageMeter(self._updates, partial(Usage, size, self._record_limit, self._position_limit))
-        self._meters.append((subject, meter))
-        return meter
-
-    def _find_sources(self, path: str) -> RowSources | None:
-        """Return the sources of the innermost block around `path` that has a router."""
-        if not self._observed.tracks_records:
-            return None
-        block, children = self._structure.find_block(path)
-        if block not in self._sources:
-            self._sources[block] = RowSources(self._model, block, children, self.hooks, self._batches)
-        return self._sources[block]
+    def _add_meter(self, experts: Sequence[int], path: str, fused_locations: Sequence[Location] = ()) -> ExpertMeter:
+        self._meters.append(ExpertMeter(self._updates, experts, self._model, path, fused_locations))
+        return self._meters[-1]

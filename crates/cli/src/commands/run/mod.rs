@@ -2,13 +2,14 @@
 
 mod rounds;
 mod site_processes;
+mod summary;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
-use moefed_client::Admin;
+use moefed_client::{Admin, load_site_config};
 use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::evaluation::EvaluationQuery;
@@ -19,6 +20,7 @@ use serde_json::json;
 
 use self::rounds::{follow_rounds, publish_outdated_round, wait_for_sites};
 use self::site_processes::SiteProcesses;
+use self::summary::{RunSummary, TokenTally};
 use super::local_cluster::{ClusterOptions, describe_dashboard, log_node_exits};
 use super::metrics::{format_site_table, format_table};
 use super::model::VersionSelector;
@@ -88,7 +90,7 @@ impl RunCommand {
             describe_dashboard(&cluster.get_admin_config_path())?
         );
         let admin = cluster.connect_admin()?;
-        let version = tokio::select! {
+        let (version, summary) = tokio::select! {
             result = self.run_sites(&directory, &admin) => result,
             never = log_node_exits(&cluster) => never,
         }?;
@@ -107,13 +109,14 @@ impl RunCommand {
             let models = export_version(&admin, exported_version, output, &Default::default()).await;
             eprintln!("{}", describe_export(exported_version, &models.with_context(describe_failure)?));
         }
-        let result = json!({"version": version, "metrics": metrics, "admin_config": cluster.get_admin_config_path()});
+        let result = json!({"version": version, "metrics": metrics, "summary": summary, "admin_config": cluster.get_admin_config_path()});
         context.print_result(&result, || format_table(&metrics))?;
+        eprintln!("{summary}");
         Ok(cluster)
     }
 
     /// Returns the last version. Rounds are then paused, so that no further submission is published.
-    async fn run_sites(&self, directory: &Path, admin: &Admin) -> Result<Version> {
+    async fn run_sites(&self, directory: &Path, admin: &Admin) -> Result<(Version, RunSummary)> {
         let config_paths = list_site_config_paths(&std::path::absolute(directory)?);
         if config_paths.is_empty() {
             return Err(create_error(ExitStatus::BadInput, "the cluster has no site; --sites must be at least 1"));
@@ -128,11 +131,13 @@ impl RunCommand {
             self.link.downlink_mbps.map(|rate| ("MOEFED_DOWNLINK_MBPS", rate.to_string())),
         ];
         let environment: Vec<_> = environment.into_iter().flatten().collect();
+        let configs = config_paths.iter().map(|path| load_site_config(path)).collect::<Result<_, _>>()?;
+        let mut tally = TokenTally::new(configs)?;
         let sites = SiteProcesses::start(&self.command, &config_paths, &environment)?;
-        follow_rounds(admin, &sites, last_version, self.round_timeout).await?;
+        follow_rounds(admin, &sites, last_version, self.round_timeout, &mut tally).await?;
         admin.execute(AdminAction::PauseRounds).await?;
         self.wait_for_evaluations(admin, &sites).await?;
-        Ok(admin.get_round().await?.version)
+        Ok((admin.get_round().await?.version, tally.summarize(&*admin.get_layout().await?)?))
     }
 
     /// A differential site holds each evaluation's charged metrics for half a round. It therefore gets a round beyond

@@ -12,6 +12,7 @@ use moefed_protocol::round::{Refusal, RoundRecord};
 use moefed_protocol::{RefusalReason, Version};
 
 use super::site_processes::SiteProcesses;
+use super::summary::TokenTally;
 use crate::describe::format_list;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,6 +48,7 @@ pub async fn follow_rounds(
     sites: &SiteProcesses,
     last_version: Option<Version>,
     round_timeout: Option<Duration>,
+    tally: &mut TokenTally,
 ) -> Result<()> {
     let RoundInfo { version: first_version, server_time_ms: started_at_ms, .. } = admin.get_round().await?;
     let (mut printed_version, mut printed_at, mut printed_problems) = (first_version, Instant::now(), Vec::new());
@@ -61,7 +63,9 @@ pub async fn follow_rounds(
         }
         while printed_version < round.version {
             (printed_version, printed_at) = (printed_version.get_next(), Instant::now());
-            eprintln!("{}", describe_published_round(&admin.get_round_record(printed_version).await?));
+            let published_record = admin.get_round_record(printed_version).await?;
+            tally.add_round(&published_record);
+            eprintln!("{}", describe_published_round(&published_record));
             print_new_problems(admin, &mut printed_problems).await?;
         }
         if last_version.is_some_and(|last_version| round.version >= last_version) {
