@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use moefed_protocol::instructions::TrainingConfig;
+use moefed_protocol::private_settings::flatten_private_settings;
 use moefed_protocol::quote_excerpt;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Deserializer};
 pub fn parse_training_config(text: &str) -> serde_json::Result<TrainingConfig> {
     let text = text.trim_start_matches('\u{feff}');
     serde_json::from_str::<UniqueKeys>(text)?;
-    serde_json::from_str(text)
+    flatten_private_settings(serde_json::from_str(text)?).map_err(|error| Error::custom(error.message))
 }
 
 /// Any JSON value whose objects have no duplicate key.

@@ -13,7 +13,7 @@ const MAX_CONFIG_DEPTH: usize = 8;
 /// The limit on the experts plus the site names of all reservations. Each round's record repeats them.
 const MAX_RESERVATION_ENTRY_COUNT: usize = 4096;
 
-/// A JSON object, which the cluster does not interpret.
+/// A JSON object, which is the script's own except for the keys of [`crate::private_settings`].
 pub type TrainingConfig = BTreeMap<String, Value>;
 
 /// Only `sites` may submit `experts`.

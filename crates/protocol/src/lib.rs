@@ -19,6 +19,7 @@ pub mod model_files;
 pub mod placement;
 pub mod plan;
 pub mod privacy;
+pub mod private_settings;
 mod required_level;
 pub mod round;
 pub mod routers;

@@ -27,7 +27,7 @@ mod _native {
     #[pymodule_export]
     use crate::floors::Floors;
     #[pymodule_export]
-    use crate::private_step::{BoundedSum, Charge};
+    use crate::private_step::{BoundedSum, Charge, read_private_settings};
     #[pymodule_export]
     use crate::site::{Site, Submission};
     #[pymodule_export]

@@ -11,6 +11,14 @@ fn create_consumed_error() -> PyErr {
     InvalidInputError::new_err("a sum gets its noise once, and a charge is committed once")
 }
 
+/// Takes a `training_config` as JSON, and returns its checked keys of the private loop.
+#[pyfunction]
+pub fn read_private_settings(config: &str) -> PyResult<String> {
+    let config = serde_json::from_str(config).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
+    let settings = moefed_protocol::private_settings::read_private_settings(config);
+    Ok(serde_json::json!(settings.map_err(|error| InvalidInputError::new_err(error.message))?).to_string())
+}
+
 /// `None` once it has its noise.
 #[pyclass(module = "moefed._native")]
 pub struct BoundedSum(Option<moefed_client::BoundedSum>);

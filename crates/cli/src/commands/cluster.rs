@@ -6,6 +6,7 @@ use anyhow::Result;
 use moefed_checkpoint::LayoutOptions;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::privacy::PrivacyMode;
+use moefed_protocol::private_settings::flatten_private_settings;
 use moefed_provision::deployment::{DEFAULT_VALID_DAYS, ProvisionReport, get_admin_config_path};
 use moefed_provision::site_list::read_site_names;
 use moefed_provision::{Deployment, Description, LockedDeployment};
@@ -124,7 +125,10 @@ fn provision_cluster(
     output_directory: Option<PathBuf>,
     privacy_mode: Option<PrivacyMode>,
 ) -> Result<ExitStatus> {
-    let description = Description::load(description_path)?;
+    let mut description = Description::load(description_path)?;
+    let training_config = description.settings.training_config.take().map(flatten_private_settings).transpose();
+    description.settings.training_config =
+        training_config.map_err(|error| create_error(ExitStatus::BadInput, error))?;
     let site_names = description.sites_file.as_deref().map(read_site_names).transpose()?.unwrap_or_default();
     let directory = output_directory.unwrap_or_else(|| Path::new(".").join(description_path.with_file_name("")));
     let has_public_address = description.public_address.is_some();

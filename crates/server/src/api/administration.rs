@@ -12,6 +12,7 @@ use moefed_platform::process::get_unix_millis;
 use moefed_protocol::admin::{AccountState, ActionRecord, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
+use moefed_protocol::private_settings::flatten_private_settings;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
@@ -126,7 +127,13 @@ pub(super) async fn execute_action(
     body: Body,
 ) -> HttpResult<Json<ActionRecord>> {
     let (body, _reservation) = read_json::<Box<RawValue>>(&context, &caller.name, body, MAX_REQUEST_BYTES).await?;
-    let request: ActionRequest = serde_json::from_str(body.get()).map_err(convert_json_error)?;
+    let mut request: ActionRequest = serde_json::from_str(body.get()).map_err(convert_json_error)?;
+    // A stored config that an earlier release accepted must not prevent a change of another setting.
+    if let AdminAction::UpdateSettings { settings } = &mut request.action
+        && context.ledger.read(|ledger| ledger.get_settings().training_config != settings.training_config)
+    {
+        settings.training_config = settings.training_config.take().map(flatten_private_settings).transpose()?;
+    }
     if !matches!(request.action, AdminAction::AddNode { .. }) {
         check_configured_nodes(&context)?;
     }

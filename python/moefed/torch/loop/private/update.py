@@ -1,15 +1,14 @@
 """Turns a site's noisy gradient into its deltas. journal/private-step*.md have the measurements behind each choice."""
 
+import json
 import math
-import numbers
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from typing import Any, Self
 
 import numpy as np
 
-from moefed._arguments import check_integer
-from moefed.errors import InvalidInputError
+from moefed import _native
 from moefed.layout import Group, Layout, TensorPart
 from moefed.torch.loop.private.estimates import SiteEstimates
 from moefed.torch.loop.private.gradient_space import Floats
@@ -40,13 +39,7 @@ class StepSettings:
 
     @classmethod
     def from_config(cls, config: Mapping[str, Any]) -> Self:
-        settings = cls(**{field.name: config[field.name] for field in fields(cls) if field.name in config})
-        check_integer("campaign in training_config", settings.campaign, 0)
-        for name, minimum, maximum in (("max_rate", 1e-9, 1e6), ("noise_step", 1e-9, 1), ("budget_share", 0.001, 1)):
-            value = config.get(name, minimum)
-            if isinstance(value, bool) or not isinstance(value, numbers.Real) or not minimum <= float(value) <= maximum:
-                raise InvalidInputError(f"{name} in training_config is {value!r}, expected {minimum:g} to {maximum:g}")
-        return settings
+        return cls(**json.loads(_native.read_private_settings(json.dumps(config))))
 
     def compute_rate(self, own_deviation: float, merged_deviation: float | None, gradient_norm: float) -> float:
         deviation = min(max(merged_deviation or math.inf, own_deviation / MAX_OWN_NOISE_STEPS), own_deviation)
