@@ -2,7 +2,7 @@
 
 Invariants:
 - The experts, the encoding and the time of the upload are fixed before the pass whose results they carry.
-- In differential mode, no request is sent between the first pass and the release time.
+- In differential mode, no request depends on the passes, or on when they end, before the release time.
 - A round that is repeated after a restart has the same window and release time, whether or not its passes had ended.
 """
 
@@ -25,6 +25,7 @@ from moefed.torch.loop.upload_planner import UploadPlan
 LOSSLESS_NOISE_FRACTION = 0.85
 MAX_PARAMETER_COUNT = 1 << 29
 """The experts of one step. Each parameter takes 20 bytes of host memory."""
+CLOSE_CHECK_SECONDS = 0.5
 MIN_UPLOAD_TIME_FACTOR = 1.05
 MIN_RESTART_SECONDS = 1
 """No script restarts before a release time that is this close, and a write for that case could delay the upload."""
@@ -43,6 +44,8 @@ class ReleaseSchedule:
         self.release_at: float | None = None
         self.has_released = self.is_last_period = False
         self._overrun_tracker: OverrunTracker | None = None
+        if session.client.privacy_mode == "differential":
+            self._overrun_tracker = OverrunTracker(session.client, round_info, detects_close=True)
 
     def set_window(self, window_seconds: float) -> None:
         self.spare_round_count = self.round_info.max_staleness
@@ -93,11 +96,10 @@ class ReleaseSchedule:
     def _track_overrun(self, delay_seconds: float, reserved_seconds: float, link_seconds: float) -> None:
         if self.has_released:
             delay_seconds %= self.window_seconds
-        # Without a delay, a new tracker's first query would show when the previous pass ended.
-        if (tracker := self._overrun_tracker) is None or delay_seconds > 0:
-            if tracker is not None:
-                tracker.stop_polling()
-            tracker = OverrunTracker(self._session.client, self.round_info, delay_seconds, reserved_seconds)
+        tracker = self._overrun_tracker or OverrunTracker(self._session.client, self.round_info, detects_close=False)
+        # Without a delay, the first query would show when the previous pass ended.
+        if tracker.start_at == math.inf or delay_seconds > 0:
+            tracker.start_after(delay_seconds)
         self._overrun_tracker, tracker.reserved_seconds, tracker.link_seconds = tracker, reserved_seconds, link_seconds
 
     def predicts_refusal(self) -> bool:
@@ -123,8 +125,11 @@ class ReleaseSchedule:
         return max(0, math.ceil(missing_seconds / self.round_info.duration_seconds))
 
     def wait_for_release(self, *, has_step: bool, is_held: bool) -> None:
-        if self.release_at is None or (tracker := self._overrun_tracker) is None:
+        if (tracker := self._overrun_tracker) is None:
             return
+        if self.release_at is None:
+            self._overrun_tracker = None
+            return tracker.stop_polling()
         period_seconds = self.window_seconds if self.has_released else self.round_info.duration_seconds
         overrun_seconds = time.monotonic() - self.release_at
         # In a later period, the upload of such a charged step would expire.
@@ -139,11 +144,10 @@ class ReleaseSchedule:
             )
         if overrun_seconds > 0 and not must_start:
             self.release_at += period_seconds * math.ceil(overrun_seconds / period_seconds)
-        else:
-            tracker.stop_polling()
-        remaining_seconds = max(0.0, self.release_at - time.monotonic())
-        if not tracker.wait_for_release(remaining_seconds):
-            time.sleep(remaining_seconds)
+        while (remaining_seconds := self.release_at - time.monotonic()) > 0:
+            if tracker.wait_for_release(remaining_seconds):
+                break
+            time.sleep(min(remaining_seconds, CLOSE_CHECK_SECONDS))
         tracker.stop_polling()
         self.release_at, self._overrun_tracker, self.has_released = None, None, True
         self.start_next_window()

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from multiprocessing.connection import Connection, wait
+from multiprocessing.context import ForkServerContext
 from multiprocessing.process import BaseProcess
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
@@ -50,6 +51,26 @@ def encode_function(name: str, function: object) -> Encoded:
         raise InvalidInputError(f"{name} cannot be sent to the worker process ({error}). {IMPORT_RULE}") from error
 
 
+def prepare_process_context() -> ForkServerContext:
+    """The fork server imports PyTorch once, and sees no model, patient or device."""
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([worker_model.__name__, "torch._dynamo"])
+    return context
+
+
+@contextmanager
+def _permit_child_process() -> Iterator[None]:
+    """A daemon, such as a process of a `Pool`, may have no children lest it orphan them. The worker ends with it."""
+    if not (process := multiprocessing.current_process()).daemon:
+        yield
+        return
+    process.daemon = False
+    try:
+        yield
+    finally:
+        process.daemon = True
+
+
 class Worker:
     def __init__(self, settings: ModelSettings) -> None:
         self._settings = replace(settings, adapter_seed=secrets.randbits(32))
@@ -62,13 +83,11 @@ class Worker:
             self._restore_process()
 
     def _start_process(self, *, fills_empty_tensors: bool) -> ModelSummary:
-        # The fork server has imported PyTorch, but has seen no model, patient or device.
-        context = multiprocessing.get_context("forkserver")
-        context.set_forkserver_preload([worker_model.__name__, "torch._dynamo"])
+        context = prepare_process_context()
         self._connection, child_connection = context.Pipe()
         arguments = child_connection, dict(os.environ), torch.get_num_threads()
         process = context.Process(target=worker_model.serve_requests, args=arguments, name="moefed-worker", daemon=True)
-        with child_connection:
+        with child_connection, _permit_child_process():
             process.start()
         self._process, self._has_frozen_tensors = process, False
         with self.stop_on_error():

@@ -82,7 +82,8 @@ def decode_function(name: str, encoded: Encoded, *parameter_names: str) -> Calla
     except Exception as error:
         raise InvalidInputError(f"the worker process cannot import {name} ({error}). {IMPORT_RULE}") from error
     try:
-        inspect.signature(function).bind(*parameter_names)
+        with suppress(ValueError):  # A native function may have no signature.
+            inspect.signature(function).bind(*parameter_names)
     except TypeError as error:
         raise InvalidInputError(f"{name} must accept the arguments ({', '.join(parameter_names)}): {error}") from None
     return function
