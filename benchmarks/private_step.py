@@ -1,14 +1,16 @@
 """Measures a patient's time in `train_patients` against a batched step, and the time of the noise, on one core.
 
-Each figure is CPU time. The two loops alternate, and each repetition is printed.
+Each figure is the CPU time of the script and its worker. The two loops alternate, and each repetition is printed.
 """
 
 import json
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+import psutil
 import torch
 import transformers
 
@@ -21,22 +23,34 @@ BATCH_TOKEN_COUNT = 2048
 NOISE_PARAMETER_COUNT = 400_000_000
 
 
+def compute_loss(model: Any, tokens: torch.Tensor) -> Any:
+    return model(tokens, labels=tokens).loss
+
+
+def read_cpu_seconds() -> float:
+    """Include the workers, which are children of the fork server."""
+    descendants = psutil.Process().children(recursive=True)
+    workers = (process for process in descendants if "forkserver" in process.cmdline()[-1])
+    return time.process_time() + sum(sum(process.cpu_times()[:2]) for process in workers)
+
+
 def compare_steps(cluster: LocalCluster, site_index: int, config: Any, patient_count: int, token_count: int) -> None:
-    model, batched_model = (transformers.MixtralForCausalLM(config) for _ in range(2))
+    create_model = partial(transformers.MixtralForCausalLM, config)
+    batched_model = create_model()
     notes = torch.randint(config.vocab_size, (patient_count, token_count))
-    with moefed.torch.Site(cluster.get_site_config(site_index), model) as site:
-        for own, other in zip(batched_model.parameters(), model.parameters(), strict=True):
-            own.requires_grad_(other.requires_grad)
+    with moefed.torch.Site(cluster.get_site_config(site_index), create_model) as site:
+        for name, parameter in batched_model.named_parameters():
+            parameter.requires_grad_(".mlp." in name)
         optimizer = torch.optim.AdamW(batched_model.parameters(), fused=True)
         for index, training_round in enumerate(site.iterate_rounds(1 + REPETITION_COUNT)):
-            started_at = time.process_time()
+            started_at = read_cpu_seconds()
             for batch in torch.split(notes, BATCH_TOKEN_COUNT // token_count):
                 batched_model(batch, labels=batch).loss.backward()
                 optimizer.step()
                 optimizer.zero_grad()
-            batched_seconds, started_at = time.process_time() - started_at, time.process_time()
-            training_round.train_patients(dict(enumerate(notes[:, None])), lambda it: model(it, labels=it).loss)
-            private_seconds = time.process_time() - started_at
+            batched_seconds, started_at = read_cpu_seconds() - started_at, read_cpu_seconds()
+            training_round.train_patients(dict(enumerate(notes[:, None])), compute_loss)
+            private_seconds = read_cpu_seconds() - started_at
             training_round.submit()
             cluster.close_round()
             print(

@@ -27,10 +27,12 @@ def run_study(arguments: argparse.Namespace, initial_path: Path, output_path: Pa
         experts = ",".join(map(str, range(EXPERT_COUNT)[-EXPERTS_PER_CASE:]))
         sites = ",".join(f"site-{index:03}" for index in range(len(arguments.hospitals), len(directories)))
         options.append(f"--reserve={experts}={sites}")
+    # The router receives the task, so one model serves the hospitals and the clinics.
+    options.append("--reservation-mode=unmasked")
     command = [sys.executable, "-m", "examples.clinical.train_site", *directories]
     options += [f"--privacy={arguments.privacy}", f"--round-duration={arguments.round_duration}"]
     if arguments.private_step or arguments.privacy == "differential":
-        options.append('--training-config={"budget_share": 1}')
+        options.append('--training-config={"private": {"budget_share": 1}}')
         command.append("--private-step")
     return subprocess.call([find_binary(), "run", *options, "--", *command])
 

@@ -3,9 +3,11 @@
 import argparse
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 import torch
+from torch import Tensor
 
 import moefed.torch
 
@@ -23,7 +25,7 @@ from .model import (
 from .tasks import TASKS
 
 
-def train_site(site: moefed.torch.Site, model: ClinicalModel, cases: EncodedCases) -> None:
+def train_site(site: moefed.torch.OwnSite, model: ClinicalModel, cases: EncodedCases) -> None:
     """Also report each version's accuracy on the site's own cases, because a clinic has too few to hold any out."""
     optimizer, case_counts = create_optimizer(model), cases.dataset.tensors[1].bincount().tolist()
     for training_round in site.iterate_rounds():
@@ -38,10 +40,22 @@ def train_site(site: moefed.torch.Site, model: ClinicalModel, cases: EncodedCase
         training_round.submit()
 
 
-def train_site_privately(site: moefed.torch.Site, model: ClinicalModel, cases: EncodedCases) -> None:
+def create_model(tasks: set[int]) -> ClinicalModel:
+    """The private step adds noise to every trainable tensor. A site's list of `tasks` is not secret."""
+    model = ClinicalModel()
+    for task, head in enumerate(model.heads):
+        head.requires_grad_(task in tasks)
+    return model
+
+
+def compute_patient_loss(model: ClinicalModel, records: tuple[Tensor, Tensor, Tensor]) -> Tensor:
+    return compute_loss(model, *records)
+
+
+def train_site_privately(site: moefed.torch.PrivateSite, cases: EncodedCases) -> None:
     patients = {name: cases.dataset[index : index + 1] for index, name in enumerate(cases.names)}
     for training_round in site.iterate_rounds():
-        training_round.train_patients(patients, lambda records: compute_loss(model, *records))
+        training_round.train_patients(patients, compute_patient_loss)
         training_round.submit()
 
 
@@ -54,15 +68,17 @@ def main() -> None:
     arguments = parser.parse_args()
     site_index = int(os.environ.get("MOEFED_SITE_INDEX", 0))
     torch.manual_seed(site_index)
-    model, policy = ClinicalModel(), moefed.torch.UploadPolicy(encoding=arguments.encoding)
+    policy = moefed.torch.UploadPolicy(encoding=arguments.encoding)
     try:
         cases = encode_directory(arguments.directories[site_index])
         torch.set_num_threads(1)
-        for task, head in enumerate(model.heads):
-            # The private step adds noise to every trainable tensor. A site's list of tasks is not secret.
-            head.requires_grad_(task in cases.dataset.tensors[1])
-        with moefed.torch.Site(arguments.config, model, policy) as site:
-            (train_site_privately if arguments.private_step else train_site)(site, model, cases)
+        tasks = set(cases.dataset.tensors[1].tolist())
+        if arguments.private_step:
+            with moefed.torch.Site(arguments.config, partial(create_model, tasks), policy) as private_site:
+                train_site_privately(private_site, cases)
+        else:
+            with moefed.torch.Site(arguments.config, model := create_model(tasks), policy) as site:
+                train_site(site, model, cases)
     except (CaseError, moefed.MoefedError) as error:
         sys.exit(f"error: {error}")
 
