@@ -11,13 +11,18 @@ from moefed.testing import find_binary
 from private_sites import ClinicModel
 
 SCRIPT = """
-import os, time, types
+import os, time
+from unittest.mock import Mock
 import moefed.torch
 from moefed.torch.loop.private import release
 from private_sites import ClinicModel, copy_metrics, create_patients, take_step
 
+def skip_wait(_):
+    time.sleep(2)
+    clock.monotonic.return_value += 900
+
 # Each wait for a release time takes 2 s instead of minutes.
-release.time = types.SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: time.sleep(2))
+release.time = clock = Mock(monotonic=Mock(return_value=0.0), sleep=skip_wait)
 with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], ClinicModel) as site:
     take_step(site, create_patients(3))
     site.load_latest(1)

@@ -328,9 +328,11 @@ def test_differential_site_sends_nothing_until_a_time_that_the_passes_do_not_aff
     cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True, site_count=3)
     clock, release_times = Mock(monotonic=Mock(return_value=0.0)), []
     monkeypatch.setattr(release, "time", clock)
+    monkeypatch.setattr(release, "CLOSE_CHECK_SECONDS", 1e9)
 
     def record_release(seconds):
-        release_times.append(clock.monotonic() + seconds)
+        clock.monotonic.return_value += seconds
+        release_times.append(clock.monotonic())
         status = cluster.run_command("status")
         assert (status["site_privacy"][site.client.name]["charge_count"], status["pending_count"]) == (0, 0)
         assert not any(evaluation.values for evaluation in site.client.list_metrics())
