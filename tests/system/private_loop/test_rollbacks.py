@@ -31,6 +31,7 @@ def test_restore_with_an_old_state_directory_refunds_nothing(restores_charge_cou
         spent_epsilon, epsilon = take_steps(config_path, 2), None
         with start_empty_nodes(cluster):
             cluster.run_command("backup", "restore", cluster.directory / "backup")
+            cluster.run_command("backup", "confirm")
             shutil.rmtree(state_directory)
             shutil.copytree(cluster.directory / "state-backup", state_directory)
             if restores_charge_count:

@@ -31,8 +31,8 @@ Vectors: TypeAlias = dict[str, Segments | tuple[Segments, float]]
 MeasurePatient: TypeAlias = Callable[[Callable[[], Any]], Vectors]
 
 ONE = [(0, np.ones(1, np.float32))]
-MIN_GRADIENT = 1e-6
-"""A gradient without a larger element may be only the rounding error of zero."""
+MIN_ERROR_NORM = 1e-6
+"""A lower norm may be only the rounding error of zero."""
 MAX_CLIPPED_SHARE = 0.25
 
 
@@ -112,8 +112,7 @@ class GradientMeasurement:
                 vectors["routing"] = [(0, counts.astype(np.float32))]
                 vectors["lengths"] = [(0, build_length_vector(token_count))]
             vectors |= inputs
-            is_zero = all(part is None or not (part.to_dense().abs() > MIN_GRADIENT).any() for part in gradients)
-            tallies[:] += 1, token_count > 0, not np.isfinite(loss.item()), is_zero
+            tallies[:] += 1, token_count > 0, not np.isfinite(loss.item()), error_norm < MIN_ERROR_NORM
             return vectors
 
         def log_tallies(error_type: object, *_: object) -> None:
