@@ -45,7 +45,7 @@ and the other sends them to experts that they do not control.
 
 ## Check on new seeds
 
-docs/rare-experts.md has the results through a real cluster on seeds 100 to 107, which I had not run before. The default
+The last section has the results through a real cluster on seeds 100 to 107, which I had not run before. The default
 did better there than on the tuning seeds, which shows how much depends on the initial router.
 
 Four rare-class runs with reserved experts first stopped with an error: a large site routed every token to the reserved
@@ -82,8 +82,61 @@ of 7 failing runs; I did not repeat those with 15%. Counts cannot show whether a
 trains as many tokens as a hospital does not look small.
 
 For unused experts, `gate_weighting = "total"` would move their rows, but it starves rare experts, and the floors zero the rows of
-unsent experts anyway. A temporary reservation needs no new mechanism, and docs/rare-experts.md has its results. I tried only five rounds.
+unsent experts anyway. A temporary reservation needs no new mechanism, and the last section has its results. I tried only five rounds.
 
 The advice on small sites was later removed. In a study of 12 sites on pretrained encoders it never named the clinics, and it proposed
 their reserved experts for another site, which cost 13 points. I did not tune it again: a clinic under its floors sends no counts at
 all, and counts cannot tell a rare task from a small sample of a common one. `moefed metrics --by-site` shows the outcome instead.
+
+## Results of reservations by hand, without masks
+
+These were measured before [automatic reservations](automatic-reservations.md), with one router for all sites.
+
+Three clinics of 150 samples hold a task that no other site has. The other sites hold 600 to 5,000 samples each. The data
+is synthetic, made from scikit-learn's handwritten digits, and the model has 32 small experts behind a top-2 router.
+
+With the PyTorch loop and the [privacy floors](../docs/floors.md), after 12 rounds on seeds 400 to 407 with two routers:
+
+| Rare task | Sites | Method | Rare, mean (min) | Runs at 85% | Common, mean |
+|---|---|---|---|---|---|
+| classes | 40 | Reserved experts | 95.7% (90.5%) | 16 of 16 | 96.0% |
+| modality | 40 | Reserved experts | 93.3% (91.3%) | 16 of 16 | 96.6% |
+
+`experiments/reservations/unmasked_results.jsonl` has those runs.
+
+That loop has not been run at 400 sites. The methods were compared through the NumPy API, with `experiments/rare_expert_numpy`:
+
+![Accuracy on the rare task by round](../experiments/rare_expert_numpy/rare-experts.png)
+
+| Rare task | Sites | Method | Rare, mean (min) | Runs at 85% | Common, mean |
+|---|---|---|---|---|---|
+| modality | 40 | Dense FedAvg | 17.0% (6.5%) | 0 of 16 | 92.6% |
+| modality | 40 | Usage-weighted merge | 93.6% (91.3%) | 16 of 16 | 96.3% |
+| modality | 40 | site_token_cap | 93.5% (92.0%) | 16 of 16 | 96.2% |
+| modality | 40 | Reserved experts | 94.6% (93.9%) | 16 of 16 | 96.3% |
+| modality | 40 | Privacy floors | 90.0% (39.9%) | 15 of 16 | 96.2% |
+| modality | 40 | Privacy floors, reserved experts | 94.6% (93.7%) | 16 of 16 | 96.2% |
+| modality | 400 | Usage-weighted merge | 81.0% (9.6%) | 13 of 16 | 96.5% |
+| modality | 400 | site_token_cap | 91.6% (58.8%) | 15 of 16 | 96.5% |
+| modality | 400 | Reserved experts | 94.7% (93.8%) | 16 of 16 | 96.6% |
+| classes | 40 | Dense FedAvg | 0.0% (0.0%) | 0 of 16 | 92.8% |
+| classes | 40 | Usage-weighted merge | 12.9% (0.0%) | 0 of 16 | 96.4% |
+| classes | 40 | site_token_cap | 82.5% (70.1%) | 9 of 16 | 96.4% |
+| classes | 40 | Reserved experts | 95.5% (92.3%) | 16 of 16 | 96.0% |
+
+Each run trains 50 rounds through a three-node cluster, and is scored by the mean of its last five versions. The 16 runs
+are seeds 100 to 107 with two routers; the methods were chosen on seeds 0 to 3. The evaluation routes over all experts,
+without knowing which site an input came from. The experiment is small, and its clinics have clean labels, so the ranking
+of the methods is better supported than the size of any gap.
+
+Only the two rows that name them apply the [privacy floors](../docs/floors.md). Without reserved experts, two of eight such runs on seeds 0 to 3 failed.
+
+A temporary reservation revived unused experts:
+
+| Method of `experiments/reservations/run.py` | Tokens of two initially unused experts in round 14 | Rare | Common |
+|---|---|---|---|
+| `unused`: a balance loss | 0 for all 8 | 94.8% | 93.6% |
+| `revived`: the same, and this remedy | 3,638 to 5,397 for 6 of 8; 0 for the other two | 94.7% | 94.9% |
+
+Each row is four runs of the rare modality, with the clinics' experts reserved. With the router that does not renormalize its
+top two weights, only one expert of each pair stayed in use.

@@ -49,5 +49,4 @@ def create_model(router: Router) -> nn.Module:
 
 @torch.no_grad()
 def measure_accuracy(model: nn.Module, samples: Samples) -> float:
-    """Route over all experts: the evaluation does not know which site an input came from."""
     return float((model.eval()(torch.from_numpy(samples.inputs)).argmax(1).numpy() == samples.labels).mean())

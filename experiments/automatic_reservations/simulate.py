@@ -31,16 +31,22 @@ class Variant:
     error_share: float = 0.25
     """Of a small site's steps 2 to `last_error_step`."""
     last_error_step: int = 7
-    census_units: float = 12
+    census_units: float = 10
     """What a clinic spends to find its experts."""
     waits: bool = False
     """Small sites take no step before the decision."""
-    router_loss: float = 1
+    router_loss: float = 0
     reserved_router_rate: float = 1
     reserved_clip: float = 1
     damps_reserved_rows: bool = True
     min_excess: float = 0.15
+    noise_deviations: float = 5
     min_similarity: float = 0.5
+    projects: bool = True
+    """Whether the large sites' routing is projected out, instead of subtracted."""
+    compares_with_peer: bool = False
+    """Whether a small site must also exceed the large site whose routing is most like its own."""
+    last_step: int = STEP_COUNT
     is_verbose: bool = False
 
 
@@ -125,7 +131,8 @@ class Campaign:
     def measure_similarity(self, first, second):
         """The cosine of the sites' routing beyond the large sites', without the noise's share of the norms."""
         usual = self.routing[~self.is_small].sum(0) / self.sizes[~self.is_small].sum()
-        vectors = self.routing[[first, second]] / self.sizes[[first, second], None] - usual
+        vectors = self.routing[[first, second]] / self.sizes[[first, second], None]
+        vectors -= np.outer(vectors @ usual / (usual @ usual) if self.variant.projects else [1, 1], usual)
         variances = EXPERT_COUNT / (self.routing_precisions * self.sizes**2)[[first, second]]
         return vectors[0] @ vectors[1] / np.sqrt(np.maximum((vectors**2).sum(1) - variances, variances).prod())
 
@@ -151,10 +158,11 @@ class Campaign:
     def review_errors(self, errors, deviations, step):
         median = np.median(errors[~self.is_small])
         spread = 1.48 * np.median(np.abs(errors[~self.is_small] - median))
-        precisions = 0.8 * self.excess_precisions + deviations**-2
+        precisions = 0.7 * self.excess_precisions + deviations**-2
         self.excesses += (errors - median - self.excesses) * deviations**-2 / precisions
         self.excess_precisions = precisions
         limits = np.maximum(self.variant.min_excess + 2 * precisions**-0.5, 3 * np.hypot(spread, precisions**-0.5))
+        limits = np.maximum(limits, self.variant.noise_deviations * precisions**-0.5)
         if self.variant.is_verbose:
             ordinary = self.excesses[CLINIC_COUNT * len(self.task.rare_tests) :][
                 self.is_small[CLINIC_COUNT * len(self.task.rare_tests) :]
@@ -164,8 +172,13 @@ class Campaign:
                 f"median {median:.2f} spread {spread:.2f} limit {limits[0]:.2f} ordinary {ordinary.max():.2f}",
                 self.excesses[:6].round(2),
             )
-        for site in np.flatnonzero(self.is_small & (self.excesses > limits) & (self.site_groups < 0)):
-            self.reserve_experts(site, step)
+        for site in np.flatnonzero(self.is_small & (self.excesses > limits) & (self.site_groups < 0) & (step > 2)):
+            similarity, peer = max(
+                (self.measure_similarity(site, peer), peer) for peer in np.flatnonzero(~self.is_small)
+            )
+            has_peer = self.variant.compares_with_peer and similarity > self.variant.min_similarity
+            if not has_peer or self.excesses[site] > self.variant.min_excess + errors[peer] - median:
+                self.reserve_experts(site, step)
 
     def take_step(self, site, is_sent, deviation, merged_deviations):
         variant, (inputs, labels), group = self.variant, self.sites[site], self.site_groups[site]
@@ -236,7 +249,7 @@ class Campaign:
     def run_rounds(self):
         for site in range(CLINIC_COUNT * len(self.task.rare_tests) * (self.variant.rule == "oracle")):
             self.reserve_experts(site, 0)
-        for step in range(1, STEP_COUNT + 1):
+        for step in range(1, self.variant.last_step + 1):
             self.run_round(step)
         is_free = self.expert_groups < 0
         results = {"common": self.measure_accuracy(self.task.common_test, is_free), "rare": [], "confined": []}

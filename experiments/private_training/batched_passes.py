@@ -85,6 +85,7 @@ def compute_vectors(model, measurement, inputs, targets, compute_losses):
         "errors": buckets.bincount(minlength=len(ERROR_BUCKETS)).numpy(),
         "gate.weight": nn.functional.normalize(inputs).sum(0).numpy(),
         "gradient": gradient,
+        "fit": (errors * outputs.detach()).sum(1).sign().sum()[None].numpy(),
     }
     for head in measurement.heads:
         head_inputs = calls[binding.locations[head.weight_name].module][0].detach()

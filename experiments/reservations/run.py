@@ -96,7 +96,10 @@ def main() -> None:
         path = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "model.safetensors"
         save_model(models[0], str(path))
         cluster = LocalCluster(
-            path.parent / "cluster", path, site_count=site_count, options=[f"--layout={LAYOUT_PATH}"]
+            path.parent / "cluster",
+            path,
+            site_count=site_count,
+            options=[f"--layout={LAYOUT_PATH}", "--reservation-mode=unmasked"],
         )
         stack.enter_context(cluster)
         if method != "default":

@@ -3,20 +3,37 @@
 import json
 import math
 from dataclasses import dataclass, field
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 
-@dataclass(frozen=True)
-class RoutingInstructions:
-    """What a site does about the open round's reservations. The PyTorch loops follow them."""
-
+class ExpertMask(NamedTuple):
     masked_experts: frozenset[int] = frozenset()
-    """The routers must not choose these experts, in training or in an evaluation."""
+    """The routers must not choose these experts."""
     averaged_experts: frozenset[int] = frozenset()
     """Those of `masked_experts` whose logit is the mean of the unmasked ones, because their router has no bias."""
+    mirrored_experts: frozenset[int] = frozenset()
+    """The few unmasked experts of a router without a bias. Their logit is its absolute value."""
+
+
+class RoutingInstructions(NamedTuple):
+    """What a site does about the reservations. The PyTorch loops follow them."""
+
+    training_mask: ExpertMask = ExpertMask()
+    evaluation_mask: ExpertMask = ExpertMask()
+    """That with which the latest version was trained, and which its export has."""
     is_automatic: bool = False
     """Whether the cluster has made this site's reservation."""
     needs_fit_report: bool = False
+
+    @classmethod
+    def from_fields(cls, fields: dict[str, Any]) -> Self:
+        training_mask, evaluation_mask = (
+            ExpertMask(*(frozenset(fields[key][name]) for name in ExpertMask._fields)) for key in cls._fields[:2]
+        )
+        return cls(training_mask, evaluation_mask, fields["is_automatic"], fields["needs_fit_report"])
+
+
+NO_INSTRUCTIONS = RoutingInstructions()
 
 
 @dataclass(frozen=True)
@@ -48,7 +65,7 @@ class RoundInfo:
     """The encoded bytes to which an overloaded cluster asks this site to limit its upload."""
     max_staleness: int = field(default=1, kw_only=True)
     """The number of rounds by which a submission may be late and still be deferred."""
-    routing: RoutingInstructions = field(default=RoutingInstructions(), kw_only=True)
+    routing: RoutingInstructions = field(default=NO_INSTRUCTIONS, kw_only=True)
 
     @classmethod
     def from_json(cls, text: str) -> Self:
@@ -56,8 +73,6 @@ class RoundInfo:
         remaining_seconds = None if value["remaining_ms"] is None else value["remaining_ms"] / 1000
         settings, schedule = value["settings"], value.get("schedule") or {}
         limits = settings["max_token_count"], value["duration_seconds"], settings["max_abs_delta"]
-        routing = value.get("routing", {})
-        routing |= {key: frozenset(routing.get(key, ())) for key in ("masked_experts", "averaged_experts")}
         return cls(
             value["version"],
             value["open_round"],
@@ -73,7 +88,7 @@ class RoundInfo:
             finish_before_deadline_seconds=schedule.get("finish_before_deadline_ms", 0) / 1000,
             max_upload_bytes=schedule.get("max_upload_bytes"),
             max_staleness=settings["max_staleness"],
-            routing=RoutingInstructions(**routing),
+            routing=RoutingInstructions.from_fields(value["routing"]) if "routing" in value else NO_INSTRUCTIONS,
         )
 
     def get_remaining_seconds(self, round_number: int) -> float:

@@ -9,7 +9,7 @@ from datetime import timedelta
 from functools import cached_property, partial
 from os import PathLike
 from pathlib import Path
-from typing import Self, SupportsFloat
+from typing import Any, Self, SupportsFloat
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -26,7 +26,7 @@ from moefed._arguments import (
     convert_tokens,
 )
 from moefed._state_files import LOGGER
-from moefed.errors import InvalidInputError
+from moefed.errors import InvalidInputError, MoefedError
 from moefed.layout import Layout
 from moefed.metrics import Evaluation, convert_metrics
 from moefed.privacy import Privacy, RecordCount, RecordCounts
@@ -88,6 +88,7 @@ class Site:
         self.state_directory = Path(self._native_site.get_state_directory())
         self._max_downlink_mbps = max_downlink_mbps
         self._uploads: list[Upload] = []
+        self._fit_report: _native.Task | None = None
         self._snapshots: weakref.WeakSet[Snapshot] = weakref.WeakSet()
 
     def __enter__(self) -> Self:
@@ -112,6 +113,15 @@ class Site:
 
     def _start_round_query(self, min_version: int) -> _native.Task:
         return self._native_site.start_round_query(check_integer("min_version", min_version, 0, MAX_VERSION))
+
+    def _start_fit_report(self, report: Mapping[str, Any], measured_count: int | None) -> None:
+        """Nothing waits for the request, and the next report cancels it. `measured_count` is None for a noisy one."""
+        try:
+            if self._fit_report is not None:
+                self._fit_report.wait(timedelta(0))
+        except MoefedError as error:
+            LOGGER.warning("the previous round's error share was not reported: %s", error)
+        self._fit_report = self._native_site.start_fit_report(json.dumps(report), measured_count)
 
     def get_uplink_mbps(self) -> float | None:
         """Return the rate of the last large upload, of this process or an earlier one."""

@@ -5,9 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use moefed_protocol::layout::LayoutSpec;
-use moefed_protocol::routers::{MASKED_LOGIT, MaskMethod, Router, list_routers};
-use moefed_protocol::{Dtype, ExpertIndex, Group, ModelLayout, TensorRole};
+use moefed_protocol::routers::{MASKED_LOGIT, MIRROR_STEP, MaskMethod, Router, list_routers};
+use moefed_protocol::{Dtype, ExpertIndex, Group, ModelLayout, TensorInfo, TensorRole};
 
 use crate::error::Result;
 use crate::parts::list_group_parts;
@@ -26,7 +25,7 @@ impl Storage for Floats {
 struct SelectedRows {
     source: StoredTensor,
     row_bytes: u64,
-    rows: Vec<Option<u64>>,
+    rows: Vec<Option<usize>>,
 }
 
 impl Storage for SelectedRows {
@@ -36,7 +35,7 @@ impl Storage for SelectedRows {
             let (piece, remainder) = output.split_at_mut(output.len().min((self.row_bytes - start) as usize));
             match self.rows[index as usize] {
                 Some(row) => {
-                    self.source.storage.read_bytes(self.source.offset + row * self.row_bytes + start, piece)?
+                    self.source.storage.read_bytes(self.source.offset + row as u64 * self.row_bytes + start, piece)?
                 }
                 None => piece.fill(0),
             }
@@ -47,7 +46,7 @@ impl Storage for SelectedRows {
 }
 
 /// Views `source` as `row_count` rows, along its first axis of that extent.
-fn select_rows(source: &StoredTensor, row_count: usize, rows: Vec<Option<u64>>) -> StoredTensor {
+fn select_rows(source: &StoredTensor, row_count: usize, rows: &[Option<usize>]) -> StoredTensor {
     let row_bytes = source.shape.iter().product::<u64>() * source.dtype.get_element_bytes() / row_count as u64;
     let mut shape = source.shape.clone();
     shape
@@ -55,7 +54,7 @@ fn select_rows(source: &StoredTensor, row_count: usize, rows: Vec<Option<u64>>) 
         .filter(|extent| **extent == row_count as u64)
         .take(1)
         .for_each(|extent| *extent = rows.len() as u64);
-    let storage = Arc::new(SelectedRows { source: source.clone(), row_bytes, rows });
+    let storage = Arc::new(SelectedRows { source: source.clone(), row_bytes, rows: rows.into() });
     StoredTensor { dtype: source.dtype, shape, storage, offset: 0 }
 }
 
@@ -73,55 +72,77 @@ impl Checkpoint {
         masked_experts: &BTreeSet<ExpertIndex>,
         method: &MaskMethod,
     ) -> Result<(Self, ModelLayout)> {
-        let MaskMethod::Overwrite { averaged_experts } = method else {
+        let MaskMethod::Overwrite { mirrored_experts, .. } = method else {
             return self.remove_experts(layout, masked_experts);
         };
         let mut masked = self.clone();
-        // A token that still chooses an averaged row gets the output that it gets at the sites.
-        let cleared_experts = masked_experts - averaged_experts;
-        for tensor in layout.get_tensors() {
-            let experts = match tensor.role {
-                TensorRole::Expert { expert } => expert.0..expert.0 + 1,
-                TensorRole::FusedExperts { first_expert } => first_expert.0..first_expert.0 + tensor.shape[0] as u32,
-                _ => continue,
-            };
-            let is_kept = |(row, expert)| (!cleared_experts.contains(&ExpertIndex(expert))).then_some(row);
-            let rows = Vec::from_iter((0..).zip(experts).map(is_kept));
-            masked.tensors.insert(tensor.name.clone(), select_rows(&self.tensors[&tensor.name], rows.len(), rows));
-        }
         for router in list_routers(layout) {
-            masked.overwrite_rows(&router, masked_experts)?;
+            let is_masked = |row: &usize| masked_experts.contains(&router.experts[*row]);
+            let (masked_rows, kept_rows): (Vec<_>, Vec<_>) = (0..router.experts.len()).partition(is_masked);
+            // Without a bias, a token that still chooses a masked expert gets the output that it gets at the sites.
+            let mut sources = Vec::from_iter((0..router.experts.len()).map(Some));
+            if let Some(bias) = router.bias {
+                masked_rows.iter().for_each(|row| sources[*row] = None);
+                masked.overwrite_rows(bias, &masked_rows, |_, _| MASKED_LOGIT)?;
+                masked.overwrite_rows(router.weight, &masked_rows, |_, _| 0.0)?;
+            } else if mirrored_experts.contains(&router.experts[kept_rows[0]]) {
+                masked_rows.iter().zip(&kept_rows).for_each(|(row, source)| sources[*row] = Some(*source));
+                masked.overwrite_rows(router.weight, &masked_rows, |index, column| match kept_rows.get(index) {
+                    Some(source) => -column(*source),
+                    None => MIRROR_STEP * (index + 1 - kept_rows.len()) as f32 * column(kept_rows[0]),
+                })?;
+            } else {
+                masked.overwrite_rows(router.weight, &masked_rows, |_, column| {
+                    (kept_rows.iter().map(|row| f64::from(column(*row))).sum::<f64>() / kept_rows.len() as f64) as f32
+                })?;
+            }
+            masked.copy_experts(self, layout, &router, &sources);
         }
         Ok((masked, layout.clone()))
     }
 
-    fn overwrite_rows(&mut self, router: &Router, masked_experts: &BTreeSet<ExpertIndex>) -> Result<()> {
-        let is_masked = Vec::from_iter(router.experts.iter().map(|expert| masked_experts.contains(expert)));
-        let unmasked_count = is_masked.iter().filter(|is_masked| !**is_masked).count();
-        let weight_value = router.bias.map(|_| 0.0);
-        for (tensor, value) in
-            router.bias.map(|bias| (bias, Some(MASKED_LOGIT))).into_iter().chain([(router.weight, weight_value)])
-        {
-            let mut values = vec![0.0; tensor.shape.iter().product::<u64>() as usize];
-            self.tensors[&tensor.name].read_floats(0, &mut values)?;
-            let width = values.len() / is_masked.len();
-            let compute_mean = |column: usize| {
-                let rows = (0..is_masked.len()).filter(|row| !is_masked[*row]);
-                (rows.map(|row| f64::from(values[row * width + column])).sum::<f64>() / unmasked_count as f64) as f32
-            };
-            let masked_row = Vec::from_iter((0..width).map(|column| value.unwrap_or_else(|| compute_mean(column))));
-            for row in (0..is_masked.len()).filter(|row| is_masked[*row]) {
-                values[row * width..][..width].copy_from_slice(&masked_row);
+    /// `compute_value` gets the index in `rows`, and a function that reads any row of the same column.
+    fn overwrite_rows(
+        &mut self,
+        tensor: &TensorInfo,
+        rows: &[usize],
+        compute_value: impl Fn(usize, &dyn Fn(usize) -> f32) -> f32,
+    ) -> Result<()> {
+        let mut values = vec![0.0; tensor.shape.iter().product::<u64>() as usize];
+        self.tensors[&tensor.name].read_floats(0, &mut values)?;
+        let width = values.len() / tensor.shape[0] as usize;
+        for (index, row) in rows.iter().enumerate() {
+            for column in 0..width {
+                values[row * width + column] = compute_value(index, &|source| values[source * width + column]);
             }
-            let stored = StoredTensor {
-                dtype: Dtype::F32,
-                shape: tensor.shape.clone(),
-                storage: Arc::new(Floats(values)),
-                offset: 0,
-            };
-            self.tensors.insert(tensor.name.clone(), stored);
         }
+        let (shape, storage) = (tensor.shape.clone(), Arc::new(Floats(values)));
+        self.tensors.insert(tensor.name.clone(), StoredTensor { dtype: Dtype::F32, shape, storage, offset: 0 });
         Ok(())
+    }
+
+    /// Gives the experts of `router` the weights that those at `sources` have in `original`, or zeros. Experts beyond the
+    /// end of `sources` are removed.
+    fn copy_experts(&mut self, original: &Self, layout: &ModelLayout, router: &Router, sources: &[Option<usize>]) {
+        for (row, expert) in router.experts.iter().enumerate() {
+            let source_names =
+                sources.get(row).copied().flatten().map(|source| list_own_tensors(layout, router.experts[source]));
+            for (position, name) in list_own_tensors(layout, *expert).into_iter().enumerate() {
+                self.tensors.remove(name);
+                if let Some(source_name) = source_names.as_ref().and_then(|names| names.get(position)) {
+                    self.tensors.insert(name.into(), original.tensors[*source_name].clone());
+                } else if row < sources.len() {
+                    self.tensors.insert(name.into(), select_rows(&original.tensors[name], 1, &[None]));
+                }
+            }
+        }
+        let fused_role = TensorRole::FusedExperts { first_expert: router.experts[0] };
+        for tensor in layout.get_tensors().iter().filter(|tensor| tensor.role == fused_role) {
+            self.tensors.insert(
+                tensor.name.clone(),
+                select_rows(&original.tensors[&tensor.name], router.experts.len(), sources),
+            );
+        }
     }
 
     /// The remaining experts of a layer keep their order, and take the names of its first ones.
@@ -130,43 +151,30 @@ impl Checkpoint {
         layout: &ModelLayout,
         masked_experts: &BTreeSet<ExpertIndex>,
     ) -> Result<(Self, ModelLayout)> {
-        let (mut masked, mut roles) = (self.clone(), BTreeMap::new());
-        let renumber = |expert: ExpertIndex| ExpertIndex(expert.0 - masked_experts.range(..expert).count() as u32);
+        let (mut masked, mut spec) = (self.clone(), layout.get_spec().clone());
+        let mut new_indexes = BTreeMap::new();
         for router in list_routers(layout) {
-            let first_expert = router.experts[0];
-            let remaining = Vec::from_iter(router.experts.iter().filter(|expert| !masked_experts.contains(expert)));
-            for (index, target) in router.experts.iter().enumerate() {
-                let source_names = remaining.get(index).map(|source| list_own_tensors(layout, **source));
-                for (position, name) in list_own_tensors(layout, *target).into_iter().enumerate() {
-                    masked.tensors.remove(name);
-                    if let Some(source_name) = source_names.as_ref().and_then(|names| names.get(position)) {
-                        masked.tensors.insert(name.into(), self.tensors[*source_name].clone());
-                        roles.insert(
-                            name,
-                            TensorRole::Expert { expert: ExpertIndex(renumber(first_expert).0 + index as u32) },
-                        );
-                    }
-                }
-            }
-            let rows = Vec::from_iter(remaining.iter().map(|expert| Some(u64::from(expert.0 - first_expert.0))));
-            let get_stacked_roles =
-                |first_expert| [TensorRole::FusedExperts { first_expert }, TensorRole::Router { first_expert }];
-            let stacked_tensors =
-                layout.get_tensors().iter().filter(|tensor| get_stacked_roles(first_expert).contains(&tensor.role));
-            for tensor in stacked_tensors.chain(router.list_selection_biases(layout)) {
-                let stored = select_rows(&self.tensors[&tensor.name], router.experts.len(), rows.clone());
-                masked.tensors.insert(tensor.name.clone(), stored);
-                if let Some(index) = get_stacked_roles(first_expert).iter().position(|role| *role == tensor.role) {
-                    roles.insert(&tensor.name, get_stacked_roles(renumber(first_expert))[index]);
-                }
+            let (first_expert, row_count) = (router.experts[0], router.experts.len());
+            let new_first_index = first_expert.0 - masked_experts.range(..first_expert).count() as u32;
+            new_indexes.extend(router.experts.iter().copied().zip((new_first_index..).map(ExpertIndex)));
+            let kept_rows = (0..row_count).filter(|row| !masked_experts.contains(&router.experts[*row]));
+            let sources = Vec::from_iter(kept_rows.map(Some));
+            masked.copy_experts(self, layout, &router, &sources);
+            let tensors = layout.get_tensors().iter().filter(|tensor| tensor.role == router.weight.role);
+            for tensor in tensors.chain(router.list_selection_biases(layout)) {
+                masked
+                    .tensors
+                    .insert(tensor.name.clone(), select_rows(&self.tensors[&tensor.name], row_count, &sources));
             }
         }
-        let mut spec = LayoutSpec {
-            expert_count: layout.get_expert_count() - masked_experts.len() as u32,
-            ..layout.get_spec().clone()
-        };
+        spec.expert_count -= masked_experts.len() as u32;
         spec.tensors.retain_mut(|tensor| {
-            tensor.role = roles.get(tensor.name.as_str()).copied().unwrap_or(tensor.role);
+            if let TensorRole::Expert { expert }
+            | TensorRole::FusedExperts { first_expert: expert }
+            | TensorRole::Router { first_expert: expert } = &mut tensor.role
+            {
+                *expert = new_indexes.get(expert).copied().unwrap_or(*expert);
+            }
             masked.tensors.get(&tensor.name).map(|stored| tensor.shape = stored.shape.clone()).is_some()
         });
         Ok((masked, spec.try_into()?))

@@ -22,6 +22,8 @@ const MIN_REPORT_COUNT: u32 = 2;
 const MIN_EXCESS: f64 = 0.15;
 const MIN_EXCESS_DEVIATIONS: f64 = 2.0;
 const MIN_SPREAD_DEVIATIONS: f64 = 3.0;
+/// Hundreds of small sites are tested in every round, most of them with imprecise reports.
+const MIN_NOISE_DEVIATIONS: f64 = 5.0;
 /// The weight that a site's earlier reports keep at each new one.
 const REPORT_DECAY: f64 = 0.7;
 /// Sites whose routing has at least this cosine have the same task.
@@ -75,19 +77,21 @@ impl Reference {
         Self { version, error_share, spread, routing }
     }
 
-    /// Returns the cosine of two sites' routing beyond the large sites', without the noise's part of the norms.
+    /// Returns the cosine of two sites' routing, without its component along the large sites' and the noise's norm.
     fn measure_similarity(&self, reports: [&FitReport; 2], reserved_experts: &BTreeSet<ExpertIndex>) -> f64 {
         let indexes = (0..self.routing.len()).filter(|index| !reserved_experts.contains(&ExpertIndex(*index as u32)));
-        let get_offset = |report: &FitReport, index: usize| f64::from(report.routing[index]) - self.routing[index];
-        let multiply = |first, second| -> f64 {
-            indexes.clone().map(|index| get_offset(first, index) * get_offset(second, index)).sum()
-        };
-        let squared_norms = reports.map(|report| {
+        let usual = Vec::from_iter(indexes.clone().map(|index| self.routing[index]));
+        let multiply = |first: &[f64], second: &[f64]| first.iter().zip(second).map(|(x, y)| x * y).sum::<f64>();
+        let [(first, first_square), (second, second_square)] = reports.map(|report| {
+            let mut routing = Vec::from_iter(indexes.clone().map(|index| f64::from(report.routing[index])));
+            let factor = multiply(&routing, &usual) / multiply(&usual, &usual).max(f64::EPSILON);
+            routing.iter_mut().zip(&usual).for_each(|(share, usual_share)| *share -= factor * usual_share);
             let deviation = f64::from(report.routing_deviation);
-            let variance = deviation * deviation * indexes.clone().count() as f64;
-            (multiply(report, report) - variance).max(variance).max(f64::EPSILON)
+            let variance = deviation * deviation * usual.len() as f64;
+            let squared_norm = (multiply(&routing, &routing) - variance).max(variance).max(f64::EPSILON);
+            (routing, squared_norm)
         });
-        multiply(reports[0], reports[1]) / (squared_norms[0] * squared_norms[1]).sqrt()
+        multiply(&first, &second) / (first_square * second_square).sqrt()
     }
 
     /// Returns the least used experts of each layer, apart from `reserved_experts`.
@@ -124,7 +128,8 @@ impl SiteFit {
         let variance = 1.0 / self.excess_precision;
         self.stands_out = self.review_count >= MIN_REPORT_COUNT
             && self.excess > MIN_EXCESS + MIN_EXCESS_DEVIATIONS * variance.sqrt()
-            && self.excess > MIN_SPREAD_DEVIATIONS * (reference.spread * reference.spread + variance).sqrt();
+            && self.excess > MIN_SPREAD_DEVIATIONS * (reference.spread * reference.spread + variance).sqrt()
+            && self.excess > MIN_NOISE_DEVIATIONS * variance.sqrt();
     }
 }
 

@@ -1,12 +1,12 @@
 //! The enforcement of reserved experts. A round's reservations change only when it begins a period while empty.
 
 use moefed_protocol::admin::Role;
-use moefed_protocol::instructions::{Reservation, RoutingInstructions, partition_reserved_experts};
+use moefed_protocol::instructions::{ExpertMask, Reservation, RoutingInstructions, partition_reserved_experts};
 use moefed_protocol::routers::{MaskMethod, choose_mask_method, list_masked_experts};
 use moefed_protocol::{ApiError, FeatureLevel, Manifest, Settings, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::{Ledger, Round};
 
 /// More than one for each base that can be fresh.
 const MAX_FORMER_RESERVATION_COUNT: usize = 64;
@@ -33,22 +33,31 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns those of `site` for the open round. Where no export can express the mask, the site lowers the logits.
     pub fn build_routing_instructions(&self, site: &str) -> RoutingInstructions {
-        let (layout, round) =
-            (self.layout.as_ref().expect("an open cluster has a layout"), &self.rounds[&self.open_round]);
-        let masked_experts = list_masked_experts(layout, if round.has_masks { &round.reservations } else { &[] }, site);
-        let averaged_experts = match round.has_masks.then(|| choose_mask_method(layout, &masked_experts)) {
-            Some(Ok(MaskMethod::Overwrite { averaged_experts })) => averaged_experts,
-            _ => Default::default(),
-        };
-        let is_automatic =
-            self.settings.automatic_reservations.iter().flatten().any(|group| group.sites.contains(site));
+        let (open_round, mut groups) =
+            (&self.rounds[&self.open_round], self.settings.automatic_reservations.iter().flatten());
+        // The imported model has no mask. Otherwise the round is absent after a revert, or was released early.
+        let published_round = self
+            .rounds
+            .get(&self.latest_version)
+            .or(Some(open_round).filter(|_| self.latest_version > self.first_version));
         RoutingInstructions {
-            masked_experts,
-            averaged_experts,
-            is_automatic,
+            training_mask: self.build_mask(open_round, site),
+            evaluation_mask: published_round.map(|round| self.build_mask(round, site)).unwrap_or_default(),
+            is_automatic: groups.any(|group| group.sites.contains(site)),
             needs_fit_report: self.needs_fit_report(site),
+        }
+    }
+
+    /// Where no export can express the mask, the site lowers the logits.
+    fn build_mask(&self, round: &Round, site: &str) -> ExpertMask {
+        let Some(layout) = self.layout.as_ref().filter(|_| round.has_masks) else { return ExpertMask::default() };
+        let masked_experts = list_masked_experts(layout, &round.reservations, site);
+        match choose_mask_method(layout, &masked_experts) {
+            Ok(MaskMethod::Overwrite { averaged_experts, mirrored_experts }) => {
+                ExpertMask { masked_experts, averaged_experts, mirrored_experts }
+            }
+            _ => ExpertMask { masked_experts, ..ExpertMask::default() },
         }
     }
 

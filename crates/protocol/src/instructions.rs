@@ -34,14 +34,24 @@ pub enum ReservationMode {
     Unmasked,
 }
 
-/// What a site does about the open round's reservations. From feature level 5 on.
+/// How a site changes its routers' logits, so that it computes what its export computes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
-pub struct RoutingInstructions {
-    /// The site's routers must not choose these experts, in training or in an evaluation.
+pub struct ExpertMask {
+    /// The routers must not choose these experts.
     pub masked_experts: BTreeSet<ExpertIndex>,
     /// Those of `masked_experts` whose logit is the mean of the unmasked ones, because their router has no bias.
     pub averaged_experts: BTreeSet<ExpertIndex>,
+    /// The unmasked experts whose logit is its absolute value, because their router has no bias and few others remain.
+    pub mirrored_experts: BTreeSet<ExpertIndex>,
+}
+
+/// What a site does about the reservations. From feature level 5 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RoutingInstructions {
+    /// That of the open round.
+    pub training_mask: ExpertMask,
+    /// That with which the latest version was trained.
+    pub evaluation_mask: ExpertMask,
     /// The ledger has made the site's own reservation, so a site that cannot follow it continues without an error.
     pub is_automatic: bool,
     pub needs_fit_report: bool,

@@ -10,6 +10,8 @@ use crate::{ExpertIndex, ModelLayout, TensorInfo, TensorRole};
 
 /// A masked logit. It is finite in float16, and far below any trained logit.
 pub const MASKED_LOGIT: f32 = -1e4;
+/// Keeps logits near zero and yet distinct, so that no tie decides a choice.
+pub const MIRROR_STEP: f32 = 1e-7;
 /// The mean of this many rows is practically never among a token's few highest logits.
 const MIN_AVERAGED_ROW_COUNT: usize = 12;
 /// An automatic reservation takes at most this fraction's inverse of a layer.
@@ -26,9 +28,15 @@ pub struct Router<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MaskMethod {
-    /// Shapes stay. A masked expert's router bias becomes [`MASKED_LOGIT`], and without a bias its router row becomes
-    /// the mean of the other rows. Those experts are listed.
-    Overwrite { averaged_experts: BTreeSet<ExpertIndex> },
+    /// Shapes stay. A masked expert's router bias becomes [`MASKED_LOGIT`]. Without a bias, a row has the opposite logit
+    /// for the opposite input, so no row can lose always. The router then changes in one of two ways.
+    Overwrite {
+        /// Masked experts whose row becomes the mean of the remaining rows.
+        averaged_experts: BTreeSet<ExpertIndex>,
+        /// The few remaining experts of a layer. The first masked experts become their copies with negated rows, so one
+        /// of each pair has a positive logit. The others' rows become [`MIRROR_STEP`] times 1, 2... times the first row.
+        mirrored_experts: BTreeSet<ExpertIndex>,
+    },
     /// The masked experts are removed, and `config` replaces config.json.
     Remove { config: String },
 }
@@ -94,7 +102,9 @@ fn rewrite_config(layout: &ModelLayout, routers: &[Router], masked_experts: &BTr
     let mut config = layout.get_spec().files.config.clone();
     let mut counts = find_config_numbers(&config, &EXPERT_COUNT_KEYS);
     counts.retain(|(_, count)| *count == expert_count);
-    let is_uniform = routers.iter().all(|router| count_experts(router) == (expert_count, remaining_count));
+    let routed_count = BTreeSet::from_iter(routers.iter().flat_map(|router| &router.experts)).len();
+    let is_uniform = routed_count == layout.get_expert_count() as usize
+        && routers.iter().all(|router| count_experts(router) == (expert_count, remaining_count));
     counts.iter().rev().for_each(|(range, _)| config.replace_range(range.clone(), &remaining_count.to_string()));
     // transformers builds a dense layer for one expert.
     (is_uniform && !counts.is_empty() && remaining_count > 1).then_some(config)
@@ -108,7 +118,7 @@ pub fn choose_mask_method(layout: &ModelLayout, masked_experts: &BTreeSet<Expert
         return Err(format!("no matrix with the role router has a row for expert {expert}"));
     }
     let is_masked = |router: &&Router| router.count_remaining_experts(masked_experts) < router.experts.len();
-    let mut averaged_experts = BTreeSet::new();
+    let (mut averaged_experts, mut mirrored_experts) = (BTreeSet::new(), BTreeSet::new());
     let mut overwrite_error = None;
     for router in routers.iter().filter(is_masked) {
         let (name, remaining_count) = (&router.weight.name, router.count_remaining_experts(masked_experts));
@@ -120,6 +130,8 @@ pub fn choose_mask_method(layout: &ModelLayout, masked_experts: &BTreeSet<Expert
         }
         if let Some(tensor) = router.list_selection_biases(layout).first() {
             overwrite_error = Some(format!("{} can select an expert whatever its logit is", tensor.name));
+        } else if router.bias.is_none() && MIN_LAYER_SIZE_FACTOR * remaining_count <= router.experts.len() {
+            mirrored_experts.extend(router.experts.iter().filter(|expert| !masked_experts.contains(expert)));
         } else if router.bias.is_none() {
             averaged_experts.extend(router.experts.iter().filter(|expert| masked_experts.contains(expert)));
             if remaining_count < MIN_AVERAGED_ROW_COUNT {
@@ -128,10 +140,10 @@ pub fn choose_mask_method(layout: &ModelLayout, masked_experts: &BTreeSet<Expert
             }
         }
     }
-    let is_exact = overwrite_error.is_none() && averaged_experts.is_empty();
+    let is_exact = overwrite_error.is_none() && averaged_experts.is_empty() && mirrored_experts.is_empty();
     match (rewrite_config(layout, &routers, masked_experts).filter(|_| !is_exact), overwrite_error) {
         (Some(config), _) => Ok(MaskMethod::Remove { config }),
-        (None, None) => Ok(MaskMethod::Overwrite { averaged_experts }),
+        (None, None) => Ok(MaskMethod::Overwrite { averaged_experts, mirrored_experts }),
         (None, Some(cause)) => Err(format!(
             "{cause}, and removing experts needs a config.json with their count, and the same count in every layer"
         )),

@@ -397,9 +397,11 @@ impl Site {
         self.start_call(|site| async move { site.report_metrics(report).await })?.wait(py).map(encode_json)
     }
 
-    fn report_fit(&self, py: Python<'_>, report: &str, measured_count: Option<u32>) -> PyResult<()> {
+    fn start_fit_report(this: Py<Self>, report: &str, measured_count: Option<u32>) -> PyResult<Task> {
         let report = serde_json::from_str(report).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
-        self.start_call(|site| async move { site.report_fit(report, measured_count).await })?.wait(py)
+        let send =
+            |site: moefed_client::Site| async move { site.report_fit(report, measured_count).await.map(encode_json) };
+        Ok(Task { call: this.get().start_call(send)?, _site: this })
     }
 
     fn list_evaluations(&self, py: Python<'_>, from_version: u64) -> PyResult<String> {

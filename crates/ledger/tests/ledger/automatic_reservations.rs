@@ -77,8 +77,8 @@ fn each_rare_task_gets_spare_experts_that_the_other_sites_mask() {
     let record = harness.read_round_record(4);
     assert_eq!((record.reservations, record.has_masks), (expected.into(), true));
     let [clinic, hospital] = ["site-0", "site-2"].map(|site| harness.ledger.build_routing_instructions(site));
-    assert_eq!(clinic.masked_experts, (0..14).map(ExpertIndex).collect());
-    assert_eq!(hospital.masked_experts, (12..16).map(ExpertIndex).collect());
+    assert_eq!(clinic.training_mask.masked_experts, (0..14).map(ExpertIndex).collect());
+    assert_eq!(hospital.evaluation_mask.masked_experts, (12..16).map(ExpertIndex).collect());
     assert!(clinic.is_automatic && !clinic.needs_fit_report && hospital.needs_fit_report);
 }
 

@@ -130,7 +130,7 @@ fn site_that_has_exhausted_its_refusals_can_begin_and_commit() {
 fn configuration_that_release_0_3_0_cannot_decode_requires_level_4_and_is_refused_there() {
     let optimizer = [("$serde_json::private::RawValue", "1"), ("a", "1")].into_iter().collect();
     let settings = Settings { training_config: Some([("optimizer".into(), optimizer)].into()), ..Settings::default() };
-    let action = AdminAction::UpdateSettings { settings };
+    let action = AdminAction::UpdateSettings { settings: settings.restrict_to(moefed_protocol::FeatureLevel::V4) };
     let result = Harness::with_feature_level(moefed_protocol::FeatureLevel::V3).execute(action.clone());
     assert_error(result, ErrorCode::Conflict, "needs feature level 4");
     assert_error(Harness::new().execute(action), ErrorCode::InvalidInput, "$serde");

@@ -120,6 +120,7 @@ fn reserved_sites_are_pooled_separately_and_two_sites_are_not_pooled() {
     let reservation =
         Reservation { experts: [ExpertIndex(1)].into(), sites: ["site-3".into(), "site-4".into()].into() };
     harness.update_settings(|settings| settings.reservations = Some(vec![reservation]));
+    harness.submit(0, 1);
     harness.close_round().unwrap();
     assert_eq!(get_pooled_errors(&harness, 0).unwrap().values, [3.0]);
     assert_eq!(get_pooled_errors(&harness, 4), None);

@@ -15,7 +15,7 @@ from torch.overrides import TorchFunctionMode
 
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError, ModelMismatchError
-from moefed.rounds import RoutingInstructions
+from moefed.rounds import NO_INSTRUCTIONS, ExpertMask, RoutingInstructions
 from moefed.torch import _compat
 from moefed.torch.loop.loss_scale import LossScale
 from moefed.torch.model.binding import Location, ModelBinding
@@ -25,7 +25,7 @@ PRODUCTS = (torch.nn.functional.linear, torch.matmul, torch.mm, torch.einsum, Te
 SUMS = (torch.add, Tensor.add, Tensor.add_)
 MASKED_LOGIT = -1e4
 """An export's bias has this value. It is finite in float16, so that a balance loss or an entropy term stays finite."""
-NO_INSTRUCTIONS = RoutingInstructions()
+MIRROR_STEP = 1e-7
 
 
 def _waits_for_all_gradients(module: Module | None) -> bool:
@@ -49,6 +49,44 @@ class _AddRouterLoss(torch.autograd.Function):
         return ((unscaled_gradient + error) * scale).to(gradient.dtype), None, None, None
 
 
+def _mark_experts(selection: Collection[int], experts: range) -> Tensor:
+    return torch.tensor([expert in selection for expert in experts], device="cpu")
+
+
+class _Mask:
+    """Changes a router's logits as `moefed model export` changes its weights: see crates/protocol/src/routers.rs."""
+
+    def __init__(self, mask: ExpertMask, experts: range) -> None:
+        self.is_masked = is_masked = _mark_experts(mask.masked_experts, experts)
+        self._is_averaged = not mask.averaged_experts.isdisjoint(experts)
+        self._is_mirrored = not mask.mirrored_experts.isdisjoint(experts)
+        if self._is_mirrored:
+            masked_rows, kept_rows = is_masked.nonzero()[:, 0], (~is_masked).nonzero()[:, 0]
+            mirror_rows, other_rows = masked_rows[: len(kept_rows)], masked_rows[len(kept_rows) :]
+            self._sources, self._factors = is_masked.logical_not().long(), is_masked.logical_not().float()
+            self._sources[kept_rows], self._sources[mirror_rows] = kept_rows, kept_rows
+            self._sources[other_rows], self._factors[mirror_rows] = kept_rows[0], -1
+            self._factors[other_rows] = MIRROR_STEP * torch.arange(1, len(other_rows) + 1, device="cpu").float()
+
+    def convert_logits(self, logits: Tensor) -> Tensor:
+        is_masked = self.is_masked.to(logits.device, non_blocking=True)
+        if self._is_mirrored:
+            # An export chooses the copy for a negative logit. Here the pair swaps, so the original is trained.
+            sources, factors = (
+                tensor.to(logits.device, non_blocking=True) for tensor in (self._sources, self._factors)
+            )
+            selected = logits[..., sources]
+            return (torch.where(factors.abs() == 1, selected.abs(), selected) * factors).to(logits.dtype)
+        if self._is_averaged:
+            mean = (logits.float() * (~is_masked / (~is_masked).sum())).sum(-1, keepdim=True)
+            return torch.where(is_masked, mean.to(logits.dtype), logits)
+        return logits.masked_fill(is_masked, MASKED_LOGIT)
+
+    def convert_training_logits(self, logits: Tensor) -> Tensor:
+        """With a target, the other logits stay, so that the router's loss can raise the site's own above them."""
+        return self.convert_logits(logits) if self._is_mirrored else logits
+
+
 class _ReservedRouter(TorchFunctionMode):
     def __init__(self, location: Location, experts: range, loss_factors: tuple[Tensor, Tensor]) -> None:
         self.location, self.experts, self._loss_factors = location, experts, loss_factors
@@ -56,9 +94,9 @@ class _ReservedRouter(TorchFunctionMode):
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
         """The distribution to which training is confined, and which the router's loss teaches."""
-        self.mask: Tensor | None = None
-        self.is_averaged = self.is_confined = False
-        """Whether a masked logit is the mean of the others, and whether `mask` leaves only the site's own experts."""
+        self.training_mask: _Mask | None = None
+        self.evaluation_mask: _Mask | None = None
+        self._active_mask: _Mask | None = None
         self._active_target: Tensor | None = None
         self.bypassed_modules: list[Module] = []
         """The other experts' modules, with their adapters."""
@@ -72,12 +110,13 @@ class _ReservedRouter(TorchFunctionMode):
         """The LoRA layer around the router's module. Its output, which includes the adapters', is the logits."""
 
     def _select_rule(self, module: Module) -> bool:
-        """Return whether the logits of this call change. Only `mask` applies to an evaluation."""
+        """Return whether the logits of this call change."""
         is_training = module.training or torch.is_grad_enabled()
         self._active_target = self.target if is_training else None
+        self._active_mask = self.training_mask if is_training else self.evaluation_mask
         if self.target is not None and not is_training and not _compat.is_exporting():
             self.has_routed_freely.fill_(True)
-        return self._active_target is not None or self.mask is not None
+        return self._active_target is not None or self._active_mask is not None
 
     def begin_adapted_call(self, module: Module, *_: Any) -> None:
         self._is_adapted = module is self.adapter_layer and self._select_rule(module)
@@ -107,7 +146,8 @@ class _ReservedRouter(TorchFunctionMode):
     def _lower_excluded_biases(self, bias: Any) -> Any:
         """A balancing bias is added to scores between 0 and 1, so it could select an expert whatever its logit is."""
         shapes = (len(self.experts),), (1, len(self.experts))
-        is_excluded = self.mask if self._active_target is None else self._active_target == 0
+        is_excluded = None if self._active_mask is None else self._active_mask.is_masked
+        is_excluded = is_excluded if self._active_target is None else self._active_target == 0
         if is_excluded is None or not isinstance(bias, Tensor) or bias.requires_grad or tuple(bias.shape) not in shapes:
             return bias
         return torch.where(is_excluded.to(bias.device, non_blocking=True), bias.min() - 1, bias)
@@ -131,20 +171,18 @@ class _ReservedRouter(TorchFunctionMode):
 
     def _reroute_logits(self, logits: Tensor, constant_logits: Tensor) -> Tensor:
         """`constant_logits` equals `logits`, but gives the router's parameters no gradient."""
-        mask = None if self.mask is None else self.mask.to(logits.device, non_blocking=True)
         if not _compat.is_exporting():
             self.has_run.fill_(True)
         if self._active_target is not None:
             target = self._active_target.to(logits.device, non_blocking=True)
-            self.was_rerouted.fill_(not self.is_confined)
+            self.was_rerouted.fill_(True)
+            if self._active_mask is not None:
+                logits, constant_logits = map(self._active_mask.convert_training_logits, (logits, constant_logits))
             # The other experts' rows are not sent, so whatever the loss achieved by lowering them would be lost.
             logits = _AddRouterLoss.apply(torch.where(target > 0, logits, constant_logits), target, *self._loss_factors)
             logits = logits + (MASKED_LOGIT * (target == 0)).to(logits.dtype)
-        elif mask is not None and self.is_averaged:
-            mean = (logits.float() * (~mask / (~mask).sum())).sum(-1, keepdim=True)
-            logits = torch.where(mask, mean.to(logits.dtype), logits)
-        elif mask is not None:
-            logits = logits.masked_fill(mask, MASKED_LOGIT)
+        elif self._active_mask is not None:
+            logits = self._active_mask.convert_logits(logits)
         self.needs_all_gradients = self.needs_all_gradients or _waits_for_all_gradients(_compat.get_running_ddp())
         for module in self.bypassed_modules if self.needs_all_gradients else ():
             for parameter in module.parameters():
@@ -173,29 +211,28 @@ class ReservedRouting:
     def set_experts(
         self, reserved_experts: Collection[int], instructions: RoutingInstructions = NO_INSTRUCTIONS
     ) -> None:
-        masked_experts, self._is_automatic = instructions.masked_experts, instructions.is_automatic
+        masks, self._is_automatic = instructions[:2], instructions.is_automatic
+        masked_experts = instructions.training_mask.masked_experts | instructions.evaluation_mask.masked_experts
         modules = self._binding.model.modules() if reserved_experts or masked_experts else ()
         wrappers = {layer: it for it in modules if (layer := _compat.get_child(it, "base_layer")) is not None}
         for part in self._binding.layout.gate.parts:
             if part.role != "router" or len(part.shape) != 2 or part.name not in self._binding.locations:
                 continue
             experts = range(part.first_expert or 0, (part.first_expert or 0) + part.shape[0])
-            is_reserved, is_masked = (
-                torch.tensor([expert in selection for expert in experts], device="cpu")
-                for selection in (reserved_experts, masked_experts)
-            )
-            if (is_reserved | is_masked).any() and part.name not in self._routers:
+            is_reserved = _mark_experts(reserved_experts, experts)
+            if (is_reserved.any() or not masked_experts.isdisjoint(experts)) and part.name not in self._routers:
                 loss_factors = self._loss_weight, self._loss_scale.factor
                 added = _ReservedRouter(self._binding.locations[part.name], experts, loss_factors)
                 self._hooks.enclose_calls(added.location.module, added.begin_call, added.end_call)
                 self._routers[part.name], added.needs_all_gradients = added, self._needs_all_gradients
             if (router := self._routers.get(part.name)) is None:
                 continue
-            router.mask = is_masked if is_masked.any() else None
-            router.is_averaged = not instructions.averaged_experts.isdisjoint(experts)
-            router.is_confined = bool((is_reserved | is_masked).all())
+            router.training_mask, router.evaluation_mask = (
+                None if mask.masked_experts.isdisjoint(experts) else _Mask(mask, experts) for mask in masks
+            )
+            is_masked = _mark_experts(instructions.training_mask.masked_experts, experts)
             # The loss takes a part of each private gradient's norm. After an operator's reservation, the rows must win.
-            has_loss = is_reserved.any() and not (router.is_confined and self._is_automatic)
+            has_loss = is_reserved.any() and not (self._is_automatic and (is_reserved | is_masked).all())
             router.target = is_reserved / is_reserved.sum() if has_loss else None
             router.bypassed_modules = [
                 wrappers.get(location.module, location.module)
@@ -233,7 +270,7 @@ class ReservedRouting:
     def check_routers(self) -> None:
         """Call it after training."""
         for name, router in self._routers.items():
-            if router.has_run or (router.target is None and router.mask is None):
+            if router.has_run or (router.target is None and router.training_mask is None):
                 continue
             cause = f"no call of the module that holds {name} computed logits from it with linear, matmul, mm or einsum"
             if router.target is not None and not self._is_automatic:

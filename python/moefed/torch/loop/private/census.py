@@ -11,6 +11,7 @@ import numpy as np
 
 from moefed import _native
 from moefed.layout import TensorPart
+from moefed.torch.loop.fit import build_fit_report
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, find_clip_norm
 from moefed.torch.loop.private.estimates import LENGTH_BUCKETS, NoisySum, SiteEstimates
 from moefed.torch.loop.private.measurements import GradientMeasurement, SumSpec
@@ -31,6 +32,10 @@ MIN_ROUTING_CENSUS_EXPERT_COUNT = 9
 STEP_SHARES = {"patients": 0.02, "lengths": 0.005, "routing": 0.025, "errors": 0.05, "heads": 0.03}
 IMPRECISE_STEP_SHARES = {"lengths": 0.1, "routing": 0.3}
 """A statistic has this share of each step until it is precise enough."""
+FIT_STEPS, FIT_SHARES = range(2, 8), (0.01, 0.02, 0.25)
+"""The error share's least part of a step, its greatest outside `FIT_STEPS`, and that within them."""
+FIT_PATIENT_COUNT = 200
+"""A larger site reaches the same precision with less than the greatest part."""
 ERROR_NAMES = "errors", "recent/errors"
 """The campaign's average detects a rare outcome, and the recent one errors that have grown."""
 
@@ -100,7 +105,7 @@ class Census:
             specs[head.statistic_name] = SumSpec(length, scale * shares["heads"] / len(self._heads))
         return specs
 
-    def divide_step(self) -> tuple[dict[str, SumSpec], float]:
+    def divide_step(self, measures_fit: bool = False) -> tuple[dict[str, SumSpec], float]:
         """Return the statistics of the gradient's pass, and the share of the charge that remains for the gradient."""
         shares = dict(STEP_SHARES)
         if self.estimates.compute_missing_precision(self._candidate_experts):
@@ -108,6 +113,11 @@ class Census:
         if not self.estimates.has_precise_lengths():
             shares["lengths"] = IMPRECISE_STEP_SHARES["lengths"]
         specs = self._specify_statistics(shares, self._remaining_share)
+        if measures_fit:
+            min_share, late_share, early_share = FIT_SHARES
+            share = max(min_share, early_share * (FIT_PATIENT_COUNT / self.estimates.count_patients()) ** 2)
+            share = min(share, early_share if self._charge.step_number in FIT_STEPS else late_share)
+            specs["fit"] = SumSpec(1, share * self._remaining_share)
         return specs, self._remaining_share - sum(spec.cost_share for spec in specs.values())
 
     def _list_sums(self, name: str) -> list[NoisySum]:
@@ -130,6 +140,12 @@ class Census:
         """Return the measurement of the gradient's pass."""
         clip_norm = find_clip_norm(histogram for name in ERROR_NAMES for histogram in self._list_sums(name))
         return GradientMeasurement(experts, (), self._heads, self._create_scaling(), clip_norm)
+
+    def describe_fit(self, version: int, fit: NoisySum) -> dict[str, Any]:
+        """`fit` adds each patient's error share, scaled to the range from -1 to 1."""
+        count, routing = self.estimates.count_patients(), self.estimates.get_sums(["routing"])["routing"]
+        error = 0.5 + float(fit.values[0]) / (2 * count), fit.deviation / (2 * count)
+        return build_fit_report(version, count, error, *routing)
 
     def encode_statistics(self) -> str:
         """Return the JSON of the averages that the cluster pools."""

@@ -17,6 +17,7 @@ from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.metrics import convert_metrics
 from moefed.torch import _compat
+from moefed.torch.loop.fit import ErrorCounter
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector
 from moefed.torch.loop.private.estimates import build_length_vector
 from moefed.torch.loop.private.gradient_space import Floats, GradientSpace, compute_norm
@@ -79,6 +80,8 @@ class GradientMeasurement:
             self.scaling.bind_parameters(binding, space.parameters),
         )
 
+        stack.enter_context(model.module.register_forward_hook((error_counter := ErrorCounter()).observe_outputs))
+
         def record_input(
             name: str, width: int, build_vector: Callable[[Tensor], Floats], _: Module, arguments: tuple[Any, ...]
         ) -> None:
@@ -96,6 +99,7 @@ class GradientMeasurement:
             take_counts()
             inputs.clear()
             output_errors.clear_outputs()
+            error_counter.take_error_share()
             if not isinstance(loss := compute_loss(), Tensor) or loss.numel() != 1:
                 result = f"shape {list(loss.shape)}" if isinstance(loss, Tensor) else f"type {type(loss).__name__}"
                 raise InvalidInputError(f"the result of compute_loss has {result}, expected a tensor with one element")
@@ -111,6 +115,8 @@ class GradientMeasurement:
             if token_count := int((counts := take_counts()).sum()):
                 vectors["routing"] = [(0, counts.astype(np.float32))]
                 vectors["lengths"] = [(0, build_length_vector(token_count))]
+            if (error_share := error_counter.take_error_share()) is not None:
+                vectors["fit"] = [(0, np.array([2 * error_share - 1], np.float32))]
             vectors |= inputs
             tallies[:] += 1, token_count > 0, not np.isfinite(loss.item()), error_norm < MIN_ERROR_NORM
             return vectors

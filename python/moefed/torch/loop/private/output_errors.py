@@ -16,7 +16,7 @@ SKIPPED_OPERATIONS = ("Sigmoid", "LogSigmoid", "Softmax", "LogSoftmax", "Squeeze
 """The error is taken before these. In a log-probability, every patient's error would have the same norm."""
 
 
-def _iterate_outputs(result: object) -> Iterator[Tensor]:
+def iterate_outputs(result: object) -> Iterator[Tensor]:
     """Yield the predictions in a model's result: its logits if it names them, and no scalar or named loss."""
     if dataclasses.is_dataclass(result):
         result = {field.name: getattr(result, field.name) for field in dataclasses.fields(result)}
@@ -27,18 +27,20 @@ def _iterate_outputs(result: object) -> Iterator[Tensor]:
         result = [result[name] for name in names]
     if isinstance(result, list | tuple):
         for element in result:
-            yield from _iterate_outputs(element)
+            yield from iterate_outputs(element)
     elif isinstance(result, Tensor) and result.requires_grad and result.ndim > 0:
         yield result
 
 
-def _find_logit_edge(output: Tensor) -> GradientEdge:
-    edge = get_gradient_edge(output)
-    while edge.node.name().removesuffix("Backward0").removesuffix("Backward1") in SKIPPED_OPERATIONS:
+def find_logits(output: Tensor) -> tuple[GradientEdge, list[str]]:
+    """Return the edge before the last operations of `SKIPPED_OPERATIONS`, and their names."""
+    edge, operations = get_gradient_edge(output), []
+    while (name := edge.node.name().removesuffix("Backward0").removesuffix("Backward1")) in SKIPPED_OPERATIONS:
         node, index = edge.node.next_functions[0]
         assert node is not None
         edge = GradientEdge(node, index)
-    return edge
+        operations.append(name)
+    return edge, operations
 
 
 class OutputErrors:
@@ -49,7 +51,7 @@ class OutputErrors:
         stack.enter_context(model.register_forward_hook(self._record_outputs))
 
     def _record_outputs(self, module: Module, arguments: object, result: object) -> None:
-        self._edges |= {edge[:2]: edge for edge in map(_find_logit_edge, _iterate_outputs(result))}
+        self._edges |= {edge[:2]: edge for edge, _ in map(find_logits, iterate_outputs(result))}
 
     def clear_outputs(self) -> None:
         self._edges.clear()
@@ -59,7 +61,7 @@ class OutputErrors:
 
         The second list is empty if the model returns only its loss, or if only its submodules were called.
         """
-        self._edges.pop(_find_logit_edge(loss)[:2], None)
+        self._edges.pop(find_logits(loss)[0][:2], None)
         inputs = [*parameters, *self._edges.values()]
         self._edges.clear()
         gradients: list[Tensor | None] = list(torch.autograd.grad(loss, inputs, allow_unused=True))  # type: ignore[arg-type]

@@ -21,6 +21,7 @@ from moefed._arguments import Encoding, WeightsFormat, check_positive
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.receipts import Status
+from moefed.rounds import RoundInfo
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.evaluation import Bounds, evaluate_version
@@ -108,7 +109,7 @@ class PrivateSite(Site):
             if not session.load_round():
                 break
             self._last_round = private_round = PrivateRound(session, self._get_snapshot(), self._create_passes)
-            self._set_routing(replace(self._routing, reserved_experts=private_round.reserved_experts))
+            self._follow_reservations(private_round._round_info)
             yield private_round
             private_round._finish()
             self._last_round = None
@@ -120,6 +121,10 @@ class PrivateSite(Site):
         default_seconds = max(MIN_PATIENT_TIMEOUT_SECONDS, PATIENT_TIMEOUT_SHARE * round_seconds)
         timeout_seconds, mode = self._patient_timeout_seconds or default_seconds, self.client.privacy_mode
         return PatientPasses(self._worker, patients, name, callback, timeout_seconds, mode == "differential")
+
+    def _follow_reservations(self, round_info: RoundInfo) -> None:
+        experts, instructions = round_info.reserved_experts, round_info.routing
+        self._set_routing(replace(self._routing, reserved_experts=experts, instructions=instructions))
 
     def _set_routing(self, routing: RoutingSettings) -> None:
         self._routing = routing
@@ -169,7 +174,7 @@ class PrivateSite(Site):
         """Like `PrivateRound.evaluate_patients`, for the version of `load_latest`. It returns once they are sent."""
         version = self._get_snapshot(is_whole=True).version
         self._send_earlier_results(version)
-        round_info = self.client.get_round()
+        self._follow_reservations(round_info := self.client.get_round())
         schedule = ReleaseSchedule(self._session, version, round_info, round_info.duration_seconds / 2)
         charges = RoundCharges(self._session, schedule)
         passes = self._create_passes(patients, "compute_metrics", compute_metrics, round_info.duration_seconds)

@@ -2,6 +2,7 @@
 
 import functools
 import time
+from typing import Any
 
 import numpy as np
 
@@ -41,6 +42,8 @@ class PrivateStep:
         """Set once the step is charged or skipped."""
         self.explanation: str | None = None
         self._has_unsaved_momentum = False
+        self._fit_report: dict[str, Any] | None = None
+        """Set once it is charged with the step."""
 
     def take_step(self, passes: PatientPasses, skip_cause: str | None) -> None:
         if self._session.planner.policy.privacy is not None:
@@ -126,10 +129,10 @@ class PrivateStep:
         plan = self._plan_upload(self._count_tokens(estimates))
         experts = frozenset(plan.tokens)
         length = session.worker.call(count_parameters, experts)
-        specs, gradient_share = census.divide_step()
+        specs, gradient_share = census.divide_step(self._round_info.routing.needs_fit_report)
         specs["gradient"] = SumSpec(length, gradient_share, MIN_GRADIENT_NORM)
         sums = passes.compute_noisy_sums(charge, measurement := census.create_measurement(experts), specs)
-        gradient = sums.pop("gradient")
+        gradient, fit = sums.pop("gradient"), sums.pop("fit", None)
         estimates.add_measurements(sums)
         if estimates.has_lost_patients():
             return self._withhold_noise(charge, estimates)
@@ -147,6 +150,7 @@ class PrivateStep:
             # The gradient may be uncharged, and must not leave in a later step's momentum.
             session.update_rule = UpdateRule(layout)
             raise
+        self._fit_report = None if fit is None else census.describe_fit(self._version, fit)
 
     def _check_reserved_routing(self, charge: _native.Charge, estimates: SiteEstimates) -> None:
         """The error depends on the patients, so it follows from the noisy counts, and is charged."""
@@ -160,6 +164,8 @@ class PrivateStep:
                     f"cannot route to this site's reserved experts: tokens went to {sorted(other_experts)}. "
                     f"Call the module that holds {router.name}, and compute logits with linear, matmul, mm or einsum"
                 )
+                if self._round_info.routing.is_automatic:
+                    return LOGGER.warning("%s", message)
                 estimates.discard_routing()
                 charge.store_estimates(estimates.encode_json())
                 self._skip_step(message, charge)
@@ -274,6 +280,8 @@ class PrivateStep:
             start_task = functools.partial(self._client.start_upload, self._charges.submission)
             upload = Upload(start_task, self._charges.submission.encoded_bytes, {})
             self._charges.held_step, self._charges.has_started_upload = None, True
+        if self._fit_report is not None:
+            session.client._start_fit_report(self._fit_report, None)
         session.record_upload(upload if self._charges.submission else None, version)
         if self._has_unsaved_momentum:
             write_momentum(session.client.state_directory, session.update_rule.momentum)

@@ -21,6 +21,7 @@ from torch.nn import Module
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.layout import Layout
+from moefed.rounds import NO_INSTRUCTIONS, RoutingInstructions
 from moefed.torch.loop.private.channel import Encoded, EncodedError, encode_error, receive_message, send_message
 from moefed.torch.loop.private.gradient_space import GradientSpace
 from moefed.torch.loop.private.isolation import initialize_adapters, seed_generators
@@ -49,6 +50,7 @@ class ModelSettings:
 class RoutingSettings:
     reserved_experts: frozenset[int] = frozenset()
     loss_weight: float = 1.0
+    instructions: RoutingInstructions = NO_INSTRUCTIONS
 
 
 class ModelSummary(NamedTuple):
@@ -140,7 +142,7 @@ class WorkerModel:
 
     def set_routing(self, settings: RoutingSettings) -> None:
         self.routing.set_loss_weight(settings.loss_weight)
-        self.routing.set_experts(settings.reserved_experts)
+        self.routing.set_experts(settings.reserved_experts, settings.instructions)
 
     def get_description(self) -> ModelDescription:
         return self.counter.get_description()

@@ -1,26 +1,26 @@
-"""After `UnavailableError`, a second `submit()` raises the stored error without trying the cluster, which is back.
-
-The control has no outage.
-"""
+"""Submit after outage."""
 
 import contextlib
 import os
 import signal
 import time
 
+import pytest
 import torch
-from harness import MixtureClassifier, create_cohort, run_script, start_cluster, take_step
 
 import moefed.torch
+from system.harness.local_cluster import start_local_cluster
+from system.harness.models import PatientClassifier, create_cohort, take_step
 
 
-def has_bug(is_control):
-    model = MixtureClassifier()
+def test_second_submit_tries_the_cluster_again():
+    """The first call ends with UnavailableError."""
+    model = PatientClassifier()
     with (
-        start_cluster(model) as cluster,
+        start_local_cluster(model, "--backbone=shared") as cluster,
         moefed.torch.Site(cluster.get_site_config(0), model, timeout_seconds=3) as site,
     ):
-        node_ids = [] if is_control else [int(path.read_text()) for path in cluster.directory.glob("nodes/*/pid")]
+        node_ids = [int(path.read_text()) for path in cluster.directory.glob("nodes/*/pid")]
         training_round = next(site.iterate_rounds())
         training_round.add_records(range(512))
         take_step(torch.optim.SGD(model.parameters(), lr=0.5), model.compute_loss(create_cohort(512, 1)))
@@ -36,9 +36,4 @@ def has_bug(is_control):
             print(f"second submit: {training_round.submit().status}")
         except moefed.UnavailableError as error:
             print(f"second submit raised after {time.monotonic() - started_at:.4f} s: {error}")
-            return True
-    return False
-
-
-if __name__ == "__main__":
-    run_script(has_bug)
+            pytest.fail()

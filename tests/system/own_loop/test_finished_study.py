@@ -1,18 +1,20 @@
-"""`iterate_rounds(N)` whose last round meets `study finish` leaves the site's refused training in the model.
-
-The control passes no round count.
-"""
+"""Finished study."""
 
 import torch
-from harness import MixtureClassifier, create_cohort, read_version, run_script, start_cluster, take_step
 
 import moefed.torch
+from system.harness.local_cluster import read_version, start_local_cluster
+from system.harness.models import PatientClassifier, create_cohort, take_step
 
 
-def has_bug(is_control):
-    model = MixtureClassifier()
-    with start_cluster(model) as cluster, moefed.torch.Site(cluster.get_site_config(0), model) as site:
-        for training_round in site.iterate_rounds(None if is_control else 2):
+def test_last_round_of_a_finished_study_loads_the_final_version():
+    """The refused training must not stay in the model."""
+    model = PatientClassifier()
+    with (
+        start_local_cluster(model, "--backbone=shared") as cluster,
+        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+    ):
+        for training_round in site.iterate_rounds(2):
             training_round.add_records(range(512))
             take_step(torch.optim.SGD(model.parameters(), lr=0.5), model.compute_loss(create_cohort(512, 1)))
             if training_round.base_version == 1:
@@ -26,8 +28,4 @@ def has_bug(is_control):
         f"last receipt: {receipt.status} ({receipt.reason}); {len(differing_names)} tensors differ from the final"
         " version"
     )
-    return bool(differing_names)
-
-
-if __name__ == "__main__":
-    run_script(has_bug)
+    assert not differing_names

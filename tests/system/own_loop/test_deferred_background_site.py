@@ -1,18 +1,16 @@
-"""A clinic that is always deferred and calls `submit_in_background` applies each correction twice and never converges.
-
-The clinic alone trains expert 1, from 0 to its optimum of 1 in every round. It submits after the round's close, over a
-slow uplink. The control calls `submit`.
-"""
+"""Deferred background site."""
 
 import contextlib
 import threading
 
 import numpy as np
 import torch
-from harness import run_script, start_cluster, take_step, wait_until
 from torch import nn
 
 import moefed.torch
+from system.harness import wait_until
+from system.harness.local_cluster import start_local_cluster
+from system.harness.models import take_step
 
 WIDTH, LAST_VERSION = 256, 14
 
@@ -37,10 +35,13 @@ def run_punctual_site(config_path):
             site.submit(version, deltas, {0: 256}, records={0: 256})
 
 
-def has_bug(is_control):
+def test_always_deferred_background_site_converges():
+    """The site alone trains expert 1, and submits after each close."""
     model, optimum, progress = OneExpertModel(), 0.1 * torch.randn(WIDTH, WIDTH), {}
     features = torch.linalg.qr(torch.randn(WIDTH, WIDTH)).Q
-    with start_cluster(model, "--max-close-delay=0s", site_count=2, round_duration="3s") as cluster:
+    with start_local_cluster(
+        model, "--max-close-delay=0s", "--backbone=shared", site_count=2, round_duration="3s"
+    ) as cluster:
         (thread := threading.Thread(target=run_punctual_site, args=(cluster.get_site_config(0),), daemon=True)).start()
         policy = moefed.torch.UploadPolicy(encoding="lossless")
         with moefed.torch.Site(
@@ -54,14 +55,10 @@ def has_bug(is_control):
                 training_round.add_records(range(WIDTH))
                 loss = (model(features) - features @ optimum.T).square().sum() / 2
                 take_step(torch.optim.SGD(model.parameters(), lr=0.98), loss)
-                wait_until(lambda: site.client.get_round().version > version, 30)  # noqa: B023
-                training_round.submit() if is_control else training_round.submit_in_background()
+                wait_until(lambda: site.client.get_round().version > version, 30, interval=0.05)  # noqa: B023
+                training_round.submit_in_background()
             print("receipts:", [str(receipt.status) for receipt in site.client.list_receipts()])
         cluster.run_command("study", "finish")
         thread.join(20)
     print("the expert by version, where 1 is the optimum:", progress)
-    return max(abs(value - 1) for version, value in progress.items() if version >= LAST_VERSION - 5) > 0.25
-
-
-if __name__ == "__main__":
-    run_script(has_bug)
+    assert max(abs(value - 1) for version, value in progress.items() if version >= LAST_VERSION - 5) <= 0.25

@@ -1,18 +1,17 @@
-"""After `set_adapter` within a round, the first adapter's training is dropped, yet its records and tokens still count.
-
-Adapter "common" trains on 511 patients, then adapter "rare" on one. The control trains "rare" on all of them.
-"""
+"""Switched adapter."""
 
 import peft
 import torch
-from harness import MixtureClassifier, create_cohort, read_version, run_script, start_cluster, take_step
 
 import moefed.torch
+from system.harness.local_cluster import read_version, start_local_cluster
+from system.harness.models import PatientClassifier, create_cohort, take_step
 
 
-def has_bug(is_control):
-    base_model, (features, labels) = MixtureClassifier(), create_cohort(512, 1)
-    with start_cluster(base_model) as cluster:
+def test_dropped_adapter_adds_no_records():
+    """One adapter trains on 511 patients, and then another on one."""
+    base_model, (features, labels) = PatientClassifier(), create_cohort(512, 1)
+    with start_local_cluster(base_model, "--backbone=shared") as cluster:
         config = peft.LoraConfig(r=8, target_modules=r"experts\.\d+\.[02]")
         model = peft.get_peft_model(base_model, config, adapter_name="common")
         model.add_adapter("rare", config)
@@ -20,7 +19,7 @@ def has_bug(is_control):
             with moefed.torch.Site(cluster.get_site_config(0), model) as site:
                 for training_round in site.iterate_rounds(1):
                     for name, rows in (
-                        ("rare" if is_control else "common", torch.arange(1, 512)),
+                        ("common", torch.arange(1, 512)),
                         ("rare", torch.arange(1)),
                     ):
                         model.set_adapter(name)
@@ -30,16 +29,12 @@ def has_bug(is_control):
                     receipt = training_round.submit()
         except (moefed.InvalidInputError, moefed.ModelMismatchError) as error:
             print(f"refused: {error}")
-            return False
+            return
         print(f"{receipt.status}; sent tokens {receipt.selection.tokens}")
         if not receipt.is_acknowledged:
-            return False
+            return
         before, after = read_version(cluster, 0), read_version(cluster, cluster.close_round())
     names = [f"experts.{expert}.0.weight" for expert in receipt.selection.tokens]
     ranks = [int(torch.linalg.matrix_rank(after[name] - before[name], rtol=1e-3)) for name in names]
     print(f"ranks of the published deltas: {ranks}; rank 1 is one patient's gradient")
-    return min(ranks) == 1
-
-
-if __name__ == "__main__":
-    run_script(has_bug)
+    assert min(ranks) != 1

@@ -1,17 +1,15 @@
-"""A SIGKILL while withheld experts are written loses their training, although the round's submission counts.
-
-Expert 0 has 128 records and is sent. The other 23 have 10 new ones a round, below the floor, and must be carried. The
-control kills the site after `submit` has returned.
-"""
+"""Killed carry."""
 
 import multiprocessing
 import time
 
 import torch
-from harness import run_script, start_cluster, take_step, wait_until
 from torch import nn
 
 import moefed.torch
+from system.harness import wait_until
+from system.harness.local_cluster import start_local_cluster
+from system.harness.models import take_step
 
 EXPERT_COUNT, WIDTH = 24, 512
 
@@ -48,16 +46,17 @@ def run_first_process(config_path, has_submitted):
             time.sleep(60)
 
 
-def has_bug(is_control):
+def test_kill_after_the_spool_keeps_the_withheld_training():
+    """Expert 0 is sent, and the other 23 are below the floor."""
     context = multiprocessing.get_context("spawn")
-    with start_cluster(model := WideModel()) as cluster:
+    with start_local_cluster(model := WideModel(), "--backbone=shared") as cluster:
         config_path, has_submitted = cluster.get_site_config(0), context.Event()
         process = context.Process(target=run_first_process, args=(config_path, has_submitted), daemon=True)
         process.start()
         carry_directory = config_path.with_suffix(".state") / "carry"
 
         def is_writing():
-            return not is_control and len(list(carry_directory.glob("*.npz"))) >= 4
+            return len(list(carry_directory.glob("*.npz"))) >= 4
 
         wait_until(lambda: is_writing() or has_submitted.is_set(), 90, 0.001)
         process.kill()
@@ -76,8 +75,4 @@ def has_bug(is_control):
         f"killed round counted: {is_counted}; carried tokens after the next round: {carried_tokens}, expected"
         f" {expected_tokens}"
     )
-    return carried_tokens < expected_tokens
-
-
-if __name__ == "__main__":
-    run_script(has_bug)
+    assert carried_tokens >= expected_tokens
