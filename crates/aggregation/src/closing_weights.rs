@@ -11,7 +11,7 @@ use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{Hash, StripeIndex, Version};
 use tokio::time::Instant;
 
-/// The leader releases history within this time if that ends a shortage.
+/// The ledger releases history within this time if that ends a shortage.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
@@ -31,6 +31,11 @@ impl ClosingWeights {
     pub fn may_be_result(&self, round: Version, stripe: StripeIndex, hash: Hash) -> bool {
         round != self.round
             || self.hashes.get(&stripe).is_some_and(|hashes| hashes.is_empty() || hashes.contains(&hash))
+    }
+
+    /// Returns whether this node has found `hash`, and no other, as the result of `round`.
+    pub fn is_result(&self, round: Version, stripe: StripeIndex, hash: Hash) -> bool {
+        round == self.round && self.hashes.get(&stripe).is_some_and(|hashes| hashes.iter().eq([&hash]))
     }
 
     pub fn get_unstored_bytes(&self, round: Version) -> u64 {

@@ -207,6 +207,16 @@ impl RunningSums {
         sum.inspect(|_| self.request_catch_up([(submission, stripe)])).is_none()
     }
 
+    /// Empties the sum that contains a released chunk, for a caller that cannot wait for the subtraction.
+    pub fn discard_sum_with_chunk(&self, submission: SubmissionId, stripe: StripeIndex) {
+        let Some(sum) = self.find_sum(stripe) else { return };
+        let aggregator = &mut sum.lock().aggregator;
+        if aggregator.get_chunks().contains_key(&submission) {
+            aggregator.clear_chunks();
+            self.request_full_catch_up();
+        }
+    }
+
     /// Validates and adds the chunk, and returns its magnitude. Returns `None` if its stripe has no sum for `round`.
     pub(crate) fn add_on_arrival(
         &self,

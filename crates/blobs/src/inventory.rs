@@ -2,7 +2,6 @@
 //!
 //! A scan visits a submission's chunks once while it is pending, and after its commit until none is missing.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +12,10 @@ use tokio::time::Instant;
 
 use crate::blob_id::BlobId;
 use crate::catalog::ExpectedBlobs;
-use crate::disk_report::VersionRanges;
 use crate::replica::Replica;
 
 /// A scan loads manifests for at most this long, so that they do not delay urgent repairs.
 const MANIFEST_LOAD_DURATION: Duration = Duration::from_secs(1);
-/// Bounds the size of a report.
-const MAX_REPORTED_INCOMING_COUNT: usize = 16;
 
 pub(crate) struct MissingBlob {
     pub blob: BlobId,
@@ -56,8 +52,6 @@ pub(crate) fn count_record_bytes(payload_lengths: impl Iterator<Item = u64>) -> 
 #[derive(Default)]
 pub(crate) struct Inventory {
     pub missing_blobs: Vec<MissingBlob>,
-    /// The disk space of the missing weights, by the versions that contain them.
-    pub missing_weights_bytes: BTreeMap<VersionRanges, u64>,
     /// Submissions whose manifests are not loaded yet.
     pub unscanned_count: u64,
     /// The store's count before the scan.
@@ -69,20 +63,9 @@ pub(crate) struct Inventory {
     /// The incoming moves whose blobs are all here or lost, each with the epoch that began it.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub chunk_bytes: BTreeMap<Version, ChunkBytes>,
-    /// The disk space of each round's stored and missing chunks, for the stripes that move to this node.
-    incoming_chunk_bytes: BTreeMap<StripeIndex, BTreeMap<Version, u64>>,
     pub latest_version: Version,
     /// The disk space for one version of every stripe on this node.
     pub version_bytes: u64,
-}
-
-impl Inventory {
-    pub fn list_largest_incoming_stripes(&self) -> Vec<(StripeIndex, Vec<(Version, u64)>)> {
-        let mut stripes = Vec::from_iter(&self.incoming_chunk_bytes);
-        stripes.sort_by_cached_key(|(_, rounds)| Reverse(rounds.values().sum::<u64>()));
-        let stripes = stripes.into_iter().take(MAX_REPORTED_INCOMING_COUNT);
-        stripes.map(|(stripe, rounds)| (*stripe, rounds.clone().into_iter().collect())).collect()
-    }
 }
 
 #[derive(Default)]
@@ -98,10 +81,8 @@ pub(crate) struct Scanner {
     removed_weights_count: u64,
     /// The manifests of the submissions with missing chunks, so that each scan need not load them.
     incomplete_manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
-    /// The disk space of each committed submission's chunks in the stripes that move to this node, if it has any.
-    incoming_chunks: BTreeMap<SubmissionId, Vec<(StripeIndex, u64)>>,
-    /// The site of each pending submission, and the disk space that the submission will take on this node.
-    pub pending_bytes: BTreeMap<SubmissionId, (Arc<str>, u64)>,
+    /// The disk space that each pending submission will take on this node.
+    pub pending_bytes: BTreeMap<SubmissionId, u64>,
 }
 
 impl Scanner {
@@ -155,33 +136,23 @@ impl Scanner {
         let ExpectedBlobs { placement, stripe_bytes, versions, .. } = expected;
         let (&latest_version, latest_hashes) = versions.last_key_value().expect("the latest version is retained");
         let (mut missing_blobs, mut version_bytes) = (Vec::new(), 0);
-        let mut missing_weights_bytes = BTreeMap::new();
         let are_weights_complete = self.complete_versions.iter().eq(versions.keys());
         let node = replica.peers.node_id;
         for (stripe, holders) in placement.iterate_stripes().filter(|(_, stripe)| stripe.is_held_by(node)) {
             let is_incoming = !holders.replicas.contains(&node);
             let length = stripe_bytes[stripe.to_usize()];
             version_bytes += get_record_bytes(length as usize) as u64;
-            let (mut previous_hash, mut ranges_by_hash) = (None, BTreeMap::<_, VersionRanges>::new());
+            let mut visited_hashes = BTreeSet::new();
             for (version, hashes) in versions.iter().filter(|_| !are_weights_complete) {
                 let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
-                if previous_hash.replace(blob.hash) != Some(blob.hash) && !replica.contains_blob(blob) {
-                    let ranges = ranges_by_hash.entry(blob.hash).or_default();
-                    if ranges.is_empty() {
-                        let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
-                        missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
-                    }
-                    let sharing_versions =
-                        versions.range(version..).take_while(|(_, it)| it[stripe.to_usize()] == blob.hash);
-                    ranges.push((*version, *sharing_versions.last().map_or(version, |(version, _)| version)));
+                if visited_hashes.insert(blob.hash) && !replica.contains_blob(blob) {
+                    let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
+                    missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
                 }
-            }
-            for ranges in ranges_by_hash.into_values() {
-                *missing_weights_bytes.entry(ranges).or_default() += get_record_bytes(length as usize) as u64;
             }
         }
         self.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();
-        Inventory { missing_blobs, missing_weights_bytes, latest_version, version_bytes, ..Inventory::default() }
+        Inventory { missing_blobs, latest_version, version_bytes, ..Inventory::default() }
     }
 
     fn update_pending_bytes(&mut self, replica: &Replica, expected: &ExpectedBlobs) {
@@ -189,27 +160,23 @@ impl Scanner {
             let chunks = expected.manifests[submission].chunks.iter();
             let chunks =
                 chunks.filter(|chunk| expected.placement.get_stripe(chunk.stripe).is_held_by(replica.peers.node_id));
-            let site = expected.manifests[submission].site.as_str().into();
-            (site, count_record_bytes(chunks.map(|chunk| chunk.length.into())))
+            count_record_bytes(chunks.map(|chunk| chunk.length.into()))
         };
         let pending_ids = expected.submissions.iter().filter(|(_, version)| version.is_none()).map(|(id, _)| id);
         self.pending_bytes = pending_ids
-            .map(|id| (*id, self.pending_bytes.get(id).cloned().unwrap_or_else(|| count_held_bytes(id))))
+            .map(|id| (*id, self.pending_bytes.get(id).copied().unwrap_or_else(|| count_held_bytes(id))))
             .collect();
     }
 
     async fn scan_chunks(&mut self, replica: &Replica, expected: &ExpectedBlobs, inventory: &mut Inventory) {
         let known_complete = std::mem::take(&mut self.complete_submissions);
         let known_manifests = std::mem::take(&mut self.incomplete_manifests);
-        let mut known_incoming = std::mem::take(&mut self.incoming_chunks);
         let load_deadline = Instant::now() + MANIFEST_LOAD_DURATION;
         let is_held = |stripe| expected.placement.get_stripe(stripe).is_held_by(replica.peers.node_id);
         for &(submission, version) in &expected.submissions {
             let Some(version) = version else { continue };
             let mut stored_bytes = known_complete.get(&submission).copied().unwrap_or_default();
-            let mut incoming_chunks = known_incoming.remove(&submission).unwrap_or_default();
             if !known_complete.contains_key(&submission) {
-                incoming_chunks.clear();
                 let manifest = match expected.manifests.get(&submission).or(known_manifests.get(&submission)) {
                     Some(manifest) => Ok(manifest.clone()),
                     None if Instant::now() >= load_deadline => Err(ErrorCode::Unavailable),
@@ -221,8 +188,6 @@ impl Scanner {
                     let (blob, length) = (BlobId::for_chunk(submission, chunk), u64::from(chunk.length));
                     let replicas = &expected.placement.get_stripe(chunk.stripe).replicas;
                     let is_incoming = !replicas.contains(&replica.peers.node_id);
-                    incoming_chunks
-                        .extend(is_incoming.then(|| (chunk.stripe, get_record_bytes(length as usize) as u64)));
                     if replica.contains_blob(blob) {
                         stored_bytes.payload_bytes += length;
                         stored_bytes.record_bytes += get_record_bytes(length as usize) as u64;
@@ -232,12 +197,6 @@ impl Scanner {
                         self.incomplete_manifests.insert(submission, manifest.clone());
                     }
                 }
-            }
-            for (stripe, byte_count) in &incoming_chunks {
-                *inventory.incoming_chunk_bytes.entry(*stripe).or_default().entry(version).or_default() += byte_count;
-            }
-            if !incoming_chunks.is_empty() {
-                self.incoming_chunks.insert(submission, incoming_chunks);
             }
             let round_bytes = inventory.chunk_bytes.entry(version).or_default();
             round_bytes.payload_bytes += stored_bytes.payload_bytes;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::blob_id::BlobId;
-use crate::disk_report::{DiskReport, PendingUploads};
+use crate::disk_report::DiskReport;
 use crate::inventory::{Inventory, MissingBlob, Scanner, count_record_bytes};
 use crate::repair_rate::RepairRate;
 use crate::replica::{CopyError, Replica};
@@ -61,7 +61,6 @@ pub struct Repairer {
     /// The last scan's part of the report. Its `unreserved_bytes` lacks the free disk space.
     scan_report: Mutex<ShardReport>,
     disk_report: Mutex<DiskReport>,
-    pending_uploads: Mutex<PendingUploads>,
 }
 
 impl Repairer {
@@ -71,8 +70,8 @@ impl Repairer {
             .set_reserve(SpaceReserve { configured_bytes: resources.reserved_disk_bytes, ..Default::default() });
         let unreserved_bytes = 0_i64.saturating_sub_unsigned(resources.reserved_disk_bytes);
         let scan_report = Mutex::new(ShardReport { unreserved_bytes, ..ShardReport::default() });
-        let (failure_counts, absent_since, disk_report, pending_uploads) = Default::default();
-        Self { replica, resources, failure_counts, absent_since, scan_report, disk_report, pending_uploads }
+        let (failure_counts, absent_since, disk_report) = Default::default();
+        Self { replica, resources, failure_counts, absent_since, scan_report, disk_report }
     }
 
     /// `unstored_weights_bytes` are results of the closing round that the store has refused.
@@ -82,15 +81,13 @@ impl Repairer {
             0 => 0,
             _ => unstored_weights_bytes + reserve.get_min_free_bytes(WritePriority::Publication),
         };
-        let (report, uploads) = (self.disk_report.lock().clone(), self.pending_uploads.lock());
         DiskReport {
             write_error: self.replica.store.get_write_error().map(|error| error.to_string()),
             has_stalled_write: self.replica.store.has_stalled_write(),
-            stored_upload_bytes: uploads.count_stored_bytes(),
-            surplus_upload_bytes: uploads.count_surplus_upload_bytes(),
-            active_upload_bytes: uploads.count_active_upload_bytes(),
+            storage_bytes: Some(usage.get_usable_bytes().saturating_add(usage.durable_record_bytes)),
+            reserved_bytes: self.resources.reserved_disk_bytes,
             publication_deficit_bytes: required_bytes.saturating_sub(usage.get_usable_bytes()),
-            ..report
+            ..self.disk_report.lock().clone()
         }
     }
 
@@ -103,6 +100,7 @@ impl Repairer {
             unreserved_bytes: report.unreserved_bytes.saturating_add_unsigned(usage.get_usable_bytes()),
             available_bytes: usage.available_bytes,
             stored_bytes: usage.file_bytes,
+            live_bytes: usage.durable_record_bytes,
             received_chunk_bytes: self.replica.received_chunk_bytes.load(Ordering::Relaxed),
             repaired_blob_count: self.replica.repaired_count.load(Ordering::Relaxed),
             corrupt_blob_count: usage.corrupt_blob_count,
@@ -178,11 +176,12 @@ impl Repairer {
     }
 
     fn update_reserve(&self, scanner: &Scanner, inventory: &Inventory) {
-        self.pending_uploads.lock().update_progress(&scanner.pending_bytes, &self.replica.store);
+        let count_remaining_bytes =
+            |(id, byte_count): (_, &u64)| byte_count.saturating_sub(self.replica.store.get_submission_bytes(id));
         let reserve = SpaceReserve {
             configured_bytes: self.resources.reserved_disk_bytes,
             publication_bytes: inventory.version_bytes,
-            upload_bytes: self.pending_uploads.lock().count_upload_bytes(),
+            upload_bytes: scanner.pending_bytes.iter().map(count_remaining_bytes).sum(),
             repair_bytes: count_record_bytes(inventory.missing_blobs.iter().map(|missing| missing.length)),
         };
         self.replica.store.set_reserve(reserve);
@@ -190,9 +189,7 @@ impl Repairer {
             placement_epoch: scanner.placement_epoch,
             round_bytes: inventory.chunk_bytes.iter().map(|(round, bytes)| (*round, bytes.record_bytes)).collect(),
             missing_bytes: reserve.repair_bytes,
-            missing_weights_bytes: inventory.missing_weights_bytes.clone().into_iter().collect(),
             is_repair_blocked: !inventory.missing_blobs.iter().all(|missing| self.has_space_for(missing)),
-            incoming_chunk_bytes: inventory.list_largest_incoming_stripes(),
             upload_bytes: reserve.upload_bytes,
             lost_blob_count: inventory.lost_blob_count,
             lost_versions: inventory.lost_versions.clone(),

@@ -24,6 +24,7 @@ const SITE_COUNT: usize = 3;
 const MIN_DISK_BYTES: u64 = RESERVED_BYTES + (2 * SITE_COUNT as u64 + 7) * MODEL_BYTES;
 const ROUND_COUNT: u64 = 14;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disturbance {
@@ -98,7 +99,17 @@ pub async fn run_rounds(simulation: Simulation) -> Coverage {
     if cluster.admin.audit(oldest_round).await.is_err_and(|error| error.get_api_code() == Some(ErrorCode::Released)) {
         coverage.insert("early release".into(), 1);
     }
+    check_accounts(&cluster).await;
     coverage
+}
+
+/// Each node checks after every entry that the account covers the blobs that it retains. This covers the released ones.
+async fn check_accounts(cluster: &TestCluster) {
+    sleep(DELETION_TIMEOUT).await;
+    for node in cluster.admin.get_status().await.unwrap().nodes.into_iter().filter(|node| node.ready) {
+        let report = node.shard.expect("a ready node has answered");
+        assert!(Some(report.live_bytes) <= report.accounted_bytes, "{} exceeds its account: {report:?}", node.name);
+    }
 }
 
 async fn run_round(cluster: &TestCluster) {

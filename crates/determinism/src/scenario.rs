@@ -83,6 +83,7 @@ impl Scenario {
             },
             resources: choose_resources(simulation),
             tuning: NodeTuning {
+                checks_invariants: true,
                 consensus: Tuning {
                     // Heartbeats at the default interval are half of all messages.
                     heartbeat_interval: choose_millis(&[100, 200, 200]),

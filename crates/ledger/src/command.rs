@@ -2,7 +2,7 @@
 //!
 //! A released operation never changes its encoding, nor its effect at a released feature level.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,8 +17,8 @@ use moefed_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::SubmissionLookup;
 use crate::planner::MovePlan;
+use crate::{NodeStorage, SubmissionLookup};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
@@ -68,11 +68,11 @@ pub enum Operation {
     CheckDeadline {
         round: Version,
     },
-    /// Releases the chunks of `round` ahead of retention, if [`crate::Ledger::find_releasable_round`] returns it.
+    /// Up to feature level 4: releases the chunks of `round` ahead of retention.
     ReleaseRound {
         round: Version,
     },
-    /// Releases these versions ahead of retention, unless a pin, a hold, a round or a possible submission needs them.
+    /// Up to feature level 4: releases those of the versions that nothing requires.
     ReleaseVersions(BTreeSet<Version>),
     /// Moves these submissions' manifests to the archive if their round is published, and deletes the released ones.
     ArchiveManifests(Vec<SubmissionId>),
@@ -133,11 +133,19 @@ pub enum Operation {
     },
     /// Ends the reports and charges of a finished study, until a revert or a resume.
     SetStudyReadOnly,
-    /// Releases a base within `max_staleness`, if [`crate::Ledger::find_releasable_fresh_base`] returns it.
+    /// At feature level 4: releases a base within `max_staleness`.
     ReleaseFreshBase(Version),
     /// Extends the deadline of `round`, if it is open, as if its predecessor were published by this entry.
     ExtendDeadline {
         round: Version,
+    },
+    DeclareStorage(BTreeMap<NodeId, NodeStorage>),
+    /// Ends the leases of the pending submissions with `false`, and gives those with `true` their sites' free leases.
+    SetLeases(Vec<(SubmissionId, bool)>),
+    /// Brings the disk space of each stripe's chunks in [`crate::Ledger::find_uncounted_round`].
+    RecordRoundBytes {
+        round: Version,
+        stripe_bytes: Vec<u64>,
     },
 }
 
@@ -171,6 +179,8 @@ impl RequiredLevel for Operation {
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
             Self::ReportFit { site, report } => combine_levels!(V5, site, report),
             Self::SetStudyReadOnly => FeatureLevel::V4,
+            Self::DeclareStorage(_) | Self::SetLeases(_) => FeatureLevel::V5,
+            Self::RecordRoundBytes { round, stripe_bytes } => combine_levels!(V5, round, stripe_bytes),
             Self::ExtendDeadline { round } => combine_levels!(V4, round),
             Self::ReleaseFreshBase(version) => combine_levels!(V4, version),
             Self::RegisterSubmission { id, manifest } => combine_levels!(V2, id, manifest),

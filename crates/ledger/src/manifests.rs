@@ -7,15 +7,28 @@ use moefed_protocol::{FeatureLevel, SubmissionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value, format_manifest_key};
-use crate::{Ledger, Operation, Outcome, Response};
+use crate::{Ledger, Operation, Outcome, Response, SubmissionRecord};
 
 /// One entry's manifests end with the one that reaches this many chunks, which encode to about 4 MB.
 const ENTRY_CHUNK_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ArchivedSubmission {
-    round: Version,
+    pub round: Version,
     pub base_version: Version,
+}
+
+/// Returns as many of the first `submissions` as one entry may read the manifests of.
+pub(crate) fn take_entry_submissions<'a>(
+    submissions: impl Iterator<Item = (&'a SubmissionId, &'a SubmissionRecord)>,
+) -> Vec<SubmissionId> {
+    let mut chunk_count = 0;
+    let batch = submissions.take_while(|(_, record)| {
+        let has_room = chunk_count < ENTRY_CHUNK_COUNT;
+        chunk_count += record.manifest.chunks.len();
+        has_room
+    });
+    batch.map(|(id, _)| *id).collect()
 }
 
 impl Ledger {
@@ -37,13 +50,7 @@ impl Ledger {
     pub fn plan_manifest_archival(&self) -> Option<Operation> {
         let is_published = |round: Version| round <= self.latest_version;
         let published = self.submissions.iter().filter(|(_, record)| record.round.is_some_and(is_published));
-        let mut chunk_count = 0;
-        let batch = published.take_while(|(_, record)| {
-            let has_room = chunk_count < ENTRY_CHUNK_COUNT;
-            chunk_count += record.manifest.chunks.len();
-            has_room
-        });
-        let ids: Vec<_> = batch.map(|(id, _)| *id).collect();
+        let ids = take_entry_submissions(published);
         let has_work = !ids.is_empty() || !self.released_manifests.is_empty();
         (has_work && self.get_feature_level() >= FeatureLevel::V2).then_some(Operation::ArchiveManifests(ids))
     }

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, NodeSpec, StripeIndex, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, NodeSpec, StripeIndex, is_default, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::count_zone_peers;
 use crate::planner::MovePlan;
 use crate::state::create_conflict;
-use crate::{Ledger, Outcome, Response};
+use crate::{Ledger, NodeStorage, Outcome, Response};
 
 const MAX_NODE_COUNT: usize = 1024;
 const MAX_ADDRESS_LENGTH: usize = 260;
@@ -34,6 +34,12 @@ pub struct NodeRecord {
     pub is_failed: bool,
     /// The desired role, to which the consensus group converges.
     pub is_voter: bool,
+    /// `None` until the node's first declaration.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub storage: Option<NodeStorage>,
+    /// The largest `storage_bytes` that the node has declared.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub max_storage_bytes: u64,
 }
 
 impl NodeRecord {
@@ -100,7 +106,15 @@ impl Ledger {
         if self.nodes.len() == MAX_NODE_COUNT {
             return Err(create_conflict(format!("the cluster has {MAX_NODE_COUNT} nodes, which is the limit")));
         }
-        self.nodes.insert(spec.id, NodeRecord { spec, state: NodeState::Active, is_failed: false, is_voter: false });
+        let record = NodeRecord {
+            spec,
+            state: NodeState::Active,
+            is_failed: false,
+            is_voter: false,
+            storage: None,
+            max_storage_bytes: 0,
+        };
+        self.nodes.insert(record.spec.id, record);
         Ok(())
     }
 

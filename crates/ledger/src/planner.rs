@@ -3,9 +3,9 @@
 //!
 //! A plan changes at most one replica of a stripe. Every optional move lowers the number of replicas that share a
 //! zone or, failing that, the sum of each node's stripe_count^2 / capacity, so repeated planning ends. No move
-//! exceeds the incoming node's disk space, and a node without space for its stripes gives some away.
+//! exceeds the incoming node's declared storage, and a node without space for its stripes gives some away.
 
-mod disk_space;
+mod budget;
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::{Capacity, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
 use serde::{Deserialize, Serialize};
 
-pub use self::disk_space::{DiskSpace, NodeSpace};
+use self::budget::{MoveNeed, StorageBudget};
 use crate::placement::count_zone_peers;
 use crate::{Ledger, NodeRecord};
 
@@ -42,6 +42,7 @@ pub struct Planner {
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
     unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    budget: StorageBudget,
 }
 
 /// The number of stripes that each node holds among some stripes, once all their moves complete.
@@ -101,7 +102,8 @@ impl Planner {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
         let (placement, nodes) = (ledger.placement.clone(), ledger.nodes.clone());
         let (replaceable_nodes, unreachable_sources) = Default::default();
-        Some(Self { layout, placement, nodes, capacities, replaceable_nodes, unreachable_sources })
+        let budget = StorageBudget::new(ledger);
+        Some(Self { layout, placement, nodes, capacities, replaceable_nodes, unreachable_sources, budget })
     }
 
     /// `replaceable_nodes` are down. A stripe that has no majority without them replaces one before it has failed.
@@ -115,11 +117,7 @@ impl Planner {
     }
 
     pub fn plan_moves(&self) -> MovePlan {
-        self.plan_moves_within(&mut DiskSpace::default())
-    }
-
-    pub fn plan_moves_within(&self, space: &mut DiskSpace) -> MovePlan {
-        let mut changes = Vec::new();
+        let (mut changes, mut budget) = (Vec::new(), self.budget.clone());
         let count_stripes = |stripes| Loads::count_stripes(stripes, &self.capacities);
         let mut context = GroupContext {
             group_loads: count_stripes(&[]),
@@ -134,10 +132,10 @@ impl Planner {
             context.prefix_loads.add_stripes(placements);
             for (index, stripe) in group_stripes.iter().zip(placements) {
                 if let Some(ReplicaMove { incoming, .. }) = stripe.replica_move {
-                    let is_aborted = space.abort_move_without_space(*index, incoming) || self.is_move_obsolete(stripe);
+                    let is_aborted = budget.abort_move_without_space(*index, incoming) || self.is_move_obsolete(stripe);
                     changes.extend(is_aborted.then_some((*index, None)));
-                } else if let Some(replica_move) = self.choose_move(*index, &context, space) {
-                    space.record_move(*index, replica_move);
+                } else if let Some(replica_move) = self.choose_move(*index, &context, &budget) {
+                    budget.record_move(*index, replica_move);
                     for loads in [&mut context.group_loads, &mut context.prefix_loads, &mut context.total_loads] {
                         loads.apply_move(replica_move);
                     }
@@ -177,18 +175,24 @@ impl Planner {
         stripe.replicas.iter().copied().filter(|node| is_blocked && self.replaceable_nodes.contains(node)).collect()
     }
 
-    /// Returns whether a node that may have disk space for the stripe is unavailable, but has not failed. A stripe that
-    /// blocks submissions does not wait for a replaceable node, or for a link.
-    fn is_awaiting_target(&self, index: StripeIndex, node: NodeId, space: &DiskSpace, is_urgent: bool) -> bool {
+    /// Returns whether the stripe takes no submission, because its majority is full or has been down for long.
+    fn is_blocked(&self, stripe: &StripePlacement, budget: &StorageBudget) -> bool {
+        !stripe.has_majority(|node| {
+            !self.nodes[&node].is_failed && !self.replaceable_nodes.contains(&node) && !budget.is_full(node)
+        })
+    }
+
+    /// Returns whether a node that could take the stripe without a release of history is down, but has not failed. A
+    /// blocked stripe does not wait for a replaceable node.
+    fn is_awaiting_target(&self, index: StripeIndex, budget: &StorageBudget) -> bool {
         let stripe = self.placement.get_stripe(index);
-        let may_return = match self.is_up(node) {
-            true => !is_urgent && self.is_unreachable_from(stripe, node) && space.has_recent_link_failure(node),
-            false => !(is_urgent && self.replaceable_nodes.contains(&node)),
-        };
-        may_return
-            && self.nodes[&node].is_eligible()
-            && !stripe.is_held_by(node)
-            && space.can_hold_stripe(node, index, false)
+        self.nodes.iter().any(|(node, record)| {
+            record.is_eligible()
+                && !self.is_up(*node)
+                && !stripe.is_held_by(*node)
+                && !(self.replaceable_nodes.contains(node) && self.is_blocked(stripe, budget))
+                && budget.can_hold_stripe(*node, index, MoveNeed::Required)
+        })
     }
 
     /// Returns the change in the number of pairs of replicas that share a zone.
@@ -229,16 +233,9 @@ impl Planner {
         self.capacities.iter().filter(is_zone_peer).map(get_excess).sum::<i128>().cmp(&0)
     }
 
-    fn choose_move(&self, index: StripeIndex, context: &GroupContext, space: &mut DiskSpace) -> Option<ReplicaMove> {
+    fn choose_move(&self, index: StripeIndex, context: &GroupContext, budget: &StorageBudget) -> Option<ReplicaMove> {
         let stripe = self.placement.get_stripe(index);
-        let full_replicas =
-            Vec::from_iter(stripe.replicas.iter().copied().filter(|node| space.should_unload_node(*node)));
-        let is_refusing_submissions = !stripe.has_majority(|node| !space.has_refused_demand(node));
-        let mut has_space = |node: NodeId, is_optional| {
-            let can_hold = space.can_hold_stripe(node, index, is_optional);
-            space.has_limited_plan |= !can_hold;
-            can_hold
-        };
+        let has_space = |node: NodeId, need| budget.can_hold_stripe(node, index, need);
         let GroupContext { group_loads, prefix_loads, total_loads } = context;
         let is_target = |node: &NodeId| {
             self.nodes[node].is_eligible()
@@ -255,67 +252,58 @@ impl Planner {
         if stripe.replicas.len() < REPLICA_COUNT
             && let Some(incoming) = targets
                 .clone()
-                .filter(|node| has_space(*node, false))
+                .filter(|node| has_space(*node, MoveNeed::Required))
                 .min_by_key(|node| total_loads.get_relative_load(*node, 1))
         {
             return Some(ReplicaMove { outgoing: incoming, incoming });
         }
-        let mut ineligible_replicas =
-            Vec::from_iter(stripe.replicas.iter().copied().filter(|node| !self.nodes[node].is_eligible()));
+        let choose_best = |moves: &[ReplicaMove], need| {
+            moves.iter().copied().filter(|replica_move| has_space(replica_move.incoming, need)).min_by_key(get_rank)
+        };
+        // The entry that applies the plan releases the history that such a move needs.
+        let choose_with_release = |moves: &[ReplicaMove]| {
+            choose_best(moves, MoveNeed::Required).or_else(|| {
+                let is_urgent = |replica_move: &ReplicaMove| {
+                    self.is_blocked(stripe, budget) && has_space(replica_move.incoming, MoveNeed::Urgent)
+                };
+                let urgent_moves = moves.iter().copied().filter(is_urgent);
+                (choose_best(moves, MoveNeed::Replacement))
+                    .or_else(|| urgent_moves.max_by_key(|replica_move| budget.count_chunk_space(replica_move.incoming)))
+                    .filter(|_| !self.is_awaiting_target(index, budget))
+            })
+        };
+        let list_moves = |outgoing_nodes: &[NodeId], max_conflicts: Option<isize>| {
+            let moves = outgoing_nodes.iter().copied().flat_map(create_moves);
+            Vec::from_iter(moves.filter(|replica_move| {
+                max_conflicts.is_none_or(|max| self.count_added_zone_conflicts(stripe, *replica_move) <= max)
+            }))
+        };
+        let list_replicas = |predicate: &dyn Fn(NodeId) -> bool| {
+            Vec::from_iter(stripe.replicas.iter().copied().filter(|node| predicate(*node)))
+        };
+        let mut ineligible_replicas = list_replicas(&|node| !self.nodes[&node].is_eligible());
         ineligible_replicas.sort_by_key(|node| (self.is_up(*node), !self.nodes[node].is_failed));
         for &outgoing in &ineligible_replicas {
-            let max_conflicts = self.get_max_zone_conflicts(stripe, outgoing);
-            let moves = create_moves(outgoing)
-                .filter(|it| max_conflicts.is_none_or(|max| self.count_added_zone_conflicts(stripe, *it) <= max));
-            if let Some(replica_move) = moves.filter(|it| has_space(it.incoming, false)).min_by_key(get_rank) {
+            let moves = list_moves(&[outgoing], self.get_max_zone_conflicts(stripe, outgoing));
+            if self.nodes[&outgoing].is_failed {
+                return choose_with_release(&moves);
+            }
+            if let Some(replica_move) = choose_best(&moves, MoveNeed::Required) {
                 return Some(replica_move);
             }
-            if self.nodes[&outgoing].is_failed {
-                let is_absent = |node| self.nodes[&node].is_failed || self.replaceable_nodes.contains(&node);
-                let is_urgent = !stripe.has_majority(|node| !is_absent(node) && !space.is_node_full(node));
-                let is_awaiting_replica =
-                    !is_urgent && stripe.replicas.iter().any(|node| !self.is_up(*node) && !is_absent(*node));
-                if !is_awaiting_replica
-                    && !self.nodes.keys().any(|node| self.is_awaiting_target(index, *node, space, is_urgent))
-                {
-                    space.record_blocked_replacement(index, targets, is_urgent);
-                    space.has_blocked_repair = true;
-                }
-                return None;
-            }
         }
-        let keeps_zones = |it: &ReplicaMove| self.count_added_zone_conflicts(stripe, *it) <= 0;
-        let mut choose_replacement = |outgoing_nodes: Vec<NodeId>, is_optional| {
-            let moves = outgoing_nodes.into_iter().flat_map(create_moves).filter(keeps_zones);
-            moves.filter(|it| has_space(it.incoming, is_optional)).min_by_key(get_rank)
-        };
-        let has_target = |node: NodeId| create_moves(node).any(|it| keeps_zones(&it));
         if !stripe.replicas.iter().all(|node| self.is_up(*node)) {
-            let blocking_replicas = self.list_blocking_replicas(stripe);
-            let is_required = blocking_replicas.iter().copied().any(has_target);
-            let replica_move = choose_replacement(blocking_replicas, true);
-            space.has_blocked_majority |= is_required && replica_move.is_none();
-            return replica_move;
+            return choose_with_release(&list_moves(&self.list_blocking_replicas(stripe), Some(0)));
         }
-        if let Some(outgoing) = full_replicas.into_iter().min_by_key(|node| !has_target(*node)) {
-            let replica_move = choose_replacement(vec![outgoing], !is_refusing_submissions);
-            space.has_immovable_shortage |=
-                !stripe.has_majority(|node| !space.has_refused_demand(node) || has_target(node));
-            let is_awaited = |&incoming: &NodeId| {
-                keeps_zones(&ReplicaMove { outgoing, incoming })
-                    && self.is_awaiting_target(index, incoming, space, true)
-            };
-            if replica_move.is_none() && is_refusing_submissions && !self.nodes.keys().any(is_awaited) {
-                space.record_blocked_replacement(
-                    index,
-                    create_moves(outgoing).filter(keeps_zones).map(|it| it.incoming),
-                    true,
-                );
-            }
-            return replica_move;
+        if self.is_blocked(stripe, budget) {
+            let mut moves = list_moves(&list_replicas(&|node| budget.is_full(node)), Some(0));
+            moves.retain(|replica_move| budget.is_more_even_after(index, *replica_move));
+            return choose_with_release(&moves);
         }
-        if !ineligible_replicas.is_empty() {
-            return None;
+        let unloading_moves = list_moves(&list_replicas(&|node| budget.is_filling(node)), Some(0));
+        let unloading_move = choose_best(&unloading_moves, MoveNeed::Optional);
+        if unloading_move.is_some() || !ineligible_replicas.is_empty() {
+            return unloading_move;
         }
         // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
         // and evens every prefix of the groups, which spreads the moves over all experts.
@@ -329,8 +317,10 @@ impl Planner {
             added_conflicts < 0 || is_balancing
         };
         let moves = stripe.replicas.iter().copied().flat_map(create_moves).filter(is_improvement);
-        moves
-            .filter(|it| has_space(it.incoming, self.count_added_zone_conflicts(stripe, *it) == 0))
-            .min_by_key(get_rank)
+        let get_need = |replica_move| match self.count_added_zone_conflicts(stripe, replica_move) {
+            0 => MoveNeed::Optional,
+            _ => MoveNeed::Required,
+        };
+        moves.filter(|replica_move| has_space(replica_move.incoming, get_need(*replica_move))).min_by_key(get_rank)
     }
 }

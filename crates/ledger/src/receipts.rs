@@ -206,6 +206,7 @@ impl Ledger {
 
     pub(crate) fn refuse_pending_submissions(&mut self, min_base: Version, reason: RefusalReason) {
         let timeline = self.get_receipt_timeline();
+        self.storage.iter_mut().for_each(|account| account.remove_stale_chunks(min_base));
         for (site, histories) in &mut self.histories {
             for (base_version, history) in histories.range_mut(..min_base) {
                 for id in std::mem::take(&mut history.pending) {

@@ -25,6 +25,7 @@ use crate::privacy::PrivacyState;
 use crate::receipts::create_duplicate_refusal;
 use crate::reservations::FormerReservations;
 use crate::rounds::Revert;
+use crate::storage::StorageAccount;
 use crate::timelines::Timelines;
 use crate::version_series::VersionSeries;
 use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
@@ -122,6 +123,9 @@ pub struct Ledger {
     /// The records from before feature level 4 that [`crate::archive_index`] has yet to read.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) unindexed_keys: BTreeSet<String>,
+    /// Present in an open cluster from feature level 5 on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) storage: Option<StorageAccount>,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -133,6 +137,7 @@ impl Ledger {
     pub fn apply(&mut self, command: Command, archive: &mut ArchiveRecords) -> Response {
         let response = self.apply_operation(command.operation, command.time_ms, archive);
         self.record_new_refusals(command.time_ms);
+        self.settle_storage();
         response
     }
 
@@ -177,6 +182,9 @@ impl Ledger {
             Operation::HoldVersions(versions) => self.hold_versions(versions),
             Operation::WitnessCharges { site, privacy } => self.witness_charges(site, privacy),
             Operation::ReportFit { site, report } => self.report_fit(site, report),
+            Operation::DeclareStorage(declarations) => self.declare_storage(&declarations),
+            Operation::SetLeases(leases) => self.set_leases(leases),
+            Operation::RecordRoundBytes { round, stripe_bytes } => self.record_round_bytes(round, stripe_bytes),
             Operation::SetStudyReadOnly => self.set_read_only(),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),

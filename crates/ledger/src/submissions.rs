@@ -30,6 +30,9 @@ pub struct SubmissionRecord {
     /// Set by the commit, from feature level 2 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub magnitude: Option<Magnitude>,
+    /// The submission is pending, and is evicted if its disk space is needed.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub lacks_lease: bool,
 }
 
 impl Ledger {
@@ -52,6 +55,29 @@ impl Ledger {
     /// Yields the retained submissions whose manifests are not archived. Their base versions are retained.
     pub fn iterate_submissions(&self) -> impl Iterator<Item = (&SubmissionId, &SubmissionRecord)> {
         self.submissions.iter()
+    }
+
+    fn insert_submission(&mut self, id: SubmissionId, record: SubmissionRecord) {
+        if let Some(account) = &mut self.storage {
+            account.add_chunks(record.get_chunk_class(), &record.manifest);
+        }
+        self.submissions.insert(id, record);
+    }
+
+    /// The submission must be pending. The caller removes it from its history.
+    pub(crate) fn remove_submission(&mut self, id: SubmissionId) -> SubmissionRecord {
+        let record = self.submissions.remove(&id).expect("a pending submission has a record");
+        if let Some(account) = &mut self.storage {
+            account.remove_chunks(record.get_chunk_class(), &record.manifest);
+        }
+        record
+    }
+
+    /// The submission must be pending.
+    pub(crate) fn update_submission(&mut self, id: SubmissionId, update: impl FnOnce(&mut SubmissionRecord)) {
+        let mut record = self.remove_submission(id);
+        update(&mut record);
+        self.insert_submission(id, record);
     }
 
     /// Returns the number of submissions in the open round.
@@ -115,6 +141,7 @@ impl Ledger {
             self.get_history_mut(site, base_version).refusals.push(refusal.clone());
             SubmissionLookup::Decided(refusal)
         } else {
+            self.admit_submission(&manifest)?;
             self.register_submission(id, &manifest)?;
             return Ok(Outcome::Registered);
         };
@@ -146,6 +173,22 @@ impl Ledger {
         Ok(refusal)
     }
 
+    /// Makes room for a new submission of a site that has exhausted its refusals, and so cannot supersede its oldest one.
+    fn forget_unrecordable_submission(&mut self, site: &str, base_version: Version) {
+        let (feature_level, next_epoch) = (self.feature_level, self.placement.epoch + 1);
+        let history = self.get_history_mut(site, base_version);
+        if feature_level >= FeatureLevel::V3
+            && history.pending.len() == MAX_PENDING_PER_BASE
+            && history.has_reached_refusal_limit(feature_level)
+        {
+            // No stripe's epoch changes, because that would make other sites repeat their commits.
+            history.min_commit_epoch = next_epoch;
+            let oldest_id = history.pending.remove(0);
+            self.remove_submission(oldest_id);
+            self.placement.epoch = next_epoch;
+        }
+    }
+
     fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<Manifest>) -> Result<(), ApiError> {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.forget_unrecordable_submission(site, base_version);
@@ -157,10 +200,9 @@ impl Ledger {
             let oldest_id = *superseded_id.insert(history.pending.remove(0));
             history.refusals.push(create_refusal(site, oldest_id, base_version, RefusalReason::Superseded, timeline));
         }
-        history.pending.push(id);
         if let Some(superseded_id) = superseded_id {
-            self.submissions.remove(&superseded_id);
             self.new_refusals.push(self.create_refusal(site, superseded_id, base_version, RefusalReason::Superseded));
+            self.remove_submission(superseded_id);
         }
         let max_abs_delta = self.settings.max_abs_delta;
         let record = SubmissionRecord {
@@ -169,8 +211,10 @@ impl Ledger {
             max_abs_delta,
             committed_at_ms: None,
             magnitude: None,
+            lacks_lease: self.storage.is_some() && self.has_lease(site),
         };
-        self.submissions.insert(id, record);
+        self.get_history_mut(site, base_version).pending.push(id);
+        self.insert_submission(id, record);
         Ok(())
     }
 
@@ -181,7 +225,7 @@ impl Ledger {
         let refusal = Receipt { outlier: Some(Box::new(outlier)), ..refusal };
         history.pending.retain(|pending_id| *pending_id != id);
         history.refusals.push(refusal.clone());
-        self.submissions.remove(&id);
+        self.remove_submission(id);
         self.new_refusals.push(refusal.clone());
         Ok(Outcome::Submission(SubmissionLookup::Decided(refusal)))
     }
@@ -216,11 +260,11 @@ impl Ledger {
             }
             self.record_size(site, base_version, size, None);
         }
-        let record = self.submissions.get_mut(&id).expect("a pending submission has a record");
-        self.privacy.record_acknowledgement(round, &record.manifest);
-        record.magnitude = magnitude;
-        record.round = Some(round);
-        record.committed_at_ms = Some(time_ms);
+        self.privacy.record_acknowledgement(round, &self.submissions[&id].manifest);
+        self.update_submission(id, |record| {
+            (record.round, record.committed_at_ms) = (Some(round), Some(time_ms));
+            (record.magnitude, record.lacks_lease) = (magnitude, false);
+        });
         self.get_open_round_mut().submissions.push(id);
         let receipt = Receipt {
             status: if base_version.get_next() == round { Verdict::Accepted } else { Verdict::Deferred },
@@ -245,8 +289,8 @@ impl Ledger {
             history.refusals.extend(history.create_duplicate_refusal(*duplicate_id, receipt.timeline));
         }
         for duplicate_id in &duplicate_ids {
-            self.submissions.remove(duplicate_id);
             self.new_refusals.push(self.create_refusal(site, *duplicate_id, base_version, RefusalReason::Duplicate));
+            self.remove_submission(*duplicate_id);
         }
         Ok(Outcome::Submission(SubmissionLookup::Decided(receipt)))
     }

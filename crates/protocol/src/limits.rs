@@ -25,6 +25,15 @@ pub const MAX_PENDING_PER_BASE: usize = 2;
 /// The highest value of the setting `max_staleness`.
 pub const MAX_STALENESS: u64 = 16;
 pub const REPLICA_COUNT: usize = 3;
+/// The part of `reserved_disk_bytes` that a publication must leave to the ledger is one in this many.
+pub const PUBLICATION_RESERVE_DIVISOR: u64 = 4;
+pub const RECORD_HEADER_BYTES: usize = 512;
+pub const RECORD_BLOCK_BYTES: usize = 4096;
+
+/// Returns the disk space of a blob in a node's store, with its header and padding. The ledger's account uses it too.
+pub const fn get_record_bytes(payload_bytes: usize) -> usize {
+    (RECORD_HEADER_BYTES + payload_bytes).next_multiple_of(RECORD_BLOCK_BYTES)
+}
 
 /// Returns the largest valid encoding of a stripe with `parameter_count` parameters: raw f32 and a header.
 pub const fn get_max_chunk_bytes(parameter_count: usize) -> usize {

@@ -33,6 +33,10 @@ pub struct ShardReport {
     pub unreserved_bytes: i64,
     pub available_bytes: u64,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that holds chunks and weights which the node has not deleted.
+    pub live_bytes: u64,
+    /// The ledger's bound on `live_bytes` once the node has deleted what is released. Absent below feature level 5.
+    pub accounted_bytes: Option<u64>,
     pub sum_bytes: u64,
     /// The chunk bytes that the node held for each open, closing or retained round at the last scan of its store.
     pub round_chunk_bytes: Vec<(Version, u64)>,

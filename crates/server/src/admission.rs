@@ -17,7 +17,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::connection_limit::ConnectionLimit;
-use crate::disk_admission::DiskAdmission;
 
 /// An account may hold this fraction of a budget's free bytes, so its share shrinks as the budget fills.
 const SHARE_DIVISOR: u64 = 8;
@@ -55,7 +54,8 @@ pub(crate) struct Admission {
     pub connection_limit: ConnectionLimit,
     /// Pages of receipts, each of which reads hundreds of archive records.
     pub receipt_requests: RateLimiter,
-    pub disk: DiskAdmission,
+    /// When this node last refused a begin for lack of disk space.
+    pub disk_refused_at: Mutex<Option<Instant>>,
     /// When part of a slowly arriving request body was last received from each account.
     pub body_received_at: Mutex<BTreeMap<Arc<str>, Instant>>,
 }
@@ -86,7 +86,7 @@ impl Admission {
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
             receipt_requests: RateLimiter::new("receipt", 2, 10),
-            disk: DiskAdmission::default(),
+            disk_refused_at: Mutex::default(),
             body_received_at: Mutex::default(),
         }
     }

@@ -34,13 +34,6 @@ pub(crate) struct ClusterView {
     pub slow_nodes: SlowNodes,
     /// The replicas for which majorities wait. Sites cannot avoid them, so only the status uses this.
     pub blocking_nodes: SlowNodes,
-    /// Each reporting node's disk space for new submissions.
-    pub unreserved_bytes: BTreeMap<NodeId, i64>,
-    /// The reserved space that a site without a pending submission may reserve again: other sites' surplus
-    /// reservations, and as much as a release of history would free.
-    pub overcommit_bytes: BTreeMap<NodeId, u64>,
-    /// Begins, uploads, repairs or a publication lack disk space.
-    pub has_disk_shortage: bool,
     pub lost_chunks: BTreeSet<LostChunk>,
     pub digests: DigestComparison,
     /// Why the closing round is not published yet.

@@ -13,7 +13,6 @@ mod connection_limit;
 mod controller;
 mod dashboard;
 mod digest;
-mod disk_admission;
 mod divergence;
 mod error;
 mod expert_advice;
@@ -40,6 +39,7 @@ mod shard;
 mod slow_nodes;
 mod startup;
 mod status;
+mod upload_activity;
 
 pub use api::build_openapi;
 pub use error::NodeError;

@@ -21,6 +21,7 @@ use crate::replicated_ledger::ReplicatedLedger;
 use crate::request_metrics::RequestMetrics;
 use crate::response_cache::ResponseCache;
 use crate::shard::Shard;
+use crate::upload_activity::UploadActivity;
 
 pub(crate) type NodeContext = Arc<Components>;
 
@@ -37,6 +38,7 @@ pub(crate) struct Components {
     pub responses: ResponseCache,
     pub recent_rounds: RecentRounds,
     pub load: Load,
+    pub upload_activity: UploadActivity,
     pub recent_syncs: RecentSyncs,
     pub hold_requests: HoldRequests,
     pub metrics: RequestMetrics,

@@ -10,7 +10,7 @@ use moefed_consensus::ConsensusStatus;
 use moefed_ledger::Ledger;
 use moefed_platform::Lane;
 use moefed_protocol::status::{ClusterStatus, ShardReport, StripeStatus};
-use moefed_protocol::{Capacity, FeatureLevel, NodeId, NodeSpec, StripePlacement, SubmissionId, Version};
+use moefed_protocol::{Capacity, FeatureLevel, NodeId, NodeSpec, StripePlacement, Version};
 use moefed_rpc::Method;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -18,7 +18,6 @@ use tokio::time::{Instant, timeout};
 use crate::certificates::{CertificateExpiry, read_expiries};
 use crate::cluster_view::ClusterView;
 use crate::digest::StateDigest;
-use crate::disk_admission::BytesByNode;
 use crate::fencing::check_not_fenced;
 use crate::load::LoadReport;
 use crate::node::NodeContext;
@@ -52,27 +51,8 @@ pub(crate) struct NodeReport {
     /// The node has refused a submission for lack of disk space within the last `round_duration`.
     #[serde(default)]
     pub has_refused_for_space: bool,
-    /// The time since the last such refusal.
     #[serde(default)]
-    pub space_refusal_age: Option<Duration>,
-    /// The disk space that the submission of that refusal required.
-    #[serde(default)]
-    pub refused_begin_bytes: BytesByNode,
-    /// The site of that submission.
-    #[serde(default)]
-    pub refused_site: String,
-    /// The pending submissions of which this node has long received no chunk, while begins are refused.
-    #[serde(default)]
-    pub stalled_submissions: BTreeSet<SubmissionId>,
-    /// The writes that have failed for lack of disk space since the node started.
-    #[serde(default)]
-    pub disk_full_count: u64,
-    /// The disk space that the latest of those required.
-    #[serde(default)]
-    pub refused_record_bytes: u64,
-    /// Releases before 0.3.1 report none.
-    #[serde(default)]
-    pub disk: Option<DiskReport>,
+    pub disk: DiskReport,
     /// For how long every report of this process has had a failed or a stalled write. Releases before 0.3.1 report none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub write_blocked_duration: Option<Duration>,
@@ -102,17 +82,11 @@ impl NodeReport {
     }
 
     pub fn has_write_error(&self) -> bool {
-        self.consensus.is_disk_full || self.disk.as_ref().is_some_and(|disk| disk.write_error.is_some())
+        self.consensus.is_disk_full || self.disk.write_error.is_some()
     }
 
     pub fn has_stalled_write(&self) -> bool {
-        self.consensus.has_stalled_write || self.disk.as_ref().is_some_and(|disk| disk.has_stalled_write)
-    }
-
-    /// Releases before 0.3.1 report only the length of their chunks.
-    pub fn get_disk_report(&self) -> DiskReport {
-        let build_report = || DiskReport { round_bytes: self.shard.round_chunk_bytes.clone(), ..Default::default() };
-        self.disk.clone().unwrap_or_else(build_report)
+        self.consensus.has_stalled_write || self.disk.has_stalled_write
     }
 }
 
@@ -134,8 +108,7 @@ pub(crate) struct Probe {
 
 impl Probe {
     pub fn is_ready(&self) -> bool {
-        let NodeReport { consensus, shard, .. } = &self.report;
-        let disk = self.report.get_disk_report();
+        let NodeReport { consensus, shard, disk, .. } = &self.report;
         let has_all_blobs =
             shard.is_reconciled || (disk.lost_blob_count > 0 && shard.missing_blob_count == disk.lost_blob_count);
         self.has_quorum
@@ -169,7 +142,7 @@ impl NodeProbes {
 
     /// Returns the retained versions of which some weights are lost on every replica.
     pub fn list_lost_versions(&self) -> BTreeSet<Version> {
-        self.iterate_probes().flat_map(|(_, probe)| probe.report.get_disk_report().lost_versions).collect()
+        self.iterate_probes().flat_map(|(_, probe)| probe.report.disk.lost_versions.clone()).collect()
     }
 
     pub fn get_name(&self, node: NodeId) -> String {
@@ -195,9 +168,6 @@ impl NodeProbes {
 pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     context.ledger.read(|ledger| context.recent_syncs.observe_schedule(ledger));
     let period = context.ledger.read(|ledger| ledger.get_max_period());
-    let refusal = context.ledger.read(|ledger| context.admission.disk.get_last_refusal(ledger));
-    let usage = context.shard.replica.store.get_usage();
-    let space_refusal_age = refusal.as_ref().map(|refusal| refusal.refused_at.elapsed());
     let (mut shard, consensus) = (context.shard.get_report(), context.ledger.consensus.get_status());
     if consensus.archive.missing_count > 0 {
         // The end of a drain tells the operator that the old node can go, and it may have the last copy of the archive.
@@ -214,22 +184,13 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         (disk.lost_blob_count, disk.lost_versions) = Default::default();
     }
     let mut report = NodeReport {
-        space_refusal_age,
-        refused_site: refusal.as_ref().map(|refusal| refusal.site.clone()).unwrap_or_default(),
-        refused_begin_bytes: refusal.map(|refusal| refusal.required_bytes).unwrap_or_default(),
-        stalled_submissions: match context.view.get_current().has_disk_shortage {
-            true => context.admission.disk.list_stalled_submissions(),
-            false => BTreeSet::new(),
-        },
-        disk_full_count: usage.disk_full_count,
-        refused_record_bytes: usage.refused_record_bytes,
-        disk: Some(disk),
+        disk,
         write_blocked_duration: None,
         requested_holds: context.hold_requests.list_recent_versions(),
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
         consensus,
-        has_refused_for_space: space_refusal_age.is_some_and(|age| age < period),
+        has_refused_for_space: context.admission.disk_refused_at.lock().is_some_and(|time| time.elapsed() < period),
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),

@@ -274,8 +274,8 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
             .push(format!("{name} has a write that has not completed for seconds. Check its disk and file system."));
     }
     problems.extend(describe_archive(name, &consensus.archive, probe.has_quorum));
-    let disk = probe.report.get_disk_report();
-    problems.extend(disk.write_error.map(|error| format!("{name} cannot store chunks or weights: {error}.")));
+    let disk = &probe.report.disk;
+    problems.extend(disk.write_error.iter().map(|error| format!("{name} cannot store chunks or weights: {error}.")));
     if disk.publication_deficit_bytes > 0 {
         problems.push(format!(
             "{name} needs {} more bytes of disk space for the weights of the closed round (runbook MoefedDiskLow).",
@@ -354,7 +354,7 @@ fn describe_missing_history(versions: BTreeSet<Version>) -> String {
 }
 
 fn describe_unreadable_history(probes: &NodeProbes) -> Option<String> {
-    let reports = probes.iterate_probes().map(|(node, probe)| (&node.name, probe.report.get_disk_report()));
+    let reports = probes.iterate_probes().map(|(node, probe)| (&node.name, probe.report.disk.clone()));
     let (names, reports): (Vec<_>, Vec<_>) = reports.filter(|(_, report)| report.unreadable_blob_count > 0).unzip();
     let effect = describe_missing_history(reports.into_iter().flat_map(|report| report.unreadable_versions).collect());
     (!names.is_empty()).then(|| {
@@ -368,7 +368,7 @@ fn describe_unreadable_history(probes: &NodeProbes) -> Option<String> {
 
 fn describe_lost_history(probes: &NodeProbes) -> Option<String> {
     let effect = describe_missing_history(probes.list_lost_versions());
-    let has_lost_blobs = probes.iterate_probes().any(|(_, probe)| probe.report.get_disk_report().lost_blob_count > 0);
+    let has_lost_blobs = probes.iterate_probes().any(|(_, probe)| probe.report.disk.lost_blob_count > 0);
     has_lost_blobs.then(|| {
         format!("Old data is damaged on every replica, so {effect}. Rounds go on (runbook MoefedCorruptData).")
     })

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
 use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key, format_manifest_key};
-use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
+use moefed_ledger::{Command, Ledger, Operation, Outcome, ReleaseCounts, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::backup::LOST_RECORD;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, NodeId, SubmissionId, Version};
@@ -41,6 +41,18 @@ pub(crate) struct LedgerMachine {
     digest_input: Arc<Mutex<Option<DigestInput>>>,
 }
 
+fn log_early_releases(ledger: &Ledger, previous_counts: ReleaseCounts) {
+    let counts = ledger.get_release_counts();
+    if counts != previous_counts {
+        tracing::warn!(
+            evicted_upload_count = counts.submission_count - previous_counts.submission_count,
+            released_round_count = counts.round_count - previous_counts.round_count,
+            released_version_count = counts.version_count - previous_counts.version_count,
+            "the disks are full: freed space ahead of retention"
+        );
+    }
+}
+
 impl StateMachine for LedgerMachine {
     type Command = Command;
     type Response = Response;
@@ -57,7 +69,9 @@ impl StateMachine for LedgerMachine {
 
     fn apply(&mut self, log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
         let is_digest_due = is_digest_due(&command.operation);
+        let previous_counts = self.ledger.get_release_counts();
         let response = self.ledger.apply(command, archive);
+        log_early_releases(&self.ledger, previous_counts);
         if is_digest_due {
             *self.digest_input.lock() = Some((log_index, self.ledger.clone(), archive.clone()));
         }

@@ -28,6 +28,8 @@ use crate::{api, certificates, controller, divergence, peer};
 pub struct NodeTuning {
     pub consensus: Tuning,
     pub store: StoreOptions,
+    /// The node panics if its ledger breaks an invariant. The check reads every manifest after each entry.
+    pub checks_invariants: bool,
 }
 
 /// A running node. Its background tasks run until the process ends.
@@ -94,6 +96,7 @@ impl Node {
             responses: Default::default(),
             recent_rounds: Default::default(),
             load: Default::default(),
+            upload_activity: Default::default(),
             recent_syncs: Default::default(),
             hold_requests: Default::default(),
             metrics: Default::default(),
@@ -113,6 +116,9 @@ impl Node {
         controller::spawn_tasks(&context);
         spawn_essential(divergence::monitor_digests(context.clone()));
         spawn_essential(context.shard.clone().run_remote_release(context.ledger.clone()));
+        if tuning.checks_invariants {
+            spawn_essential(context.shard.clone().check_invariants());
+        }
         spawn(send_notices(context.clone()));
         spawn(bootstrap_tokens.track_changes(context.clone()));
         spawn(track_restored_version(context.clone()));

@@ -173,6 +173,16 @@ impl Index {
         (deletable_bytes, compactable_bytes)
     }
 
+    /// Returns the disk space of the chunks and weights in the index.
+    pub fn count_durable_record_bytes(&self) -> u64 {
+        self.segments.iter().filter(|(id, _)| id.class.is_durable()).map(|(_, usage)| usage.live_record_bytes).sum()
+    }
+
+    pub fn count_record_bytes(&self, is_included: impl Fn(&BlobKey) -> bool) -> u64 {
+        let locations = self.locations.iter().filter(|(key, _)| is_included(key));
+        locations.map(|(_, location)| get_record_bytes(location.extent.payload_bytes) as u64).sum()
+    }
+
     pub fn iterate_keys_from(&self, first_key: BlobKey) -> impl Iterator<Item = &BlobKey> {
         self.locations.range(first_key..).map(|(key, _)| key)
     }

@@ -78,6 +78,8 @@ impl StoreError {
 pub struct StoreUsage {
     /// Payload bytes of the blobs in the index.
     pub live_bytes: u64,
+    /// The disk space of the chunks and weights in the index.
+    pub durable_record_bytes: u64,
     pub file_bytes: u64,
     /// Free space of the file system, as of the last write or [`Store::reclaim`].
     pub available_bytes: u64,
@@ -87,10 +89,6 @@ pub struct StoreUsage {
     pub removed_weights_count: u64,
     /// Blobs that failed verification since the store was opened.
     pub corrupt_blob_count: u64,
-    /// Puts for an upload or a publication that failed with [`StoreError::DiskFull`] since the store was opened.
-    pub disk_full_count: u64,
-    /// The disk space that the latest of those required.
-    pub refused_record_bytes: u64,
 }
 
 impl StoreUsage {
@@ -116,13 +114,11 @@ struct SharedState {
     finished_bytes: AtomicU64,
     reclaim_request: Notify,
     has_compaction_failed: AtomicBool,
-    refused_record_bytes: AtomicU64,
     available_bytes: AtomicU64,
     write_error: Mutex<Option<StoreError>>,
     /// The length of the batch that failed with `write_error`.
     failed_batch_bytes: AtomicU64,
     stall_detector: StallDetector,
-    disk_full_count: AtomicU64,
     _directory_lock: Box<dyn Send + Sync>,
 }
 
@@ -169,12 +165,10 @@ impl Store {
                 finished_bytes: AtomicU64::new(0),
                 reclaim_request: Notify::new(),
                 has_compaction_failed: AtomicBool::new(false),
-                refused_record_bytes: AtomicU64::new(0),
                 available_bytes: AtomicU64::new(0),
                 write_error: Mutex::default(),
                 failed_batch_bytes: AtomicU64::new(0),
                 stall_detector: StallDetector::default(),
-                disk_full_count: AtomicU64::new(0),
                 _directory_lock: directory_lock,
             };
             state.measure_available_bytes()?;
@@ -204,13 +198,7 @@ impl Store {
         data: Bytes,
         priority: WritePriority,
     ) -> Result<(), StoreError> {
-        let record_bytes = get_record_bytes(data.len()) as u64;
-        let result = self.0.write_blob(Blob { key, hash, data, priority, replaced_location: None }).await;
-        if matches!(result, Err(StoreError::DiskFull)) && priority >= WritePriority::Upload {
-            self.0.refused_record_bytes.store(record_bytes, Ordering::Relaxed);
-            self.0.disk_full_count.fetch_add(1, Ordering::Relaxed);
-        }
-        result
+        self.0.write_blob(Blob { key, hash, data, priority, replaced_location: None }).await
     }
 
     /// Returns the blob. One that is corrupt or unreadable becomes damaged, and counts as absent.
@@ -275,6 +263,11 @@ impl Store {
         self.0.index.lock().get_submission_bytes(submission)
     }
 
+    /// Returns the disk space of the blobs whose keys satisfy `is_included`.
+    pub fn count_record_bytes(&self, is_included: impl Fn(&BlobKey) -> bool) -> u64 {
+        self.0.index.lock().count_record_bytes(is_included)
+    }
+
     /// Returns all keys in ascending order.
     pub fn list_keys(&self) -> Vec<BlobKey> {
         self.0.index.lock().list_keys()
@@ -330,13 +323,12 @@ impl Store {
         let can_compact = !self.0.has_compaction_failed.load(Ordering::Relaxed);
         StoreUsage {
             live_bytes,
+            durable_record_bytes: index.count_durable_record_bytes(),
             file_bytes,
             available_bytes: self.0.available_bytes.load(Ordering::Relaxed),
             reclaimable_bytes: deletable_bytes + if can_compact { compactable_bytes } else { 0 },
             removed_weights_count: index.removed_weights_count,
-            refused_record_bytes: self.0.refused_record_bytes.load(Ordering::Relaxed),
             corrupt_blob_count: index.corrupt_blob_count,
-            disk_full_count: self.0.disk_full_count.load(Ordering::Relaxed),
         }
     }
 }

@@ -16,6 +16,8 @@ use bytes::Bytes;
 use moefed_platform::File;
 use moefed_platform::file_system::BLOCK_BYTES;
 use moefed_protocol::Hash;
+pub use moefed_protocol::limits::get_record_bytes;
+use moefed_protocol::limits::{RECORD_BLOCK_BYTES, RECORD_HEADER_BYTES as HEADER_BYTES};
 use moefed_record::{RecordError, decode_record, encode_record, narrow_length};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,8 +26,8 @@ use crate::buffer::{allocate_blocks, read_blocks};
 use crate::key::{BlobClass, BlobKey};
 
 const FORMAT_VERSION: u32 = 1;
-const HEADER_BYTES: usize = 512;
 const LENGTH_BYTES: usize = 4;
+const _: () = assert!(RECORD_BLOCK_BYTES == BLOCK_BYTES);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SegmentId {
@@ -82,11 +84,6 @@ impl From<io::Error> for ReadError {
 }
 
 pub(crate) type RecordHeader = (BlobKey, Extent);
-
-/// Returns the disk space of a blob, with its header and padding.
-pub fn get_record_bytes(payload_bytes: usize) -> usize {
-    (HEADER_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
-}
 
 /// Fills `output`, whose length is [`get_record_bytes`] of the payload.
 pub(crate) fn encode_blob_record(salt: u64, header: &RecordHeader, payload: &[u8], output: &mut [u8]) {

@@ -1,7 +1,6 @@
 //! The rule for disk space: a write must leave free what every write of a higher priority needs.
 
-/// The part of `reserved_disk_bytes` that a publication must leave to the ledger is one in this many.
-const LEDGER_SHARE_DIVISOR: u64 = 4;
+use moefed_protocol::limits::PUBLICATION_RESERVE_DIVISOR;
 
 /// In the order in which writes are refused as the disk fills.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +38,7 @@ impl SpaceReserve {
         let upload_minimum = self.configured_bytes.saturating_add(self.publication_bytes);
         match priority {
             WritePriority::Compaction | WritePriority::BlockedPublication => 0,
-            WritePriority::Publication => self.configured_bytes / LEDGER_SHARE_DIVISOR,
+            WritePriority::Publication => self.configured_bytes / PUBLICATION_RESERVE_DIVISOR,
             WritePriority::Upload => upload_minimum,
             WritePriority::Repair => upload_minimum.saturating_add(self.upload_bytes),
             // The margin lets uploads continue while the cache is deleted and segments are compacted.

@@ -167,7 +167,6 @@ async fn each_priority_leaves_space_for_the_higher_ones_and_downloads_do_not_sur
     });
     put_blob(&store, build_key(0), 0).await.unwrap();
     assert!(matches!(put_blob(&store, download, 0).await, Err(StoreError::DiskFull)));
-    assert_eq!(store.get_usage().disk_full_count, 2);
     store.set_reserve(SpaceReserve::default());
     put_blob(&store, download, 2).await.unwrap();
     assert_eq!(store.get(&download).await, Some(build_data(2)));

@@ -59,7 +59,7 @@ impl Default for ClusterOptions {
             uses_admin_link: false,
             settings: build_settings(),
             resources: NodeResources::default(),
-            tuning: NodeTuning::default(),
+            tuning: NodeTuning { checks_invariants: true, ..NodeTuning::default() },
         }
     }
 }

@@ -385,17 +385,16 @@ fn site_that_only_evaluates_participates_equally_long_after_restores() {
     }
 }
 
-/// Applies every release that full disks can cause.
+/// Begins a submission on the smallest disks that admit it, which causes every release that frees space.
 fn release_all_history(harness: &mut Harness) {
-    loop {
-        let ledger = &harness.ledger;
-        let versions = Some(ledger.list_releasable_versions()).filter(|versions| !versions.is_empty());
-        let operation = (ledger.find_releasable_round().map(|round| Operation::ReleaseRound { round }))
-            .or(versions.map(Operation::ReleaseVersions))
-            .or(ledger.find_releasable_fresh_base().map(Operation::ReleaseFreshBase));
-        let Some(operation) = operation else { break };
-        harness.apply(operation).unwrap();
-    }
+    let manifest = harness.create_manifest(0, harness.ledger.get_latest_version().0);
+    let is_admitted = |record_count: &u64| {
+        harness.declare_storage(0..5, *record_count);
+        harness.begin(&manifest).is_ok()
+    };
+    assert!((0..200).find(is_admitted).is_some(), "no size of the disks admits the submission");
+    harness.apply(Operation::EvictSubmissions(vec![manifest.compute_id()])).unwrap();
+    harness.declare_storage(0..5, 1 << 40);
 }
 
 /// The reverted versions 1 and 3 have the losses 9 and 8, and version 5 has `best_loss`. Version 10 is the latest.
@@ -411,69 +410,27 @@ fn create_study_with_reverted_versions(best_loss: f64) -> Harness {
 }
 
 #[test]
-fn full_disks_release_reverted_best_versions_only_if_the_best_version_is_better() {
-    for (loss, expected_versions) in [(1.0, &[][..]), (8.5, &[3]), (10.0, &[1, 3])] {
+fn full_disks_retain_the_reverted_best_versions_until_best_metric_is_turned_off() {
+    for loss in [1.0, 8.5, 10.0] {
         let harness = &mut create_study_with_reverted_versions(loss);
         release_all_history(harness);
-        assert_eq!(harness.list_versions(), [expected_versions, &[5, 9, 10]].concat(), "loss {loss}");
-        harness.run_rounds(1);
-        harness.execute(AdminAction::RevertModel { version: Version(5) }).unwrap();
-        assert_eq!(find_retained_best(harness), Some(5));
-    }
-}
-
-/// CORE-17 exempts only pinned versions. A fix must also keep the best weights after a mistaken revert.
-#[test]
-#[should_panic(expected = "bug TA9b")]
-fn full_disks_retain_no_unpinned_reverted_version() {
-    let harness = &mut create_study_with_reverted_versions(10.0);
-    release_all_history(harness);
-    assert_eq!(harness.list_versions(), [5, 9, 10], "bug TA9b");
-}
-
-/// Sites 0 to 3 report a loss of 5 for version 1, which is then reverted. They report `final_loss` for version 3, whose
-/// metrics are final. Version 8 is the latest.
-fn create_study_with_reverted_best(final_loss: f64) -> Harness {
-    let mut harness = create_study();
-    harness.run_rounds(1);
-    (0..4).for_each(|site| drop(report_metric(&mut harness, site, 1, "loss", 5.0).unwrap()));
-    harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
-    run_scored_rounds(&mut harness, &[&[], &[final_loss; 4], &[], &[], &[], &[]]);
-    harness
-}
-
-#[test]
-fn full_disks_retain_a_reverted_best_version_until_its_reporters_have_reported_a_better_one() {
-    for (late_loss, is_retained) in [(20.0, true), (4.0, false)] {
-        let harness = &mut create_study_with_reverted_best(9.0);
-        (0..4).for_each(|site| drop(report_metric(harness, site, 7, "loss", 10.0).unwrap()));
-        for (site, loss) in [4.0, 4.0, 4.0, late_loss].into_iter().enumerate() {
-            release_all_history(harness);
-            assert!(harness.list_versions().contains(&1), "version 1 is released after {site} reports");
-            report_metric(harness, site, 8, "loss", loss).unwrap();
-        }
+        assert_eq!(harness.list_versions(), [1, 3, 5, 9, 10], "loss {loss}");
+        harness.execute(AdminAction::PinVersion { version: Version(5) }).unwrap();
+        harness.update_settings(|settings| settings.best_metric = Some("off".into()));
         release_all_history(harness);
-        assert_eq!(harness.list_versions().contains(&1), is_retained, "late_loss {late_loss}");
+        assert_eq!(harness.list_versions(), [5, 9, 10], "loss {loss}");
     }
 }
 
 #[test]
-fn missing_reports_retain_no_reverted_version_if_their_sites_have_left_or_a_final_version_is_better() {
-    for (final_loss, participants) in [(9.0, 1..4), (4.5, 0..4)] {
-        let harness = &mut create_study_with_reverted_best(final_loss);
-        participants.for_each(|site| drop(report_metric(harness, site, 7, "loss", 10.0).unwrap()));
-        (1..4).for_each(|site| drop(report_metric(harness, site, 8, "loss", 4.0).unwrap()));
-        release_all_history(harness);
-        assert!(!harness.list_versions().contains(&1), "final_loss {final_loss}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "bug OF1b")]
 fn replaced_reports_do_not_cost_a_reverted_best_version() {
-    let harness = &mut create_study_with_reverted_best(9.0);
+    let harness = &mut create_study();
+    harness.run_rounds(1);
+    (0..4).for_each(|site| drop(report_metric(harness, site, 1, "loss", 5.0).unwrap()));
+    harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+    run_scored_rounds(harness, &[&[], &[9.0; 4], &[], &[], &[], &[]]);
     (0..4).for_each(|site| drop(report_metric(harness, site, 8, "loss", 4.0).unwrap()));
     release_all_history(harness);
     (0..4).for_each(|site| drop(report_metric(harness, site, 8, "loss", 20.0).unwrap()));
-    assert!(harness.list_versions().contains(&1), "bug OF1b");
+    assert!(harness.list_versions().contains(&1));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use moefed_ledger::archive::{SiteHistories, decode_value, format_history_key, format_round_key};
 use moefed_ledger::planner::{MovePlan, Planner};
-use moefed_ledger::{Command, Ledger, Operation, Outcome, Response, SubmissionLookup};
+use moefed_ledger::{Command, Ledger, NodeStorage, Operation, Outcome, Response, SubmissionLookup};
 use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::layout::Striping;
 use moefed_protocol::round::RoundRecord;
@@ -17,6 +17,8 @@ use crate::recorded_logs::{LogRecorder, hash_effects};
 
 pub const PERIOD_MS: u64 = 10_000;
 pub const STRIPES_PER_EXPERT: u64 = 4;
+/// The disk space of any chunk, and of any stripe's weights.
+pub const RECORD_BYTES: u64 = 4096;
 
 pub fn create_node(index: u32, zone: Option<u32>) -> NodeSpec {
     NodeSpec {
@@ -112,6 +114,7 @@ impl Harness {
             response.is_ok() || (self.ledger == previous_ledger && records.is_empty()),
             "{response:?} had an effect"
         );
+        self.ledger.check_invariants();
         let mut repeated_ledger = self.ledger.clone();
         let _ = repeated_ledger.apply(command.clone(), &mut records);
         assert!(repeated_ledger == self.ledger, "{command:?} is not idempotent");
@@ -256,6 +259,12 @@ impl Harness {
 
     pub fn list_versions(&self) -> Vec<u64> {
         self.ledger.iterate_versions().map(|(version, _)| version.0).collect()
+    }
+
+    /// Gives each of `nodes` space for `record_count` records, and no reserve.
+    pub fn declare_storage(&mut self, nodes: impl IntoIterator<Item = u32>, record_count: u64) {
+        let storage = NodeStorage { storage_bytes: record_count * RECORD_BYTES, reserved_bytes: 0, is_available: true };
+        self.apply(Operation::DeclareStorage(nodes.into_iter().map(|node| (NodeId(node), storage)).collect())).unwrap();
     }
 
     pub fn plan_moves(&self, down_nodes: &[u32]) -> MovePlan {

@@ -19,5 +19,6 @@ mod recorded_logs;
 mod restore;
 mod retention;
 mod rounds;
+mod storage;
 mod study;
 mod verdicts;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_ledger::planner::{DiskSpace, NodeSpace, Planner};
+use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, FeatureLevel, NodeId, StripePlacement};
@@ -301,13 +301,10 @@ fn move_that_separates_zones_needs_no_headroom() {
     set_failed(&mut harness, &[2], true);
     harness.settle_placement(&[2]);
     set_failed(&mut harness, &[2], false);
-    let placement = harness.ledger.get_placement();
-    let stripe_count = placement.stripes.len();
-    let (spare_bytes, placement_epoch) = (1000 * stripe_count as i64, placement.epoch);
-    let node_space = NodeSpace { spare_bytes, placement_epoch, ..NodeSpace::default() };
-    let mut space = DiskSpace::new(placement, &[(NodeId(2), node_space)].into(), vec![1000; stripe_count], 0);
-    let planner = Planner::new(&harness.ledger, (0..4).map(|id| (NodeId(id), Default::default())).collect()).unwrap();
-    assert_eq!(planner.plan_moves_within(&mut space).changes.len(), stripe_count);
+    let stripe_count = harness.ledger.get_placement().stripes.len();
+    // One version, and the space for the next.
+    harness.declare_storage([2], 2 * stripe_count as u64);
+    assert_eq!(harness.plan_moves(&[]).changes.len(), stripe_count);
 }
 
 #[test]
@@ -340,36 +337,13 @@ fn waiting_drain_keeps_its_zone_during_restarts_and_blocks_no_other_drain() {
     for name in ["node-0", "node-1"] {
         harness.execute(AdminAction::RemoveNode { name: name.into() }).unwrap();
     }
-    let placement = harness.ledger.get_placement();
-    let expected_counts = BTreeMap::from([(1, count_loads(&placement.stripes)[&1])]);
+    // Node 3, the other node in the zone of node 0, has space only for its own stripes.
+    let loads = count_loads(&harness.ledger.get_placement().stripes);
+    harness.declare_storage([3], 2 * loads[&3] as u64);
+    let expected_counts = BTreeMap::from([(1, loads[&1])]);
     for down_node in [None, Some(0), Some(3)] {
-        // Node 3, the other node in the zone of node 0, has no space.
-        let nodes = [(NodeId(3), NodeSpace::default())].into();
-        let mut space = DiskSpace::new(placement, &nodes, vec![1000; placement.stripes.len()], 0);
-        let capacities = (0..6).filter(|id| Some(*id) != down_node).map(|id| (NodeId(id), Default::default()));
-        let plan = Planner::new(&harness.ledger, capacities.collect()).unwrap().plan_moves_within(&mut space);
+        let plan = harness.plan_moves(down_node.as_slice());
         let outgoing_nodes = plan.changes.iter().map(|(_, replica_move)| replica_move.unwrap().outgoing);
         assert_eq!(count_by_node(outgoing_nodes), expected_counts, "down_node is {down_node:?}");
-    }
-}
-
-#[test]
-fn replacement_has_no_deficit_while_a_target_with_space_may_return() {
-    let mut harness = create_harness(6, 3);
-    set_failed(&mut harness, &[0], true);
-    let placement = harness.ledger.get_placement();
-    // Only node 3, the other node in the zone of node 0, has space. It is down, or has no links.
-    for (is_down, has_recent_link_failure, expects_deficit) in
-        [(true, false, false), (false, true, false), (false, false, true)]
-    {
-        let mut nodes = BTreeMap::from([1, 2, 4, 5].map(|id| (NodeId(id), NodeSpace::default())));
-        let node_space = NodeSpace { spare_bytes: 1 << 40, has_recent_link_failure, ..NodeSpace::default() };
-        nodes.extend((!is_down).then_some((NodeId(3), node_space)));
-        let mut space = DiskSpace::new(placement, &nodes, vec![1000; placement.stripes.len()], 0);
-        let mut planner =
-            Planner::new(&harness.ledger, nodes.keys().map(|node| (*node, Default::default())).collect()).unwrap();
-        planner.set_unreachable_sources([(NodeId(3), (0..6).map(NodeId).collect())].into());
-        planner.plan_moves_within(&mut space);
-        assert_eq!(!space.list_replacement_deficits().is_empty(), expects_deficit);
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_ledger::plan::plan_round;
-use moefed_ledger::{Ledger, Operation};
+use moefed_ledger::{Ledger, NodeStorage, Operation};
 use moefed_protocol::admin::{AccountState, ActionRecord, AdminAction, Genesis, PreviousStudy, Role};
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::instructions::Reservation;
@@ -15,7 +15,7 @@ use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, Priv
 use moefed_protocol::*;
 use moefed_record::{decode_exact, encode_message};
 
-use crate::harness::{Harness, PERIOD_MS, create_account, create_genesis, create_node};
+use crate::harness::{Harness, PERIOD_MS, RECORD_BYTES, create_account, create_genesis, create_node};
 use crate::properties::check_invariants;
 use crate::restore::{create_restore, restore_at_level};
 
@@ -143,7 +143,7 @@ impl Generator {
         self.manifests.insert(0, new_manifest);
         let manifest = self.choose_item(&self.manifests.clone());
         let (id, base_version, number) = (manifest.compute_id(), manifest.base_version, self.draw_below(8));
-        let (kind, harness) = (self.draw_below(21), &self.harness);
+        let (kind, harness) = (self.draw_below(25), &self.harness);
         match kind {
             0 | 1 => Operation::BeginSubmission(manifest),
             2 | 3 => Operation::RegisterSubmission { id, manifest },
@@ -168,6 +168,21 @@ impl Generator {
                 token_hash: Hash::compute(site.as_bytes()),
                 operation: self.draw_operation().into(),
             },
+            19 | 20 => {
+                let storage_bytes = self.choose_item(&[0, 20, 35, 50, 70, 1 << 40]) * RECORD_BYTES;
+                let storage =
+                    NodeStorage { storage_bytes, reserved_bytes: number * RECORD_BYTES, is_available: number > 0 };
+                let nodes = (0..8).filter(|_| self.draw_below(4) > 0);
+                Operation::DeclareStorage(nodes.map(|node| (NodeId(node), storage)).collect())
+            }
+            21 => Operation::SetLeases(vec![(id, number < 3)]),
+            22 => {
+                let stripe_bytes = vec![RECORD_BYTES; harness.ledger.get_placement().stripes.len()];
+                Operation::RecordRoundBytes {
+                    round: harness.ledger.find_uncounted_round().unwrap_or(version),
+                    stripe_bytes,
+                }
+            }
             _ => self.draw_report(version),
         }
     }

@@ -20,7 +20,7 @@ use moefed_protocol::{
     ApiError, ChunkInfo, ErrorCode, FeatureLevel, Manifest, Receipt, StripeIndex, SubmissionId, Version, quote_excerpt,
 };
 use serde::Deserialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
 use super::authentication::{Access, Caller, Credential, ReceiptOwner, Site, parse_integer_header};
@@ -42,6 +42,9 @@ const MAX_SEARCHED_HISTORY_COUNT: usize = 16;
 const RESUME_CHECK_DURATION: std::time::Duration = std::time::Duration::from_millis(1500);
 /// How long a chunk waits for its submission's begin, which the site may have sent at the same time.
 const BEGIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a begin waits for the disk space that other uploads reserve.
+const MAX_SPACE_WAIT: Duration = Duration::from_secs(4);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -201,7 +204,7 @@ impl<'a> Submission<'a> {
     async fn begin_submission(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
         let mut lookup = self.look_up_state();
         if lookup == SubmissionLookup::Unknown {
-            self.context.ledger.read_or_catch_up(|ledger| self.check_admission(ledger, &manifest)).await?;
+            self.wait_for_admission(&manifest).await?;
             let operation = match self.context.ledger.read(Ledger::get_feature_level) {
                 FeatureLevel::V1 => Operation::BeginSubmission(Arc::new(Manifest {
                     encoding: None,
@@ -227,15 +230,29 @@ impl<'a> Submission<'a> {
         Ok(self.build_state(progress).await)
     }
 
-    /// Keeps invalid manifests out of the log, and refuses what the disks cannot hold before it is uploaded.
+    /// A begin that only the leases of other sites keep from the disks waits for their end. The wait counts as the
+    /// cluster's delay, so the close waits too.
+    async fn wait_for_admission(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        let (ledger, deadline) = (&self.context.ledger, Instant::now() + MAX_SPACE_WAIT);
+        loop {
+            let result = ledger.read_or_catch_up(|ledger| self.check_admission(ledger, manifest)).await;
+            let Err(ApiError { code: ErrorCode::DiskFull, .. }) = result else { return result };
+            *self.context.admission.disk_refused_at.lock() = Some(Instant::now());
+            if Instant::now() >= deadline || !ledger.read(|ledger| ledger.has_space_without_leases(manifest)) {
+                return result;
+            }
+            sleep(SPACE_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Keeps a begin that the ledger would refuse without a verdict out of the log.
     fn check_admission(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
         if ledger.look_up_submission(self.site, self.id, self.base_version) != SubmissionLookup::Unknown {
             return Ok(());
         }
         ledger.validate_manifest(manifest)?;
         if ledger.is_base_acceptable(self.site, self.base_version) {
-            let view = self.context.view.get_current();
-            self.context.admission.disk.check_disk_space(ledger, &view, self.id, manifest)?;
+            ledger.check_disk_space(manifest)?;
         }
         Ok(())
     }
@@ -346,7 +363,7 @@ pub(super) async fn upload_chunk(
             context.ledger.read_or_wait(BEGIN_TIMEOUT, find_manifest).await?
         }
     };
-    let _request_token = context.admission.disk.record_chunk_request(id);
+    let _request_token = context.upload_activity.record_request(id);
     let chunks = query.list_chunks(id, &manifest, stripe)?;
     let body_bytes = chunks.iter().map(|chunk| chunk.length as usize).sum();
     let (data, reservation) = read_body(&context, &caller.name, body, body_bytes).await?;
@@ -360,8 +377,14 @@ pub(super) async fn upload_chunk(
         let queue_entry = context.load.record_request(&caller.name, id, manifest.base_version, Duration::ZERO);
         try_join_all(uploads).await.map(|_| queue_entry.record_stored_bytes(body_bytes))
     };
-    context.load.decoding_shares.run_upload(&caller.name, decoded_bytes, upload).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let result = context.load.decoding_shares.run_upload(&caller.name, decoded_bytes, upload).await;
+    let is_refused = matches!(result, Err(ApiError { code: ErrorCode::DiskFull, .. }));
+    context.upload_activity.record_result(id, is_refused);
+    // Only a new begin can get the space that an upload without a lease lacks.
+    if is_refused && context.ledger.read(|ledger| ledger.get_submission(&id).is_some_and(|record| record.lacks_lease)) {
+        context.ledger.propose(Operation::EvictSubmissions(vec![id])).await?;
+    }
+    Ok(result.map(|()| StatusCode::NO_CONTENT)?)
 }
 
 /// Commit a submission

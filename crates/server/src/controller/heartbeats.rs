@@ -1,7 +1,6 @@
 //! The leader's heartbeats: each request carries its view of the cluster, and each reply a node's report.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_platform::TransportError;
@@ -14,7 +13,6 @@ use super::Controller;
 use super::membership::get_replacement_delay;
 use super::node_health::NodeHealth;
 use crate::cluster_view::ClusterView;
-use crate::disk_admission::REFUSAL_LIFETIME;
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::{HEARTBEAT, HeartbeatRequest};
 
@@ -27,7 +25,10 @@ impl Controller {
         let context = &self.context;
         loop {
             context.view.record_tick(context.config.node_id);
-            context.ledger.read(|ledger| context.admission.disk.track_pending_submissions(ledger));
+            context.ledger.read(|ledger| {
+                let is_pending = |id: &_| ledger.get_submission(id).is_some_and(|record| record.round.is_none());
+                context.upload_activity.retain_uploads(is_pending);
+            });
             if self.is_leader() {
                 self.send_heartbeats();
             } else {
@@ -43,8 +44,6 @@ impl Controller {
             leader: Some(self.context.config.node_id),
             term: self.context.ledger.consensus.get_status().term,
             publication_delay: self.publication_delay.lock().clone(),
-            has_disk_shortage: !self.releasable_bytes.lock().is_empty()
-                || self.is_eviction_requested.load(Ordering::Relaxed),
             ..ClusterView::default()
         };
         let mut recipients = Vec::new();
@@ -66,15 +65,7 @@ impl Controller {
                 tracing::info!(node = node.name, is_down = health.detector.is_down(), "a node's liveness changed");
             }
             if let Some(report) = health.get_current_report() {
-                view.has_disk_shortage |= report.space_refusal_age.is_some_and(|age| age < REFUSAL_LIFETIME);
                 view.unwritable_nodes.extend((!report.can_write()).then_some(node.id));
-                view.unreserved_bytes.insert(node.id, report.shard.unreserved_bytes);
-                if let Some(disk) = &report.disk {
-                    view.has_disk_shortage |= disk.is_repair_blocked;
-                    let releasable_bytes = self.releasable_bytes.lock().get(&node.id).copied().unwrap_or(0);
-                    let overcommit_bytes = disk.upload_bytes.min(disk.surplus_upload_bytes + releasable_bytes);
-                    view.overcommit_bytes.insert(node.id, overcommit_bytes);
-                }
                 view.lost_chunks
                     .extend(report.shard.lost_chunks.iter().take(MAX_LOST_CHUNK_COUNT - view.lost_chunks.len()));
             }

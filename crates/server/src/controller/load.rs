@@ -25,9 +25,7 @@ impl Controller {
         let unavailable_nodes = &view.down_nodes | &view.unwritable_nodes;
         let has_majorities =
             unavailable_nodes.is_empty() || self.has_stripe_majorities(|node| !unavailable_nodes.contains(&node));
-        let is_available = has_majorities
-            && !self.is_freeing_space.load(Ordering::Relaxed)
-            && !self.is_api_unreachable.load(Ordering::Relaxed);
+        let is_available = has_majorities && !self.is_api_unreachable.load(Ordering::Relaxed);
         let delays = self.map_reports(|report| report.load.has_delayed_chunks);
         let failover_nodes: Vec<_> = self
             .health

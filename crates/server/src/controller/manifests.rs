@@ -15,7 +15,8 @@ impl Controller {
         let ledger = &self.context.ledger;
         loop {
             self.wait_until_leader().await;
-            let result = match ledger.read(Ledger::plan_manifest_archival) {
+            let counting = self.count_archived_round().await.ok().flatten();
+            let result = match counting.or_else(|| ledger.read(Ledger::plan_manifest_archival)) {
                 Some(operation) => ledger.propose(operation).await.ok(),
                 None => None,
             };

@@ -13,10 +13,9 @@ use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
 use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId, NodeSpec, StripeIndex};
 use moefed_rpc::CallError;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Controller;
-use super::node_health::NodeHealth;
 use super::overload_filter::MAX_SILENCE;
 use crate::links::PING_NODE;
 use crate::probes::PROBE_TIMEOUT;
@@ -28,11 +27,12 @@ const MIN_REPLACEMENT_DELAY: Duration = MAX_SILENCE.saturating_add(Duration::fro
 /// A stripe whose majority has been down this long blocks submissions, so it does not wait for `replace_node_after`.
 const MAJORITY_REPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 
-/// What a plan depends on, unless disk space limits it. Planning is skipped while it equals the input of the last
-/// empty plan.
+/// What a plan depends on. Planning is skipped while it equals the input of the last empty plan.
 #[derive(PartialEq)]
 struct PlanInput {
     placement_epoch: u64,
+    /// The applied index, while the contents of the disks may cause or prevent a move.
+    storage_revision: Option<u64>,
     nodes: Vec<NodeRecord>,
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
@@ -47,24 +47,18 @@ impl Controller {
     pub(super) async fn run_membership(self: Arc<Self>) {
         loop {
             let term = self.wait_for_leader_term().await;
-            let (mut settled_input, mut blocked_since) = (None, None);
+            let mut settled_input = None;
             sleep(CHECK_INTERVAL).await;
             while self.is_leader_in(term) {
-                if let Err(error) = self.update_membership(term, &mut settled_input, &mut blocked_since).await {
+                if let Err(error) = self.update_membership(term, &mut settled_input).await {
                     tracing::debug!(%error, "cannot update the placement yet");
                 }
                 sleep(CHECK_INTERVAL).await;
             }
-            self.reset_replacement_wait(&mut blocked_since);
         }
     }
 
-    async fn update_membership(
-        &self,
-        term: u64,
-        settled_input: &mut Option<PlanInput>,
-        blocked_since: &mut Option<Instant>,
-    ) -> Result<(), ApiError> {
+    async fn update_membership(&self, term: u64, settled_input: &mut Option<PlanInput>) -> Result<(), ApiError> {
         let ledger = &self.context.ledger;
         if !ledger.read(Ledger::is_open) {
             return Ok(());
@@ -77,36 +71,33 @@ impl Controller {
             ledger.propose_in_term(operation, term).await?;
         }
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
-        let (reports, replaceable_nodes) = (self.collect_space_reports(), self.list_replaceable_nodes());
+        let (applied_index, replaceable_nodes) = (ledger.get_applied_index(), self.list_replaceable_nodes());
         let unreachable_sources = self.list_unreachable_sources();
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
             let input = Some(PlanInput {
                 placement_epoch,
+                storage_revision: ledger.is_storage_limited().then_some(applied_index),
                 nodes,
                 capacities: capacities.clone(),
                 replaceable_nodes: replaceable_nodes.clone(),
                 unreachable_sources: unreachable_sources.clone(),
             });
-            let planner =
-                if input == *settled_input && !reports.has_deficit() { None } else { Planner::new(ledger, capacities) };
+            // The planner would take the space of a node without a declaration as unlimited.
+            let is_undeclared = |node: &NodeRecord| node.storage.is_none() && capacities.contains_key(&node.spec.id);
+            let is_waiting =
+                ledger.get_feature_level() >= FeatureLevel::V5 && ledger.iterate_nodes().any(is_undeclared);
+            let planner = if is_waiting || input == *settled_input { None } else { Planner::new(ledger, capacities) };
             (input, planner)
         });
         let Some(mut planner) = planner else { return Ok(()) };
         planner.set_replaceable_nodes(replaceable_nodes);
         planner.set_unreachable_sources(unreachable_sources);
-        let mut space = ledger.read(|ledger| reports.build_disk_space(ledger));
-        let (plan, space, planner) = run_compute(move || (planner.plan_moves_within(&mut space), space, planner)).await;
-        for &node in &space.overcommitted_nodes {
-            tracing::warn!(%node, "aborting moves to a node that has no disk space for them");
-            self.health.lock().entry(node).and_modify(NodeHealth::record_aborted_move);
-        }
+        let plan = run_compute(move || planner.plan_moves()).await;
         if plan.changes.is_empty() {
-            *settled_input = input.filter(|_| !space.has_limited_plan);
-            self.free_space_for_replacements(term, &space, reports, planner, blocked_since).await;
+            *settled_input = input;
             return Ok(());
         }
-        self.reset_replacement_wait(blocked_since);
         tracing::info!(stripe_count = plan.changes.len(), "changing the placement");
         ledger.propose_in_term(Operation::ApplyMovePlan(plan), term).await.map(drop)
     }

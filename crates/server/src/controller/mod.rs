@@ -5,7 +5,6 @@
 
 mod api_probe;
 mod archive_index;
-mod disk_space;
 mod heartbeats;
 mod holds;
 mod leadership;
@@ -15,9 +14,8 @@ mod membership;
 mod move_links;
 mod node_health;
 mod overload_filter;
-mod placement_space;
-mod release_plan;
 mod rounds;
+mod storage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +27,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::node_health::NodeHealth;
-use crate::disk_admission::BytesByNode;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::node::NodeContext;
 use crate::probes::NodeReport;
@@ -41,15 +38,7 @@ struct Controller {
     publication_delay: Mutex<Option<String>>,
     /// When a node that answered this leader last left the membership.
     node_removed_at: Mutex<Option<Instant>>,
-    /// Sites are refused for a lack of disk space that a release or an eviction is about to end.
-    is_freeing_space: AtomicBool,
-    /// A replacement needs the disk space that the chunks of pending submissions take.
-    is_eviction_requested: AtomicBool,
-    /// When this node last released history or evicted submissions.
-    space_freed_at: Mutex<Option<Instant>>,
     is_api_unreachable: AtomicBool,
-    /// The space that old history takes on each node. Empty unless there is a shortage, or reservations exceed the free space.
-    releasable_bytes: Mutex<BytesByNode>,
 }
 
 pub(crate) fn spawn_tasks(context: &NodeContext) {
@@ -58,18 +47,15 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
         health: Mutex::default(),
         publication_delay: Mutex::default(),
         node_removed_at: Mutex::default(),
-        is_freeing_space: AtomicBool::default(),
-        is_eviction_requested: AtomicBool::default(),
-        space_freed_at: Mutex::default(),
         is_api_unreachable: AtomicBool::default(),
-        releasable_bytes: Mutex::default(),
     });
     spawn_essential(controller.clone().run_manifest_archival());
     spawn_essential(controller.clone().run_archive_indexing());
     spawn_essential(controller.clone().run_heartbeats());
     spawn_essential(controller.clone().run_api_probes());
     spawn_essential(controller.clone().run_leadership());
-    spawn_essential(controller.clone().run_disk_space());
+    spawn_essential(controller.clone().run_storage_declarations());
+    spawn_essential(controller.clone().run_leases());
     spawn_essential(controller.clone().run_holds());
     spawn_essential(controller.clone().run_rounds());
     spawn_essential(controller.clone().run_link_checks());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use moefed_protocol::{NodeId, StripeIndex, Version};
+use moefed_protocol::NodeId;
 use tokio::time::Instant;
 
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
@@ -43,12 +43,6 @@ pub(super) struct NodeHealth {
     pub link_failure_counts: BTreeMap<NodeId, u32>,
     /// Since when the node cannot write its ledger or its store.
     pub write_blocked_since: Option<Instant>,
-    /// The placement epoch in which the node lacks disk space for its stripes, and since when.
-    pub full_since: Option<(u64, Instant)>,
-    /// When a move to the node was last aborted for lack of disk space.
-    pub move_aborted_at: Option<Instant>,
-    /// The node's `incoming_chunk_bytes` at that time.
-    pub aborted_chunk_bytes: Vec<(StripeIndex, Vec<(Version, u64)>)>,
 }
 
 impl NodeHealth {
@@ -63,11 +57,6 @@ impl NodeHealth {
     pub fn record_refused_connection(&mut self) {
         self.detector.record_refused_connection();
         self.crash_count += u32::from(std::mem::take(&mut self.process_report_count) > 0);
-    }
-
-    pub fn record_aborted_move(&mut self) {
-        let report = self.get_current_report().map(NodeReport::get_disk_report).unwrap_or_default();
-        (self.move_aborted_at, self.aborted_chunk_bytes) = (Some(Instant::now()), report.incoming_chunk_bytes);
     }
 
     pub fn has_been_crashing_for(&self, duration: Duration) -> bool {

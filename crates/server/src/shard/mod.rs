@@ -3,6 +3,7 @@
 //! The crates `blobs` and `aggregation` do the work and never read the ledger. These modules read it for them: it
 //! reaches the first as a catalog of expected blobs, and the second as immutable plans.
 
+mod account_check;
 mod downloads;
 mod durability;
 mod ledger_view;
@@ -29,7 +30,7 @@ use moefed_protocol::NodeId;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::ShardReport;
 use moefed_rpc::Rpc;
-use moefed_store::{BlobKey, Store};
+use moefed_store::{BlobKey, Store, WritePriority};
 use tokio::sync::{mpsc, watch};
 
 pub use self::downloads::DownloadRequest;
@@ -108,9 +109,14 @@ impl Shard {
         // A restarted node's ledger may lack entries that its store already reflects.
         self.rounds.ledger.wait_until_current().await;
         let (replica, sums) = (self.replica.clone(), self.rounds.sums.clone());
-        let prepare_removal = move |key: &BlobKey| match *key {
-            BlobKey::Chunk { submission, stripe } => sums.release_chunk(submission, stripe),
-            _ => true,
+        let store = self.replica.store.clone();
+        let prepare_removal = move |key: &BlobKey| {
+            let BlobKey::Chunk { submission, stripe } = *key else { return true };
+            // No subtraction runs while a round is closing, and its weights may need the space of this chunk.
+            if !store.has_space(WritePriority::Upload, 0) {
+                sums.discard_sum_with_chunk(submission, stripe);
+            }
+            sums.release_chunk(submission, stripe)
         };
         spawn_essential(self.rounds.clone().follow_rounds());
         spawn_essential(async move { run_release(&replica, prepare_removal).await });
@@ -128,7 +134,9 @@ impl Shard {
     }
 
     pub fn get_report(&self) -> ShardReport {
+        let accounted_bytes = self.rounds.ledger.read(|ledger| ledger.count_accounted_bytes());
         ShardReport {
+            accounted_bytes: accounted_bytes.map(|bytes| bytes.get(&self.replica.peers.node_id).copied().unwrap_or(0)),
             late_replicas: self.uploads.replicator.delays.list_late_replicas(),
             sum_bytes: self.rounds.sums.get_memory_bytes(),
             served_weights_bytes: self.downloads.served_bytes.load(Ordering::Relaxed),

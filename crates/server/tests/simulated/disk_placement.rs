@@ -154,9 +154,7 @@ fn stored_chunks_of_stalled_submissions_yield_to_a_stripe_without_a_majority() {
     });
 }
 
-/// Known issue OA4. Excluding the targets that lack space for the submission caused OK1 and OK2.
 #[test]
-#[should_panic(expected = "bug OA4")]
 fn submission_that_fits_no_node_moves_no_stripe() {
     run_with_cluster(create_four_node_options(), async |cluster| {
         let list_repaired_counts = async || {
@@ -170,7 +168,7 @@ fn submission_that_fits_no_node_moves_no_stripe() {
         for _ in 0..30 {
             RawSubmission::new(&cluster, 0, 0, &ALL_EXPERTS).begin(&cluster.get_node(0)).await.unwrap_err();
             sleep(Duration::from_secs(1)).await;
-            assert_eq!(list_repaired_counts().await, expected_counts, "bug OA4: stripes were moved");
+            assert_eq!(list_repaired_counts().await, expected_counts, "stripes were moved");
         }
     });
 }
@@ -255,7 +253,7 @@ fn submission_that_fits_no_node_does_not_prevent_moves_for_a_smaller_one() {
             biased;
             () = submit_with_retries(&cluster, large_submission) => panic!("the large submission fits"),
             () = submit_with_retries(&cluster, small_submission) => {}
-            () = sleep(Duration::from_secs(120)) => panic!("bug OK1: the small submission is refused for 120 s"),
+            () = sleep(Duration::from_secs(120)) => panic!("the small submission is refused for 120 s"),
         }
     });
 }
@@ -282,13 +280,11 @@ fn run_with_full_majority(verify: impl AsyncFnOnce(&TestCluster, bool)) {
 fn latest_round_yields_to_moves_from_a_full_majority() {
     run_with_full_majority(async |cluster, _| {
         let audit_code = cluster.admin.audit(Version(1)).await.err().and_then(|error| error.get_api_code());
-        assert_eq!(audit_code, Some(ErrorCode::Released), "bug OK2: round 1 is still retained");
+        assert_eq!(audit_code, Some(ErrorCode::Released), "round 1 is still retained");
     });
 }
 
-/// Known issue OK2b. The full nodes' stripe counts are restored within a second of each move.
 #[test]
-#[should_panic(expected = "bug OK2b")]
 fn moves_from_a_full_majority_end_the_refusals() {
-    run_with_full_majority(async |_, has_receipt| assert!(has_receipt, "bug OK2b: no receipt after 120 s"));
+    run_with_full_majority(async |_, has_receipt| assert!(has_receipt, "no receipt after 120 s"));
 }

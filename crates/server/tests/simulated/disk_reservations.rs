@@ -7,7 +7,8 @@ use moefed_test_cluster::{TestCluster, run_with_cluster};
 use tokio::time::{sleep, timeout};
 
 use crate::full_disks::{
-    ALL_EXPERTS, MODEL_BYTES, STRIPE_BYTES, assert_history_is_kept, create_options, limit_chunk_bytes,
+    ALL_EXPERTS, MODEL_BYTES, STRIPE_BYTES, assert_only_round_3_is_released, create_options, limit_chunk_bytes,
+    publish_four_rounds,
 };
 use crate::requests::RawSubmission;
 
@@ -35,10 +36,13 @@ async fn submit_beside_slow_uploads(cluster: &TestCluster, submissions: &[RawSub
 }
 
 #[test]
-fn slow_uploads_of_several_sites_cost_no_history() {
-    assert_history_is_kept(async |cluster| {
-        let submissions = [3, 4].map(|site_index| RawSubmission::new(cluster, site_index, 4, &ALL_EXPERTS));
-        submit_beside_slow_uploads(cluster, &submissions).await;
+fn site_that_begins_beside_slow_uploads_costs_only_the_history_that_it_needs() {
+    run_with_cluster(create_options(), async |cluster| {
+        publish_four_rounds(&cluster).await;
+        let submissions = [3, 4].map(|site_index| RawSubmission::new(&cluster, site_index, 4, &ALL_EXPERTS));
+        submit_beside_slow_uploads(&cluster, &submissions).await;
+        assert_eq!(cluster.admin.get_round().await.unwrap().pending_count, 2);
+        assert_only_round_3_is_released(&cluster).await;
     });
 }
 

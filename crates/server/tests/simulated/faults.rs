@@ -9,6 +9,7 @@ use moefed_protocol::{ErrorCode, NodeId, Version};
 use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::sleep;
 
+use crate::full_disks::upload_chunks_with_retries;
 use crate::requests::{RawSubmission, assert_error, unwrap_receipt};
 
 /// On nine nodes the gate is on nodes 0 to 2, expert 0 on 3 to 5, and expert 1 on 6 to 8. Nodes 0 to 4 vote.
@@ -197,6 +198,7 @@ fn full_disks_refuse_new_submissions_at_their_begin_yet_publish_and_free_space()
                     assert!(error.code == ErrorCode::DiskFull && error.retry_after_ms.is_some(), "{error:?}");
                     return receipts;
                 }
+                upload_chunks_with_retries(&submission, &node).await;
                 receipts.push(submission.submit(&node).await.unwrap());
             }
         };
@@ -206,11 +208,8 @@ fn full_disks_refuse_new_submissions_at_their_begin_yet_publish_and_free_space()
         let first_receipts = fill_disks(0).await;
         assert!(first_receipts.len() > 5);
         cluster.close_and_verify_round(&first_receipts).await;
-        // The retained round still fills the disks, so no round can follow until it is released.
-        assert_eq!(fill_disks(1).await, []);
         cluster.wait_for_problem("lack disk space").await;
-        let remaining_ms = cluster.admin.get_round().await.unwrap().remaining_ms.unwrap();
-        sleep(Duration::from_millis(remaining_ms) + Duration::from_secs(7)).await;
+        // The retained round still fills the disks, so the next begin releases it.
         let second_receipts = fill_disks(1).await;
         assert!(second_receipts.len() > 5);
         cluster.close_and_verify_round(&second_receipts).await;

@@ -20,6 +20,8 @@ pub const STRIPE_BYTES: u64 = 256 << 10;
 /// Of a version, and of a raw submission with all experts.
 pub const MODEL_BYTES: u64 = 9 * STRIPE_BYTES;
 pub const RESERVED_BYTES: u64 = 4 << 20;
+/// An upload without a chunk request has lost its lease after this time.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(11);
 
 pub fn create_options() -> ClusterOptions {
     let mut options = ClusterOptions { node_count: 3, parameter_count: STRIPE_BYTES / 4, ..Default::default() };
@@ -112,6 +114,8 @@ fn concurrent_uploads_that_fill_the_disks_halfway_yield_to_each_other() {
         assert_eq!(cluster.admin.get_round().await.unwrap().pending_count, 6);
         let (receipt, ..) = timeout(Duration::from_secs(20), select_all(submissions)).await.unwrap();
         assert_eq!(receipt.unwrap().status, Verdict::Accepted);
+        // With their leases, the dropped uploads would take the space of the round once it is published.
+        sleep(2 * LEASE_TIMEOUT).await;
         let version = cluster.admin.close_round().await.unwrap();
         assert!(cluster.admin.audit(version).await.unwrap().matches);
     });
@@ -203,13 +207,25 @@ fn released_versions_are_deleted_while_a_round_is_closing() {
     }
 }
 
+pub async fn publish_four_rounds(cluster: &TestCluster) {
+    for _ in 0..4 {
+        publish_round(cluster, &ALL_EXPERTS).await;
+    }
+    sleep(Duration::from_secs(7)).await;
+}
+
+/// Follows [`publish_four_rounds`].
+pub async fn assert_only_round_3_is_released(cluster: &TestCluster) {
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(list_versions(cluster).await, [0, 1, 2, 3, 4].map(Version));
+    assert_eq!(cluster.admin.audit(Version(3)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
+    assert!(cluster.admin.audit(Version(4)).await.unwrap().matches);
+}
+
 /// Runs `disturb` after four rounds, and checks that it costs no version and no retained round.
-pub fn assert_history_is_kept(disturb: impl AsyncFnOnce(&TestCluster)) {
+fn assert_history_is_kept(disturb: impl AsyncFnOnce(&TestCluster)) {
     run_with_cluster(create_options(), async |cluster| {
-        for _ in 0..4 {
-            publish_round(&cluster, &ALL_EXPERTS).await;
-        }
-        sleep(Duration::from_secs(7)).await;
+        publish_four_rounds(&cluster).await;
         disturb(&cluster).await;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(list_versions(&cluster).await, [0, 1, 2, 3, 4].map(Version));
@@ -229,14 +245,17 @@ fn burst_of_small_begins_leaves_space_for_a_large_one() {
 }
 
 #[test]
-fn begins_without_uploads_are_evicted_and_cost_no_history() {
+fn begins_without_uploads_are_evicted_after_their_lease_and_cost_no_history() {
     assert_history_is_kept(async |cluster| {
         cluster.submit_accepted(2).await;
         limit_chunk_bytes(cluster, 2 * MODEL_BYTES + 2 * STRIPE_BYTES).await;
-        for site_index in 3..8 {
-            let _ = RawSubmission::new(cluster, site_index, 4, &ALL_EXPERTS).begin(&cluster.get_node(0)).await;
+        for site_indexes in [[3, 4], [5, 6]] {
+            for site_index in site_indexes {
+                RawSubmission::new(cluster, site_index, 4, &ALL_EXPERTS).begin(&cluster.get_node(0)).await.unwrap();
+            }
+            sleep(LEASE_TIMEOUT).await;
         }
-        timeout(Duration::from_secs(15), cluster.submit_accepted(0)).await.unwrap();
+        timeout(Duration::from_secs(2), cluster.submit_accepted(0)).await.unwrap();
     });
 }
 
@@ -357,19 +376,20 @@ fn close_waits_for_a_punctual_site_while_space_is_freed() {
 }
 
 #[test]
-fn uploads_that_stop_after_one_chunk_cost_no_history() {
+fn uploads_that_stop_after_one_chunk_cost_no_history_after_their_lease() {
     assert_history_is_kept(async |cluster| {
         limit_chunk_bytes(cluster, 2 * MODEL_BYTES + 2 * STRIPE_BYTES).await;
         for submission in [3, 4].map(|site_index| RawSubmission::new(cluster, site_index, 4, &ALL_EXPERTS)) {
             submission.begin(&cluster.get_node(0)).await.unwrap();
             submission.upload_chunk(&cluster.get_node(0), 0).await.unwrap();
         }
-        timeout(Duration::from_secs(15), cluster.submit_accepted(0)).await.unwrap();
+        sleep(LEASE_TIMEOUT).await;
+        timeout(Duration::from_secs(4), cluster.submit_accepted(0)).await.unwrap();
     });
 }
 
 /// Repeats each upload that gets `DiskFull`, for 5 s in total. The submission must stay pending.
-async fn upload_chunks_with_retries(submission: &RawSubmission, node: &TestNode) {
+pub async fn upload_chunks_with_retries(submission: &RawSubmission, node: &TestNode) {
     let upload_chunks = async {
         for index in 0..submission.chunks.len() {
             while let Err(error) = submission.upload_chunk(node, index).await {
@@ -394,13 +414,13 @@ fn upload_whose_first_chunk_is_slow_is_not_evicted_and_history_yields_instead() 
         let parts = Vec::from_iter(submission.chunks[0].chunks(10_000).map(Vec::from));
         let body = stream::iter(parts).then(|part| sleep(Duration::from_secs(1)).map(|()| Ok::<_, Infallible>(part)));
         let endpoint = submission.format_upload_endpoint(0);
-        let other_submission = timeout(Duration::from_secs(20), cluster.submit_accepted(0));
+        let other_submission =
+            sleep(LEASE_TIMEOUT).then(|()| timeout(Duration::from_secs(9), cluster.submit_accepted(0)));
         let (reply, other_receipt) =
             tokio::join!(node.call("site-1", &endpoint, Body::from_stream(body)), other_submission);
         reply.unwrap();
-        assert!(cluster.admin.audit(Version(3)).await.unwrap().matches);
         upload_chunks_with_retries(&submission, &node).await;
-        assert_eq!(cluster.admin.audit(Version(3)).await.unwrap_err().get_api_code(), Some(ErrorCode::Released));
+        assert_only_round_3_is_released(&cluster).await;
         cluster.close_and_verify_round(&[other_receipt.unwrap(), submission.submit(&node).await.unwrap()]).await;
     });
 }
@@ -505,11 +525,7 @@ fn failed_write_releases_no_history_after_its_submission_is_acknowledged() {
         limit_chunk_bytes(&cluster, MODEL_BYTES + 2 * STRIPE_BYTES).await;
         let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 1, 3, &ALL_EXPERTS));
         submission.begin(&node).await.unwrap();
-        // The nodes delete their caches after the first reduction.
-        for _ in 0..2 {
-            set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + STRIPE_BYTES / 2);
-            sleep(Duration::from_secs(3)).await;
-        }
+        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + STRIPE_BYTES);
         upload_chunks_with_retries(&submission, &node).await;
         submission.commit(&node).await.unwrap();
         assert!(cluster.admin.audit(Version(1)).await.is_err());

@@ -1,0 +1,240 @@
+//! Admission, releases and placement on finite disks. A version has 12 records, and a submission has 8.
+
+use std::collections::BTreeMap;
+
+use moefed_ledger::{NodeStorage, Operation, Outcome, SubmissionLookup, count_stripe_bytes};
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{ErrorCode, FeatureLevel, NodeId, Verdict, Version};
+
+use crate::harness::{Harness, RECORD_BYTES, assert_error, create_genesis};
+
+/// Each of the three nodes holds every stripe.
+fn create_harness(round_count: usize) -> Harness {
+    let mut harness = Harness::from_genesis(create_genesis(3, 0, 2));
+    harness.declare_storage(0..3, 1 << 40);
+    harness.run_rounds(round_count);
+    harness
+}
+
+fn count_records(harness: &Harness, node: u32) -> u64 {
+    harness.ledger.count_accounted_bytes().unwrap().get(&NodeId(node)).unwrap_or(&0) / RECORD_BYTES
+}
+
+/// Leaves each of `nodes` `free_count` records beside what it holds and the next publication.
+fn limit_free_records(harness: &mut Harness, nodes: impl IntoIterator<Item = u32>, free_count: i64) {
+    for node in nodes {
+        let stripes = harness.ledger.get_placement().stripes.iter();
+        let used_count =
+            count_records(harness, node) + stripes.filter(|stripe| stripe.is_held_by(NodeId(node))).count() as u64;
+        harness.declare_storage([node], used_count.saturating_add_signed(free_count));
+    }
+}
+
+fn get_history(harness: &Harness) -> (u64, Vec<u64>) {
+    (harness.ledger.get_oldest_round().unwrap().0, harness.list_versions())
+}
+
+#[test]
+fn begin_releases_only_what_it_needs_in_a_fixed_order() {
+    let cases: [(i64, u64, &[u64]); 8] = [
+        (8, 5, &[0, 2, 3, 4, 5, 6]),
+        (0, 6, &[0, 2, 3, 4, 5, 6]),
+        (-1, 6, &[0, 3, 5, 6]),
+        (-24, 6, &[0, 3, 5, 6]),
+        (-36, 6, &[0, 5, 6]),
+        (-48, 6, &[5, 6]),
+        (-49, 7, &[5, 6]),
+        (-56, 7, &[5, 6]),
+    ];
+    for (free_count, expected_round, expected_versions) in cases {
+        let mut harness = create_harness(6);
+        limit_free_records(&mut harness, 0..3, free_count);
+        assert_eq!(get_history(&harness), (5, vec![0, 2, 3, 4, 5, 6]), "an idle cluster releases nothing");
+        harness.begin_pending(0, 6);
+        assert_eq!(get_history(&harness), (expected_round, expected_versions.to_vec()), "free_count {free_count}");
+    }
+}
+
+#[test]
+fn latest_round_yields_without_the_old_versions_if_it_suffices_alone() {
+    let mut harness = create_harness(1);
+    (0..4).for_each(|site| drop(harness.submit(site, 1)));
+    harness.close_round().unwrap();
+    harness.publish_round();
+    limit_free_records(&mut harness, 0..3, -20);
+    harness.begin_pending(0, 2);
+    assert_eq!(get_history(&harness), (3, vec![0, 1, 2]));
+}
+
+#[test]
+fn refused_begin_changes_neither_history_nor_the_plan() {
+    let mut harness = create_harness(4);
+    harness.execute(AdminAction::PinVersion { version: Version(0) }).unwrap();
+    // Three versions, the next publication and a submission need 56.
+    harness.declare_storage(0..3, 55);
+    let (manifest, expected_ledger) = (harness.create_manifest(0, 4), harness.ledger.clone());
+    assert_error(harness.begin(&manifest), ErrorCode::DiskFull, "node-0, node-1, node-2, which keep 1 pinned or best");
+    assert!(harness.ledger == expected_ledger && harness.plan_moves(&[]).changes.is_empty());
+    harness.declare_storage(0..2, 56);
+    assert_eq!(harness.begin(&manifest), Ok(None));
+    assert_eq!(get_history(&harness), (5, vec![0, 3, 4]));
+}
+
+#[test]
+fn submission_beyond_the_largest_declared_disks_is_refused_permanently() {
+    let mut harness = Harness::from_genesis(create_genesis(3, 0, 2));
+    let manifest = harness.create_manifest(0, 0);
+    harness.declare_storage(0..3, 31);
+    assert_error(harness.begin(&manifest), ErrorCode::TooLarge, "even without any history");
+    harness.declare_storage(0..3, 32);
+    harness.declare_storage(0..3, 31);
+    assert_error(harness.begin(&manifest), ErrorCode::DiskFull, "no disk space for 32 bytes");
+}
+
+#[test]
+fn one_full_replica_costs_history_only_while_another_is_unavailable() {
+    let mut harness = create_harness(2);
+    limit_free_records(&mut harness, [0], 0);
+    harness.begin_pending(0, 2);
+    assert_eq!(get_history(&harness).0, 1);
+    let storage = NodeStorage { storage_bytes: 1 << 50, reserved_bytes: 0, is_available: false };
+    harness.apply(Operation::DeclareStorage([(NodeId(1), storage)].into())).unwrap();
+    assert_eq!(get_history(&harness).0, 2);
+}
+
+#[test]
+fn begin_keeps_its_own_base_and_releases_other_fresh_bases_only_if_nothing_else_will_free_space() {
+    let mut harness = create_harness(0);
+    harness.update_settings(|settings| settings.max_staleness = 6);
+    harness.run_rounds(4);
+    let first = harness.begin_pending(1, 4);
+    limit_free_records(&mut harness, 0..3, -16);
+    let manifest = harness.create_manifest(0, 0);
+    assert_error(harness.begin(&manifest), ErrorCode::DiskFull, "no disk space");
+    harness.apply(Operation::SetLeases(vec![(first.compute_id(), false)])).unwrap();
+    limit_free_records(&mut harness, 0..3, -12);
+    assert_eq!(harness.begin(&manifest), Ok(None));
+    assert_eq!(harness.list_versions(), [0, 2, 3, 4]);
+}
+
+#[test]
+fn submission_without_a_lease_stays_until_its_space_is_needed_and_can_begin_again() {
+    let mut harness = create_harness(2);
+    let stalled = harness.begin_pending(0, 2);
+    let first_commit = harness.create_commit(&stalled);
+    harness.apply(harness.ledger.plan_lease_changes(|_| false).unwrap()).unwrap();
+    limit_free_records(&mut harness, 0..3, 0);
+    assert_eq!(harness.ledger.get_pending_count(), 1);
+    harness.begin_pending(1, 2);
+    assert_eq!(get_history(&harness), (1, vec![0, 1, 2]));
+    assert_eq!(harness.apply(first_commit.clone()), Ok(Outcome::Submission(SubmissionLookup::Unknown)));
+    assert_eq!(harness.begin(&stalled), Ok(None));
+    assert_eq!(harness.apply(first_commit), Ok(Outcome::PlacementChanged));
+    assert_eq!(harness.commit(&stalled).unwrap().status, Verdict::Accepted);
+}
+
+#[test]
+fn site_has_one_lease_and_its_further_submissions_cost_no_history() {
+    let mut harness = create_harness(2);
+    limit_free_records(&mut harness, 0..3, 16);
+    let [first, second] = [2, 1].map(|base_version| harness.begin_pending(0, base_version).compute_id());
+    let third = harness.create_manifest(0, 2);
+    assert_error(harness.begin(&third), ErrorCode::DiskFull, "no disk space");
+    assert!(harness.ledger.plan_lease_changes(|_| true).is_none());
+    for _ in 0..2 {
+        harness.apply(harness.ledger.plan_lease_changes(|id| *id == second).unwrap()).unwrap();
+    }
+    harness.begin_pending(1, 2);
+    assert_eq!([first, second].map(|id| harness.ledger.get_submission(&id).is_some()), [false, true]);
+    assert_eq!(get_history(&harness), (1, vec![0, 1, 2]));
+}
+
+#[test]
+fn shrinking_disks_release_history_for_admitted_work_only_if_that_suffices() {
+    for (is_closed, free_count, expected_round) in
+        [(false, 0, 1), (false, -1, 2), (false, -40, 1), (true, -12, 1), (true, -13, 2), (true, -60, 1)]
+    {
+        let mut harness = create_harness(2);
+        let manifest = harness.begin_pending(0, 2);
+        if is_closed {
+            harness.commit(&manifest).unwrap();
+            harness.close_round().unwrap();
+        }
+        limit_free_records(&mut harness, 0..2, free_count);
+        assert_eq!(get_history(&harness), (expected_round, vec![0, 1, 2]), "{is_closed}, {free_count}");
+    }
+}
+
+/// Six nodes in three zones, after four rounds. Nodes 0 and 3 share a zone.
+fn create_six_nodes() -> Harness {
+    let mut harness = Harness::from_genesis(create_genesis(6, 3, 2));
+    harness.declare_storage(0..6, 1 << 40);
+    harness.run_rounds(4);
+    harness
+}
+
+#[test]
+fn history_yields_to_a_replacement_unless_a_node_with_space_may_return_and_never_to_a_drain() {
+    let mut harness = create_six_nodes();
+    let expected_history = get_history(&harness);
+    limit_free_records(&mut harness, [1, 2, 3, 4, 5], 12);
+    harness.execute(AdminAction::DrainNode { name: "node-0".into() }).unwrap();
+    assert_eq!(harness.settle_placement(&[]), 1);
+    harness.apply(Operation::SetNodeFailed { node: NodeId(0), is_failed: true }).unwrap();
+    harness.declare_storage([3], 1 << 40);
+    harness.settle_placement(&[0, 3]);
+    assert_eq!(get_history(&harness), expected_history);
+    assert!(count_records(&harness, 0) > 0);
+    limit_free_records(&mut harness, [3], 12);
+    harness.settle_placement(&[0]);
+    assert_eq!((count_records(&harness, 0), get_history(&harness).0), (0, 4));
+}
+
+#[test]
+fn full_majority_gives_stripes_away_and_full_nodes_exchange_none() {
+    let mut harness = create_six_nodes();
+    harness.declare_storage(0..6, 20);
+    assert_eq!(harness.settle_placement(&[]), 0);
+    harness.declare_storage(3..6, 50);
+    assert!(harness.settle_placement(&[]) > 0);
+    for _ in 0..6 {
+        harness.run_rounds(1);
+        let mut moves = harness.plan_moves(&[]).changes.into_iter().filter_map(|(_, replica_move)| replica_move);
+        assert!(moves.all(|replica_move| replica_move.outgoing.0 < 3 && replica_move.incoming.0 >= 3));
+        harness.settle_placement(&[]);
+    }
+}
+
+#[test]
+fn move_is_aborted_when_its_incoming_node_loses_its_space() {
+    let mut harness = create_six_nodes();
+    harness.execute(AdminAction::DrainNode { name: "node-0".into() }).unwrap();
+    let (move_count, expected_history) = (harness.begin_moves(&[]), get_history(&harness));
+    limit_free_records(&mut harness, [3], -1);
+    assert!(move_count > 1 && matches!(harness.plan_moves(&[]).changes[..], [(_, None)]));
+    assert_eq!(get_history(&harness), expected_history);
+}
+
+#[test]
+fn upgraded_ledger_gets_the_account_of_one_that_began_at_level_5() {
+    let count_bytes = |feature_level| -> BTreeMap<NodeId, u64> {
+        let mut harness = Harness::with_feature_level(feature_level);
+        let (archived, _) = harness.submit(0, 0);
+        harness.close_round().unwrap();
+        harness.publish_round();
+        harness.apply(harness.ledger.plan_manifest_archival().unwrap()).unwrap();
+        harness.submit(1, 1);
+        harness.begin_pending(2, 1);
+        harness.upgrade_ledger();
+        if let Some(round) = harness.ledger.find_uncounted_round() {
+            assert_eq!(harness.ledger.count_accounted_bytes(), None);
+            let mut stripe_bytes = vec![0; 12];
+            count_stripe_bytes(&archived, &mut stripe_bytes);
+            harness.apply(Operation::RecordRoundBytes { round, stripe_bytes }).unwrap();
+        }
+        harness.ledger.count_accounted_bytes().unwrap()
+    };
+    let expected_bytes = count_bytes(FeatureLevel::V5);
+    assert_eq!(expected_bytes.values().sum::<u64>(), 3 * (2 * 12 + 3 * 8) * RECORD_BYTES);
+    assert_eq!(count_bytes(FeatureLevel::V4), expected_bytes);
+}
