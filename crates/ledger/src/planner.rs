@@ -187,10 +187,11 @@ impl Planner {
     fn is_awaiting_target(&self, index: StripeIndex, budget: &StorageBudget) -> bool {
         let stripe = self.placement.get_stripe(index);
         self.nodes.iter().any(|(node, record)| {
+            let is_given_up = self.replaceable_nodes.contains(node) && self.is_blocked(stripe, budget);
             record.is_eligible()
                 && !self.is_up(*node)
                 && !stripe.is_held_by(*node)
-                && !(self.replaceable_nodes.contains(node) && self.is_blocked(stripe, budget))
+                && !is_given_up
                 && budget.can_hold_stripe(*node, index, MoveNeed::Required)
         })
     }

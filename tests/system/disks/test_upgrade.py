@@ -1,0 +1,54 @@
+"""Full disks during and after an upgrade from the previous release."""
+
+from system.harness import BINARY, MIB, ApiCluster, wait_until
+
+EXPERTS = range(16)
+
+
+def create_cluster(previous_binary, disk_mib):
+    resources = {"reserved_disk_bytes": 2 * MIB}
+    return ApiCluster(
+        expert_count=len(EXPERTS), expert_bytes=MIB // 4, disk_mib=disk_mib, resources=resources, binary=previous_binary
+    )
+
+
+def test_upgraded_cluster_counts_and_releases_the_history_of_the_previous_release(previous_binary):
+    """History fills the disks. A submission is acknowledged before the upgrade, and another is pending."""
+    cluster = create_cluster(previous_binary, 44)
+    for _ in range(7):
+        version = cluster.publish_round(EXPERTS)
+    assert cluster.submit_deltas("s1", EXPERTS).get("status") == "accepted"
+    pending = cluster.create_submission("s2", version, list(EXPERTS))
+    assert cluster.send_submission(*pending, should_commit=False) == {}
+    cluster.upgrade_nodes()
+
+    def is_account_exact():
+        reports = [node["shard"] for node in cluster.get_status()["nodes"]]
+        return all(report["live_bytes"] == report["accounted_bytes"] for report in reports)
+
+    wait_until(is_account_exact)
+    assert cluster.send_submission(*pending).get("status") == "accepted"
+    for _ in range(4):
+        cluster.publish_round(EXPERTS, sites=["s0", "s3"])
+    assert cluster.verify_versions() == []
+
+
+def test_node_without_a_free_block_opens_and_deletes_what_is_released(previous_binary):
+    """Pinned versions and another file fill one disk of three under the previous release."""
+    cluster = create_cluster(previous_binary, [200, 200, 60])
+    versions = [cluster.publish_round(EXPERTS) for _ in range(4)]
+    for version in versions:
+        cluster.execute_action("pin_version", version=version)
+    for _ in range(4):
+        cluster.publish_round([0])
+    cluster.stop_nodes()
+    cluster.nodes[2].fill_disk()
+    cluster.binary = BINARY
+    cluster.start_nodes()
+    for version in versions:
+        assert cluster.execute_action("unpin_version", timeout=120, version=version)[0] == 200
+    cluster.request_json("settings", "set", "--version-history", "0s", "--retained-rounds", 1)
+    wait_until(lambda: cluster.nodes[2].get_free_bytes() > 8 * MIB)
+    cluster.wait_until_ready()
+    cluster.publish_round(EXPERTS)
+    assert cluster.verify_versions() == []
