@@ -34,6 +34,23 @@ def test_default_step_lowers_the_loss_when_the_noise_is_that_of_a_million_patien
     assert max(losses[1:]) < losses[0] and losses[-1] < losses[0] / 4, losses
 
 
+def compute_small_value_loss(model, records):
+    return (model(records) - 0.1 * records[:, :4].sum(1, keepdim=True) / 2).square().mean()
+
+
+def test_step_shrinks_when_it_overshoots_targets_of_a_small_scale(start_cluster):
+    torch.manual_seed(0)
+    cluster, patients = start_cluster(model := ClinicModel(), "--backbone=shared"), create_patients(20, 16)
+    records, losses = torch.cat(list(patients.values())), []
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
+        for _ in range(20):
+            take_step(site, patients, compute_small_value_loss)
+            site.copy_weights(model)
+            losses.append(compute_small_value_loss(model, records).item())
+            cluster.close_round()
+    assert max(losses[5:]) < losses[0] and losses[-1] < losses[0] / 4, losses
+
+
 def create_offset_model():
     (model := ClinicModel()).offset = torch.nn.Parameter(torch.zeros(1))
     return model

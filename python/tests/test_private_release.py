@@ -379,7 +379,7 @@ def test_error_of_nearly_all_passes_is_raised_and_charged(cluster, valid_count):
             training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
         training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
         # Each error costs 1/84 of the budget, and the campaign's first step 3/84 of the remainder.
-        assert training_round.submit().max_epsilon == 1.6266
+        assert training_round.submit().max_epsilon == 1.9513
 
 
 def test_small_site_takes_part_whether_or_not_any_pass_succeeds(cluster, caplog):

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from moefed.torch.loop.private.estimates import NoisySum, remove_noise_buckets
+from moefed.torch.loop.private.estimates import Doubles, NoisySum, remove_noise_buckets
 from moefed.torch.loop.private.gradient_space import Floats
 
 MIN_EXPONENT, MAX_EXPONENT = -30, 20
@@ -25,6 +25,10 @@ def build_error_vector(error_norm: float) -> Floats:
     if math.isfinite(error_norm):
         vector[round(math.log2(min(max(error_norm, ERROR_BUCKETS[0]), ERROR_BUCKETS[-1]))) - MIN_EXPONENT] = 1
     return vector
+
+
+def compute_clipped_share(counts: Doubles, clip_norm: float) -> float:
+    return float(np.maximum(0, ERROR_BUCKETS - clip_norm) @ counts / max(ERROR_BUCKETS @ counts, ERROR_BUCKETS[0]))
 
 
 def find_clip_norm(histograms: Iterable[NoisySum]) -> float:

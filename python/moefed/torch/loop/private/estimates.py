@@ -216,15 +216,16 @@ class SiteEstimates:
 
     def observe_revert(self, republished_version: int) -> None:
         """Discard the gradients' statistics if `republished_version` is new: it may have replaced a harmful model."""
-        if "max_norm" not in self._averages or self._averages["max_norm"].values[1:].tolist() != [republished_version]:
+        if "step_limit" not in self._averages or self._averages["step_limit"].values[0] != republished_version:
             self._averages = {name: average for name, average in self._averages.items() if not _is_pooled(name)}
-            self._averages["max_norm"] = _create_average([0, republished_version], 0)
+            self._averages["step_limit"] = _create_average([republished_version], 0)
 
-    def update_max_gradient_norm(self, norm: float) -> float:
-        """Return the greatest norm since the last revert. A rate that rose near the site's optimum would favor it."""
-        values = self._averages["max_norm"].values
-        values[0] = max(values[0], norm)
-        return float(values[0])
+    def get_step_limit(self) -> list[float]:
+        """Return the fields of the last `set_step_limit` since `observe_revert`'s version, if there was one."""
+        return list(map(float, self._averages["step_limit"].values[1:]))
+
+    def set_step_limit(self, fields: Iterable[float]) -> None:
+        self._averages["step_limit"] = _create_average([self._averages["step_limit"].values[0], *fields], 0)
 
     def get_sums(self, names: Iterable[str]) -> dict[str, NoisySum]:
         """Return those of the averages `names` that have been measured."""

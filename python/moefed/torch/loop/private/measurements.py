@@ -18,7 +18,7 @@ from moefed.errors import InvalidInputError
 from moefed.metrics import convert_metrics
 from moefed.torch import _compat
 from moefed.torch.loop.fit import ErrorCounter
-from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector
+from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector, compute_clipped_share
 from moefed.torch.loop.private.estimates import build_length_vector
 from moefed.torch.loop.private.gradient_space import Floats, GradientSpace, compute_norm
 from moefed.torch.loop.private.output_errors import OutputErrors
@@ -108,9 +108,8 @@ class GradientMeasurement:
             gradients, errors = output_errors.compute_gradients(loss, space.parameters)
             error_norm = math.hypot(*map(compute_norm, errors)) if errors else space.compute_gradient_norm(gradients)
             scale_gradients(gradients)
-            if math.isfinite(error_norm):
-                error_sums[:] += error_norm, max(0, error_norm - self.clip_norm)
-            vectors: Vectors = {"patients": ONE, "errors": [(0, build_error_vector(error_norm))]}
+            error_counts[:] += (error_vector := build_error_vector(error_norm))
+            vectors: Vectors = {"patients": ONE, "errors": [(0, error_vector)]}
             vectors["gradient"] = space.list_segments(gradients), error_norm / self.clip_norm
             if token_count := int((counts := take_counts()).sum()):
                 vectors["routing"] = [(0, counts.astype(np.float32))]
@@ -134,14 +133,14 @@ class GradientMeasurement:
                 )
             elif error_type is None and patient_count > 1 and not routed_count:
                 LOGGER.warning("no patient's loss has a gradient through an expert, so the experts get only noise")
-            elif (clipped_share := error_sums[1] / max(error_sums[0], ERROR_BUCKETS[0])) > MAX_CLIPPED_SHARE:
+            elif (clipped_share := compute_clipped_share(error_counts, self.clip_norm)) > MAX_CLIPPED_SHARE:
                 LOGGER.warning(
-                    "clipping removed %.0f%% of the sum of the patients' errors, so this step weakens class weights "
-                    "and calibration. Too few patients have large errors to detect them under the noise",
+                    "clipping removed %.0f%% of the sum of the patients' errors, which weakens class weights and "
+                    "calibration. If this recurs, too few patients have large errors to detect them under the noise",
                     100 * clipped_share,
                 )
 
-        tallies, error_sums = np.zeros(4, int), np.zeros(2)
+        tallies, error_counts = np.zeros(4, int), np.zeros(len(ERROR_BUCKETS))
         stack.push(log_tallies)
         return measure_loss
 

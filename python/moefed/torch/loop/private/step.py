@@ -15,12 +15,12 @@ from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
 from moefed.torch.loop.private.measurements import SumSpec, convert_to_parts, count_parameters
-from moefed.torch.loop.private.momentum import read_momentum, write_momentum
+from moefed.torch.loop.private.momentum import Momentum, read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, PatientPasses
 from moefed.torch.loop.private.release import MIN_RESTART_SECONDS, ReleaseSchedule
 from moefed.torch.loop.private.scaling import Scaling
 from moefed.torch.loop.private.session import PrivateSession
-from moefed.torch.loop.private.update import StepSettings, UpdateRule, list_router_experts
+from moefed.torch.loop.private.update import StepLimit, StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.release_plan import ReleasePlan
 from moefed.torch.loop.upload_planner import Selection
 from moefed.upload import Upload
@@ -227,16 +227,22 @@ class PrivateStep:
         deviation, rule = gradient_sum.deviation / patient_count, session.update_rule
         variances = {name: deviation**2 * noise_fractions[name] for name in gradient}
         scaling.restore_body(gradient, variances)
-        norm = estimates.update_max_gradient_norm(rule.estimate_gradient_norm(gradient, variances))
+        series = self._round_info.first_version, settings.campaign, self._round_info.republished_version
+        if charge.step_number == 1:
+            rule.momentum = Momentum(series, {})
+        elif rule.momentum.series != series:
+            rule.momentum = read_momentum(session.client.state_directory, session.client.layout, series)
+        step_limit = StepLimit(*estimates.get_step_limit()).advance_step(
+            rule.estimate_gradient_norm(gradient, variances), *rule.measure_slope(gradient, variances, scaling)
+        )
+        estimates.set_step_limit(step_limit)
         scaling.restore_heads(gradient)
         rates = {
-            it: settings.compute_rate(deviation, noise["experts"].get(str(it)), norm) for it in sorted(plan.tokens)
+            expert: settings.compute_rate(deviation, noise["experts"].get(str(expert)), step_limit)
+            for expert in sorted(plan.tokens)
         }
-        shared_rate = settings.compute_rate(deviation, noise["shared"], norm)
-        series = self._round_info.first_version, settings.campaign, self._round_info.republished_version
-        if rule.momentum.series != series and charge.step_number > 1:
-            rule.momentum = read_momentum(session.client.state_directory, session.client.layout, series)
-        deltas = rule.compute_deltas(gradient, deviation * scaling.body_scale, rates, shared_rate, estimates, series)
+        shared_rate = settings.compute_rate(deviation, noise["shared"], step_limit)
+        deltas = rule.compute_deltas(gradient, deviation * scaling.body_scale, rates, shared_rate, estimates)
         limit = self._round_info.max_abs_delta / 2
         tensors = [convert_delta(name, delta.clip(-limit, limit, out=delta)) for name, delta in deltas.items()]
         counts = self._count_tokens(estimates, tuple(rates))

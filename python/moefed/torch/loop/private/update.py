@@ -4,7 +4,7 @@ import json
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
@@ -13,17 +13,35 @@ from moefed.layout import Group, Layout, TensorPart
 from moefed.torch.loop.private.estimates import SiteEstimates
 from moefed.torch.loop.private.gradient_space import Floats
 from moefed.torch.loop.private.momentum import Momentum
+from moefed.torch.loop.private.scaling import Scaling
 
 MOMENTUM = 0.6
 """A higher one overshoots the intercept of a rare outcome."""
 MAX_OWN_NOISE_STEPS = 2.5
 """A site's own noise is at most this multiple of `noise_step`, and so is that of any weighted mean of sites."""
 MAX_DEFAULT_RATE = 40.0
-MAX_STEP_NORM = 1.2
-"""Without `max_rate`, a gradient moves the parameters that one token uses by at most this norm, before momentum."""
+MIN_STEP_NORM, FIRST_STEP_NORM, MAX_STEP_NORM = 0.01, 0.3, 1.2
+MAX_UPHILL_SHARE, MIN_UPHILL_DEVIATIONS = 0.1, 4.0
 MAX_MEAN_INPUT_RATIO = 0.25
 """Along a layer's mean input, the step is damped as if that mean had at most this share of the inputs' variance."""
 MIN_DAMPING = 0.03
+
+
+class StepLimit(NamedTuple):
+    """Without `max_rate`, a gradient moves the parameters that one token uses by at most `norm`, before momentum."""
+
+    max_gradient_norm: float = 0.0
+    """Since the campaign's start or the last revert. A rate that rose near the site's optimum would favor that site."""
+    norm: float = FIRST_STEP_NORM / math.sqrt(2)
+    growth: float = math.sqrt(2)
+    """The factor of `norm` in each step, until one overshoots."""
+
+    def advance_step(self, gradient_norm: float, slope: float, slope_deviation: float) -> "StepLimit":
+        """`slope` is the inner product of the gradient with the velocity, which is positive after an overshoot."""
+        max_norm = max(self.max_gradient_norm, gradient_norm)
+        if slope > MAX_UPHILL_SHARE * self.norm * max_norm + MIN_UPHILL_DEVIATIONS * slope_deviation:
+            return StepLimit(max_norm, max(MIN_STEP_NORM, self.norm / 2), 1)
+        return StepLimit(max_norm, min(MAX_STEP_NORM, self.norm * self.growth), self.growth)
 
 
 @dataclass(frozen=True)
@@ -31,7 +49,7 @@ class StepSettings:
     """The keys of `training_config`. None of them changes a patient's budget."""
 
     max_rate: float | None = None
-    """Replaces the limit of `MAX_STEP_NORM`."""
+    """Replaces the `StepLimit`."""
     noise_step: float = 0.007
     """The deviation of one round's noise in a merged parameter, before momentum."""
     budget_share: float = 0.5
@@ -41,9 +59,10 @@ class StepSettings:
     def from_config(cls, config: Mapping[str, Any]) -> Self:
         return cls(**json.loads(_native.read_private_settings(json.dumps(config))))
 
-    def compute_rate(self, own_deviation: float, merged_deviation: float | None, gradient_norm: float) -> float:
+    def compute_rate(self, own_deviation: float, merged_deviation: float | None, limit: StepLimit) -> float:
         deviation = min(max(merged_deviation or math.inf, own_deviation / MAX_OWN_NOISE_STEPS), own_deviation)
-        return min(self.max_rate or min(MAX_DEFAULT_RATE, MAX_STEP_NORM / gradient_norm), self.noise_step / deviation)
+        max_rate = self.max_rate or min(MAX_DEFAULT_RATE, limit.norm / limit.max_gradient_norm)
+        return min(max_rate, self.noise_step / deviation)
 
 
 def list_router_experts(part: TensorPart) -> range:
@@ -85,6 +104,22 @@ class UpdateRule:
         squared_norm, variance = np.sum(groups, axis=0)
         return float(np.clip(math.sqrt(max(squared_norm, 0) + math.sqrt(variance)), 1e-9, 1))
 
+    def measure_slope(
+        self, gradient: Mapping[str, Floats], variances: Mapping[str, float], scaling: Scaling
+    ) -> tuple[float, float]:
+        """Return the inner product of `gradient` with the velocity, and the deviation of its noise.
+
+        The heads of `gradient` are in the coordinates of `scaling`. Their biases are left out.
+        """
+        factors = {head.weight_name: 1 / scale for head, scale, _ in scaling.heads}
+        names = gradient.keys() & self.momentum.velocities.keys() - {head.bias_name for head, _, _ in scaling.heads}
+        slope = variance = 0.0
+        for name in sorted(names):
+            velocity, factor = self.momentum.velocities[name], factors.get(name, 1)
+            slope += factor * float(np.vdot(gradient[name], velocity))
+            variance += factor**2 * variances[name] * float(np.vdot(velocity, velocity))
+        return slope, math.sqrt(variance)
+
     def compute_deltas(
         self,
         gradient: dict[str, Floats],
@@ -92,13 +127,12 @@ class UpdateRule:
         rates: Mapping[int, float],
         shared_rate: float,
         estimates: SiteEstimates,
-        series: tuple[int, ...],
     ) -> dict[str, Floats]:
         """Return the deltas of the gate and of the experts in `rates`. Those of a part that cannot train are zero.
 
-        It empties `gradient`, whose noise has `deviation`. The momentum starts again when `series` changes.
+        It empties `gradient`, whose noise has `deviation`.
         """
-        _, previous, variance = self.momentum if series == self.momentum.series else Momentum(series, {})
+        series, previous, variance = self.momentum
         layout, velocities, deltas = self._layout, dict[str, Floats](), {}
         has_shared = any(part.role == "shared" and part.name in gradient for part in layout.gate.parts)
         deviation *= max(shared_rate * has_shared, *rates.values())
