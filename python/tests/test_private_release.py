@@ -378,7 +378,7 @@ def test_error_of_nearly_all_passes_is_raised_and_charged(cluster, valid_count):
         with pytest.raises(TypeError):
             training_round.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 1)})
         training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
-        # Each error costs 1/84 of the budget, and the campaign's first step 3/84 of the remainder.
+        # Each error costs 1/84 of the budget, and the campaign's first step 5/84 of the remainder.
         assert training_round.submit().max_epsilon == 1.9513
 
 
