@@ -104,6 +104,24 @@ def test_note_through_mixtral(start_cluster, tmp_path, has_floors, width, note_c
     assert len(receipt.selection.tokens) == (0 if width == 1024 and has_floors else EXPERT_COUNT)
 
 
+def test_note_through_a_layer_that_trains_only_its_last_token(start_cluster, tmp_path, has_floors):
+    """Each expert has fewer positions than its width, and is sent. No prefix of a note is among its inputs."""
+    torch.manual_seed(0)
+    base_model, notes = create_mixtral(256), torch.randint(WORD_COUNT, (240, 10))
+    base_model.save_pretrained(tmp_path / "initial")
+    cluster = start_cluster(tmp_path / "initial", "--preset=mixtral", "--backbone=frozen", has_floors=has_floors)
+    model, batches = copy.deepcopy(base_model), torch.arange(len(notes)).chunk(2)
+
+    def compute_loss(rows):
+        return nn.functional.cross_entropy(model(notes[rows]).logits[:, -1], rows % 2)
+
+    receipt, deltas = train_round(cluster, model, "SGD", batches, compute_loss)
+    name = "model.layers.0.block_sparse_moe.experts.{}.w1.weight"
+    input_deltas = {expert: deltas[name.format(expert)] for expert in range(EXPERT_COUNT)}
+    assert len(receipt.selection.tokens) == EXPERT_COUNT
+    assert measure_decoded_share(base_model, input_deltas, notes[0]) < 0.25
+
+
 def test_rare_words_in_a_shared_embedding_and_output_layer(start_cluster, tmp_path, has_floors):
     torch.manual_seed(0)
     model, notes = create_mixtral(16), torch.randint(COMMON_WORD_COUNT, (RECORD_COUNT, 6))

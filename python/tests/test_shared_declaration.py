@@ -52,6 +52,12 @@ def test_layers_of_the_gate_need_no_declaration(start_cluster):
     assert publish_deltas(cluster)["gate.0.weight"].all()
 
 
+def test_module_without_parameters_has_the_records_of_the_experts(run_round):  # noqa: F811
+    model = Classifier(stem=nn.BatchNorm1d(WIDTH, affine=False))
+    _, deltas = run_round(model, shared={"stem": "all_rows", "head": "all_rows"})
+    assert deltas["stem.running_mean"].all()
+
+
 def test_code_of_one_patient_is_withheld_from_a_router_and_its_experts(run_round):  # noqa: F811
     features = FEATURES.clone()
     features[1:, 5] = 0

@@ -74,16 +74,17 @@ class Withholding:
             self._find_rare_indexes(binding)
 
     def _collect_record_sets(self, usage: RoundUsage) -> dict[Key, RecordSets]:
-        """A group that receives all rows has the positions that reached any expert."""
+        """A group that receives all rows has the positions of all experts, and without parameters their records too."""
         record_sets: dict[Key, RecordSets] = {expert: usage.get_record_sets(expert) for expert in self.token_counts}
-        positions = usage.get_record_sets(*self.token_counts)["positions"]
+        expert_sets = usage.get_record_sets(*self.token_counts)
         names_by_group: dict[SharedGroup, list[str]] = defaultdict(list)
         for name, group in self._groups.items():
             names_by_group[group].append(name)
         for group, names in names_by_group.items():
-            sets = usage.get_record_sets(*usage.tensor_indexes.keys() & names) | {DATA_MARKER: NO_KEYS}
-            has_positions = group.rows_key is None and count_records(sets) > 0
-            record_sets[group.path or SHARED_KEY] = sets | {"positions": positions if has_positions else NO_KEYS}
+            parameter_names = usage.tensor_indexes.keys() & names
+            sets = usage.get_record_sets(*parameter_names) if parameter_names or group.rows_key else expert_sets
+            positions = expert_sets["positions"] if group.rows_key is None and count_records(sets) else NO_KEYS
+            record_sets[group.path or SHARED_KEY] = sets | {"positions": positions, DATA_MARKER: NO_KEYS}
         return record_sets
 
     def _migrate_carried_progress(self) -> None:

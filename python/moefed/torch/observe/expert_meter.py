@@ -16,7 +16,7 @@ from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.torch import _compat
 from moefed.torch.model.binding import Location
 from moefed.torch.model.sharding import get_local_shard
-from moefed.torch.observe.batches import MISSING_RECORDS, BatchTracker
+from moefed.torch.observe.batches import MISSING_RECORDS
 from moefed.torch.observe.description import MANUAL_ADVICE
 from moefed.torch.observe.forward_pass import TRAINING_PRIORITY, ForwardPass, LayerPasses, TokenLocator
 from moefed.torch.observe.hooks import GradientReceiver, copy_to_host
@@ -220,16 +220,17 @@ class ExpertMeter(GradientMeter[Usage]):
 class UncalledExperts:
     """Refuses a `forward` that trains an expert without calling it, in a round's first pass. Its tokens are unknown."""
 
-    def __init__(self, batches: BatchTracker, meters: Sequence[ExpertMeter]) -> None:
-        self._meters = meters
+    def __init__(self, tracker: UpdateTracker, meters: Sequence[ExpertMeter]) -> None:
+        self._tracker, self._meters = tracker, meters
         self.reset_round()
-        batches.observe_outputs(self._observe_outputs)
+        tracker.batches.observe_outputs(self._observe_outputs)
 
     def reset_round(self) -> None:
         self._has_pass = False
 
     def _observe_outputs(self, *outputs: Tensor) -> None:
-        if self._has_pass:
+        # In the private loop, one patient's pass must not decide whether another's is examined.
+        if self._has_pass or self._tracker.diverted_passes is not None:
             return
         self._has_pass, uncalled_meters = True, (meter for meter in self._meters if not meter.is_called)
         meters = {id(tensor): meter for meter in uncalled_meters for tensor in meter.list_parameters(meter.path)}

@@ -86,7 +86,7 @@ class TokenCounter:
         except BaseException:
             self.hooks.remove_hooks()
             raise
-        self._uncalled_experts = UncalledExperts(self._batches, [] if is_manual else self._meters)
+        self._uncalled_experts = UncalledExperts(self._updates, [] if is_manual else self._meters)
         self._hook_guards = _compat.HookGuards()
         add_step_observer(self, observes_all_threads=True)
 

@@ -50,7 +50,10 @@ class SharedDeclaration:
             if part.name in binding.locations
             for ancestor in list_ancestors(remove_wrappers(binding.locations[part.name].path))
         }
-        groups = {path: SharedGroup(path) for path in routers - self._inner_paths} | self._expand_patterns()
+        groups = self._expand_patterns()
+        for path in sorted(routers - self._inner_paths):
+            if groups.keys().isdisjoint([*list_ancestors(path), path]):
+                groups[path] = SharedGroup(path)
         self._paths = {part.name: paths[part.name] for part in parts if part.role == "shared"}
         self.groups: dict[str, SharedGroup] = {}
         """By the name of each declared shared part."""
