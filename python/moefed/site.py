@@ -33,7 +33,7 @@ from moefed.privacy import Privacy, RecordCount, RecordCounts
 from moefed.receipts import Receipt, Status, parse_receipt
 from moefed.rounds import RoundInfo
 from moefed.snapshot import Snapshot
-from moefed.upload import Upload
+from moefed.upload import InvalidInputHandler, Upload
 
 BYTES_PER_MEGABIT = 125_000
 
@@ -200,12 +200,12 @@ class Site:
         """Like `submit`, but return as soon as the deltas are in the spool. The arrays are then free to change."""
         return self._start_upload(_build_input(base_version, deltas, tokens, encoding, privacy, records))
 
-    def _start_upload(self, submission_input: InputArgument) -> Upload:
+    def _start_upload(self, submission_input: InputArgument, handler: InvalidInputHandler | None = None) -> Upload:
         submission, withheld_tensors = self._native_site.prepare(submission_input)
         if submission is None:
             return self._create_upload(submission_input, None, 0, withheld_tensors)
         start_task = partial(self._native_site.start_upload, submission)
-        upload = self._create_upload(submission_input, start_task, submission.encoded_bytes, withheld_tensors)
+        upload = self._create_upload(submission_input, start_task, submission.encoded_bytes, withheld_tensors, handler)
         # A task is cancelled with its last reference, and the caller need not keep one.
         self._uploads = [*(other for other in self._uploads if not other.is_done()), upload]
         return upload
@@ -216,13 +216,14 @@ class Site:
         outcome: Callable[[], _native.Task] | Receipt | None,
         encoded_bytes: int,
         withheld_tensors: dict[str, str],
+        handler: InvalidInputHandler | None = None,
     ) -> Upload:
         counts = submission_input.expert_records or {}
         shortfalls = {
             expert: text for expert in sorted(counts) if (text := self._find_shortfall(expert, counts[expert]))
         }
         outcome = outcome or Receipt(Status.WITHHELD, "", self.name, submission_input.base_version, None, None, None)
-        return Upload(outcome, encoded_bytes, shortfalls, withheld_tensors)
+        return Upload(outcome, encoded_bytes, shortfalls, withheld_tensors, handler)
 
     @cached_property
     def _floors(self) -> _native.Floors:

@@ -9,6 +9,9 @@ from moefed import _native
 from moefed.errors import InvalidInputError, MoefedError, UnavailableError
 from moefed.receipts import Receipt, parse_receipt
 
+InvalidInputHandler = Callable[[InvalidInputError], Receipt | None]
+"""May return a receipt that replaces the error."""
+
 
 class Upload:
     """A spooled submission in transit. If the process ends or the site closes first, it can be resumed."""
@@ -19,14 +22,14 @@ class Upload:
         encoded_bytes: int,
         withheld_experts: dict[int, str],
         withheld_tensors: dict[str, str] | None = None,
+        handle_invalid_input: InvalidInputHandler | None = None,
     ) -> None:
         """`task` is a function that starts the upload, a started upload, or the receipt if nothing is sent."""
         self._start_task = task if callable(task) else None
         self._outcome: _native.Task | Receipt | MoefedError = task() if callable(task) else task
         self._has_raised_unavailable = False
         self._withheld_experts, self._withheld_tensors = withheld_experts, withheld_tensors or {}
-        self._handle_invalid_input: Callable[[InvalidInputError], Receipt | None] | None = None
-        """May return a receipt that replaces the error."""
+        self._handle_invalid_input = handle_invalid_input
         self.encoded_bytes = encoded_bytes
 
     def is_done(self, wait_seconds: float = 0) -> bool:

@@ -12,7 +12,7 @@ from moefed.torch.loop.data_pass import PassHistory
 from moefed.torch.loop.session import ClusterSession
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_copy import WorkingCopy
-from moefed.upload import Upload
+from moefed.upload import InvalidInputHandler, Upload
 
 
 class OwnSession(ClusterSession):
@@ -83,8 +83,8 @@ class OwnSession(ClusterSession):
         path = self.client.state_directory / "trained-tokens.json"
         write_record(path, 1, {"token_count": read_record(path, 1).get("token_count", 0) + sum(token_counts.values())})
 
-    def start_upload(self, submission_input: InputArgument) -> Upload:
-        upload = self.client._start_upload(submission_input)
+    def start_upload(self, submission_input: InputArgument, handler: InvalidInputHandler | None = None) -> Upload:
+        upload = self.client._start_upload(submission_input, handler)
         self.record_upload(upload if submission_input.tokens else None, submission_input.base_version)
         return upload
 

@@ -290,14 +290,13 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
             self._selection = self._carry_withheld_experts(self.get_selection())
             self._limits = self._record_limits(self._selection)
             try:
-                self.upload = session.start_upload(self._input)
+                self.upload = session.start_upload(self._input, self._limits.create_skipped_receipt)
             except InvalidInputError as error:
                 self._input = self._selection = self._submitted_counts = None
                 if (cause := self._limits.find_skip_cause(error)) is None:
                     raise
                 session.finish_upload()
                 return self._skip_round(cause)
-            self.upload._handle_invalid_input = self._limits.create_skipped_receipt
             byte_counts = self.get_selection().delta_bytes, self.upload.encoded_bytes
             self._planner.record_preparation(self._input.encoding, *byte_counts, time.monotonic() - self._selected_at)
             self._input = None

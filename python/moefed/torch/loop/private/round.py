@@ -154,8 +154,8 @@ class PrivateRound:
             self._check_is_current()
             tokens, max_abs_delta = self.get_selection().tokens, self._round_info.max_abs_delta
             self._limits = AppliedLimits(self._session.client, self.base_version, tokens, max_abs_delta)
-            self.upload, self._state = self._step.start_upload(), RoundState.SUBMITTED
-            self.upload._handle_invalid_input = self._limits.create_skipped_receipt
+            self.upload = self._step.start_upload(self._limits.create_skipped_receipt)
+            self._state = RoundState.SUBMITTED
         return self.upload
 
     def _finish(self) -> None:

@@ -23,7 +23,7 @@ from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.update import StepLimit, StepSettings, UpdateRule, list_router_experts
 from moefed.torch.loop.release_plan import ReleasePlan
 from moefed.torch.loop.upload_planner import Selection
-from moefed.upload import Upload
+from moefed.upload import InvalidInputHandler, Upload
 
 MIN_GRADIENT_NORM = 1e-30
 AMPLE_BUDGET_SHARE = 0.2
@@ -276,7 +276,7 @@ class PrivateStep:
         self.selection, self.explanation = Selection({}, {}, {}, {}, {}, 0, 0.0, 0.0), explanation
         _log_absence(self._session.client.name, explanation)
 
-    def start_upload(self) -> Upload:
+    def start_upload(self, handler: InvalidInputHandler | None = None) -> Upload:
         session, version = self._session, self._version
         self._charges.send_reports()
         session.finish_upload()
@@ -284,7 +284,7 @@ class PrivateStep:
             upload = Upload(Receipt(Status.WITHHELD, "", session.client.name, version, None, None, None), 0, {})
         else:
             start_task = functools.partial(self._client.start_upload, self._charges.submission)
-            upload = Upload(start_task, self._charges.submission.encoded_bytes, {})
+            upload = Upload(start_task, self._charges.submission.encoded_bytes, {}, handle_invalid_input=handler)
             self._charges.held_step, self._charges.has_started_upload = None, True
         if self._fit_report is not None:
             session.client._start_fit_report(self._fit_report, None)
