@@ -13,9 +13,10 @@ FINAL_ROUND_COUNT = 5
 SUCCESS_PERCENT = 85
 STYLES = {
     "default": ("Defaults", "tab:blue"),
+    "none": ("No reservation", "tab:red"),
     "public": ("No privacy floors", "tab:gray"),
     "cap": ("site_token_cap", "tab:orange"),
-    "reserved": ("Reserved experts", "tab:green"),
+    "reserved": ("Reserved by hand", "tab:green"),
 }
 # The runs of each method, for each scenario and site count.
 Results = dict[tuple[str, int], dict[str, list[dict[str, Any]]]]

@@ -25,11 +25,13 @@ from .model import EXPERT_COUNT, Router, create_model, measure_accuracy
 from .training import iterate_receipts
 
 LAYOUT_PATH = Path(__file__).with_name("layout.toml")
+NO_AUTOMATIC_RESERVATIONS = "--reservation-mode=manual"
 METHODS: dict[str, list[str]] = {
     "default": [],
+    "none": [NO_AUTOMATIC_RESERVATIONS],
     "public": ["--privacy=public"],
     # A clinic routes each sample to two experts, so this cap gives every site the weight of a clinic.
-    "cap": [f"--site-token-cap={2 * CLINIC_SAMPLE_COUNT}"],
+    "cap": [f"--site-token-cap={2 * CLINIC_SAMPLE_COUNT}", NO_AUTOMATIC_RESERVATIONS],
     "reserved": [],
 }
 """The cluster's options."""
@@ -46,7 +48,7 @@ class Run:
 
 
 def train_federation(run: Run) -> dict[str, list[float]]:
-    """Return the accuracy of each published version on the rare and on the common test images."""
+    """Return each version's accuracy: of the clinics' export on the rare task, and of the hospitals' on theirs."""
     federation = create_federation(run.scenario, run.site_count, run.seed)
     accuracies: dict[str, list[float]] = {"rare": [], "common": []}
     with ExitStack() as stack:
@@ -68,10 +70,15 @@ def train_federation(run: Run) -> dict[str, list[float]]:
             for receipt in map(next, loops):
                 if receipt.status not in (moefed.Status.ACCEPTED, moefed.Status.WITHHELD):
                     raise RuntimeError(f"the submission of {receipt.site} was {receipt.status}. {receipt.next_step}")
-            cluster.export_model(cluster.close_round(), directory / "export.safetensors")
-            load_model(model, directory / "export.safetensors")
-            accuracies["rare"].append(measure_accuracy(model, federation.rare_test))
-            accuracies["common"].append(measure_accuracy(model, federation.common_test))
+            cluster.close_round()
+            exports = cluster.run_command("model", "export", f"--output={directory}/export.safetensors")["models"]
+            clinic_export = next((export for export in exports if "site-000" in export["sites"]), exports[0])
+            for task, export, test in (
+                ("rare", clinic_export, federation.rare_test),
+                ("common", exports[0], federation.common_test),
+            ):
+                load_model(model, export["output"])
+                accuracies[task].append(measure_accuracy(model, test))
     return accuracies
 
 

@@ -63,7 +63,7 @@ def train_federation(task, arguments):
     with ExitStack() as stack:
         path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "model.safetensors")
         save_model(model := create_model(), path)
-        keywords = {"site_count": len(task.sites), "node_count": 1, "round_duration": "10h", "options": options}
+        keywords = {"site_count": len(task.sites), "round_duration": "10h", "options": options}
         cluster = stack.enter_context(LocalCluster(path.parent / "cluster", path, **keywords))
         loops = [
             iterate_receipts(stack, cluster.get_site_config(index), create_model, *map(torch.tensor, site))

@@ -85,6 +85,8 @@ def test_other_sites_omit_a_reserved_expert_or_are_refused_until_its_release(clu
     for arguments, message in [("reserve 1 --sites=north", "unknown site"), ("release 1", "1 is not reserved")]:
         with pytest.raises(moefed.MoefedError, match=message):
             cluster.run_command("experts", *arguments.split())
+    # This model's caller chooses the experts, and a mask would only zero their weights.
+    cluster.run_command("settings", "set", "--reservation-mode=unmasked")
     reserve_experts(cluster, "4,5")
     reservations = cluster.run_command("experts", "release", "4")["reservations"]
     assert reservations == [{"experts": [5], "sites": ["site-000"]}]

@@ -12,7 +12,7 @@ def test_last_round_of_a_finished_study_loads_the_final_version():
     model = PatientClassifier()
     with (
         start_local_cluster(model, "--backbone=shared") as cluster,
-        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+        moefed.torch.Site(cluster.get_site_config(0), model, shared={"": "all_rows"}) as site,
     ):
         for training_round in site.iterate_rounds(2):
             training_round.add_records(range(512))

@@ -18,7 +18,7 @@ def test_second_submit_tries_the_cluster_again():
     model = PatientClassifier()
     with (
         start_local_cluster(model, "--backbone=shared") as cluster,
-        moefed.torch.Site(cluster.get_site_config(0), model, timeout_seconds=3) as site,
+        moefed.torch.Site(cluster.get_site_config(0), model, shared={"": "all_rows"}, timeout_seconds=3) as site,
     ):
         node_ids = [int(path.read_text()) for path in cluster.directory.glob("nodes/*/pid")]
         training_round = next(site.iterate_rounds())

@@ -11,7 +11,7 @@ from system.harness.models import PatientClassifier, create_cohort, take_step
 def test_dropped_adapter_adds_no_records():
     """One adapter trains on 511 patients, and then another on one."""
     base_model, (features, labels) = PatientClassifier(), create_cohort(512, 1)
-    with start_local_cluster(base_model, "--backbone=shared") as cluster:
+    with start_local_cluster(base_model, "--backbone=frozen") as cluster:
         config = peft.LoraConfig(r=8, target_modules=r"experts\.\d+\.[02]")
         model = peft.get_peft_model(base_model, config, adapter_name="common")
         model.add_adapter("rare", config)

@@ -13,7 +13,7 @@ def test_zeroed_gradients_add_no_records():
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     with (
         start_local_cluster(model, "--backbone=shared") as cluster,
-        moefed.torch.Site(cluster.get_site_config(0), model) as site,
+        moefed.torch.Site(cluster.get_site_config(0), model, shared={"": "all_rows"}) as site,
     ):
         for training_round in site.iterate_rounds(1):
             for rows in [torch.arange(1), *torch.arange(1, 512).split(73)]:

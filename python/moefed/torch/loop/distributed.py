@@ -12,6 +12,7 @@ from typing import Any, Generic, SupportsFloat, TypeVar
 
 from moefed.errors import InvalidInputError
 from moefed.receipts import Receipt, Status
+from moefed.rounds import RoutingInstructions
 from moefed.torch.loop.batches import BatchSource, RankContext
 from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.site import WithoutPrivateCalls
@@ -146,12 +147,18 @@ class DistributedRound(_FirstRankProxy[TrainingRound], BatchSource, WithoutPriva
         self._counter = counter
         self.upload: DistributedUpload | None = None
 
-        def create_target() -> tuple[int, frozenset[int], dict[str, Any], frozenset[int]]:
+        def create_target() -> tuple[int, frozenset[int], dict[str, Any], frozenset[int], RoutingInstructions]:
             target = self._target = start_round()
-            return target.base_version, target.working_set, target.training_config, target.reserved_experts
+            return (
+                target.base_version,
+                target.working_set,
+                target.training_config,
+                target.reserved_experts,
+                target._routing,
+            )
 
         attributes = ranks.run_call("iterate_rounds", create_target)
-        self.base_version, self.working_set, self.training_config, self.reserved_experts = attributes
+        self.base_version, self.working_set, self.training_config, self.reserved_experts, self._routing = attributes
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
         return self._run_call("report_metrics", lambda it: it.report_metrics(metrics, record_count=record_count))

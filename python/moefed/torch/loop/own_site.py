@@ -14,8 +14,10 @@ from moefed._arguments import Encoding, WeightsFormat, check_positive
 from moefed.errors import InvalidInputError
 from moefed.layout import Layout
 from moefed.receipts import Status
+from moefed.rounds import RoutingInstructions
 from moefed.torch.loop.batches import RankContext
 from moefed.torch.loop.distributed import DistributedCounter, DistributedRound, check_same_kit
+from moefed.torch.loop.own_fit import RoundFit
 from moefed.torch.loop.own_session import OwnSession
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.site import Site, WithoutPrivateCalls, check_site_options, open_client
@@ -76,6 +78,7 @@ class OwnSite(Site, WithoutPrivateCalls):
             )
             cleanup.callback(self._counter.remove_hooks)
             self._reserved_routing = ReservedRouting(model, self._binding, self._counter.hooks)
+            self._fit = RoundFit(model, self._counter)
             self._site_counter: Any = (
                 DistributedCounter(ranks, self._counter) if ranks.is_distributed else self._counter
             )
@@ -110,7 +113,7 @@ class OwnSite(Site, WithoutPrivateCalls):
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[TrainingRound]:
         def start_round() -> TrainingRound:
             assert self._session.snapshot is not None
-            return TrainingRound(self._session, self._session.snapshot, self._reserved_routing, self._rank)
+            return TrainingRound(self._session, self._session.snapshot, self._reserved_routing, self._fit, self._rank)
 
         def finish_round(training_round: TrainingRound) -> None:
             if training_round.upload is None:
@@ -120,7 +123,7 @@ class OwnSite(Site, WithoutPrivateCalls):
         self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.start_loop(round_count))
         for _ in itertools.count() if round_count is None else range(round_count):
             if not ranks.run_call("iterate_rounds", lambda: self._session.load_round()):
-                self._reserved_routing.set_experts(())
+                self._mask_published_experts()
                 break
             if ranks.is_distributed:
                 self._rank.index, self._rank.count = self._site_counter.find_data_share()
@@ -128,7 +131,7 @@ class OwnSite(Site, WithoutPrivateCalls):
                 training_round = cast(TrainingRound, proxy)
             else:
                 training_round = start_round()
-            self._reserved_routing.set_experts(training_round.reserved_experts)
+            self._reserved_routing.set_experts(training_round.reserved_experts, training_round._routing)
             yield training_round
             ranks.run_call("iterate_rounds", partial(finish_round, training_round))
         ranks.run_call("iterate_rounds", lambda: self._session.finish_loop())
@@ -145,8 +148,14 @@ class OwnSite(Site, WithoutPrivateCalls):
         Call it before evaluating or saving the model: in a round, experts outside the working set hold older versions.
         It discards training that was not submitted. It loads a quantized copy only if `weights_format` says so.
         """
-        self._reserved_routing.set_experts(())
-        return self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version, weights_format))
+        version = self._ranks.run_call("load_latest", lambda: self._session.load_latest(min_version, weights_format))
+        self._mask_published_experts()
+        return version
+
+    def _mask_published_experts(self) -> None:
+        """Outside a round, every pass computes what the site's export of the latest version computes."""
+        mask = self._ranks.run_call("load_latest", lambda: self._session.client.get_round().routing.evaluation_mask)
+        self._reserved_routing.set_experts((), RoutingInstructions(mask, mask, is_automatic=True))
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, version: int, record_count: int) -> Status:
         """Report the scores of the version that `load_latest` returned. Of several ranks, the first one's are sent."""

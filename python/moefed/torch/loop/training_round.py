@@ -21,6 +21,7 @@ from moefed.torch.loop.data_pass import DataPass
 from moefed.torch.loop.deadline import Deadline
 from moefed.torch.loop.floor_advice import describe_withheld_round
 from moefed.torch.loop.lowered_limits import AppliedLimits
+from moefed.torch.loop.own_fit import RoundFit
 from moefed.torch.loop.own_session import OwnSession
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.site import WithoutPrivateCalls
@@ -39,7 +40,12 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
     """Yielded by `Site.iterate_rounds`. It is valid until the site loads another version."""
 
     def __init__(
-        self, session: OwnSession, snapshot: Snapshot, reserved_routing: ReservedRouting, rank: RankContext
+        self,
+        session: OwnSession,
+        snapshot: Snapshot,
+        reserved_routing: ReservedRouting,
+        fit: RoundFit,
+        rank: RankContext,
     ) -> None:
         self.rank = rank
         self.snapshot = snapshot
@@ -72,8 +78,10 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
         self._excluded_experts = self._planner.excluded_experts | round_info.excluded_experts
         self.training_config = round_info.training_config
         """The operator's JSON object for this round."""
+        self._routing, self._fit = round_info.routing, fit
+        fit.start_round(self._routing.needs_fit_report, session.client._floors.min_records)
         self.reserved_experts = round_info.reserved_experts
-        """The experts that the operator has reserved for this site. Its training is routed to them."""
+        """The experts that are reserved for this site. Its training is routed to them."""
         self._extend_working_set(self.reserved_experts)
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
@@ -289,6 +297,8 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
             )
             self._selection = self._carry_withheld_experts(self.get_selection())
             self._limits = self._record_limits(self._selection)
+            dataset_size = max((data_pass.row_count for data_pass in self._passes), default=0)
+            self._fit.send_report(session.client, self.base_version, dataset_size)
             try:
                 self.upload = session.start_upload(self._input, self._limits.create_skipped_receipt)
             except InvalidInputError as error:

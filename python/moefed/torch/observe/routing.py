@@ -45,6 +45,7 @@ from moefed.torch.observe.write_guard import WriteGuard
 from moefed.usage import Indexes, RoundUsage, hash_rows
 
 T = TypeVar("T")
+MAX_DECLARED_RECORD_COUNT = 1 << 18
 
 
 class TokenCounter:
@@ -67,6 +68,8 @@ class TokenCounter:
             self.shared.check_trainable_parts()
         self._description, self._tensor_indexes, self.hooks = description, index_tensors(binding), HookSet()
         self._meters: list[ExpertMeter] = []
+        self.declared_records: set[int] = set()
+        """The keys that `add_records` has received in this round, until there are `MAX_DECLARED_RECORD_COUNT`."""
         self._dispatchers: list[DispatcherObserver] = []
         self._replica_ranks: tuple[int, ...] | None = None
         self._guarded_backward_id = -1
@@ -104,6 +107,7 @@ class TokenCounter:
         """A load keeps `.grad`, so the tokens that are accumulated in it count in the round that applies them."""
         accumulating_meters = {meter for meter in self._meters if meter.awaits_step()}
         self.hooks.reset_passes()
+        self.declared_records.clear()
         self._batches.reset_round()
         self._updates.reset_state()
         self._log.reset_steps()
@@ -206,6 +210,8 @@ class TokenCounter:
     def add_records(self, ids: Any, *mixed_ids: Any, rows: Mapping[str, Any] | None = None) -> None:
         keys = hash_rows(ids, *mixed_ids)
         masks = self.shared.convert_rows(rows, len(keys))
+        if len(self.declared_records) < MAX_DECLARED_RECORD_COUNT:
+            self.declared_records.update(np.unique(keys).tolist())
         if self._updates.tracks_records:
             self._tensors.add_records(DeclaredRows(keys, masks))
             self._batches.add_records(keys)

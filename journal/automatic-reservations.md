@@ -1,0 +1,79 @@
+# Automatic reservations
+
+A model wrote this. The digits tasks are synthetic, made from the UCI handwritten digits (Alpaydin and Kaynak). Images are Fashion-MNIST
+(Xiao, Rasul and Vollgraf), and text is WordNet's definitions, both as features of pretrained encoders.
+
+## Problem
+
+Three clinics with a task of their own reached 0 to 13% unless an operator knew of them and reserved experts. Even then one router served
+all sites: it missed the reserved experts for rare classes, or sent it the hospitals' inputs. An earlier simulation proposed to keep two
+experts spare, to let small sites wait ten rounds, and to count the patients whose label has a probability below chance. That needs labels and
+a class count, costs every study two experts, and gives all clinics one pair.
+
+Unless stated, figures are from `experiments/automatic_reservations/simulate.py`: 40 sites, of which 12 are ordinary clinics of 150, the
+default budget, and one or two seeds. They chose the design, and are not precise.
+
+## The statistic
+
+moefed sees neither labels nor, in the own loop, the loss. It does see the model's output z and the loss's gradient e in it.
+
+| Statistic | Steps at which the three clinics were found: modality | Classes | Images | Text |
+|---|---|---|---|---|
+| Half the L1 norm of e, which is 1 - p(label) | 20, 20, 20 | 27, 36, 40 | 7, 17, 25 | 20, 22, never |
+| **The share of predictions with e · z > 0** | 3, 3, 7 | 3, 3, 4 | 3, 3, 3 | 5, 7, 14 |
+
+I expected the norm to work, since it is bounded and independent of a text's length. But a private model becomes accurate long before it
+becomes confident: at step 10 the hospitals' mean 1 - p was still 0.6. The sign tests whether the label's logit is below the expected logit,
+which the hospitals pass after two steps. It also ignores class weights, gradient scalers and accumulation, and it is defined for each token.
+Coding it as ±1 halves its noise. A small site spends a quarter of steps 2 to 7 on it, about one unit of 42, and nobody waits.
+
+Ordinary clinics were reserved twice in 17 runs of the default rule. One was a fluctuation of imprecise late reports, so the excess must
+now also be five deviations of the noise. The other, at step 5, remains. Comparing a site with the large site of the most similar routing
+changed none of five runs, and is not shipped.
+
+## Groups
+
+Two clinics are one group if their routing has a cosine of 0.5. The private loop has already paid for that vector. Within a task the cosine
+was 0.87 to 0.99, and six of six runs with two tasks formed the right groups. Text, whose routing is diffuse, split into three groups.
+Subtracting the large sites' routing makes any two clinics look alike if they both lack the hospitals' main expert; a unit test found that.
+The shipped rule projects it out.
+
+No expert is kept spare. The least used pair had 1 to 4.3% of the hospitals' tokens, and the limit is 5%.
+
+## The clinics' router
+
+With the true groups from step 1, rare accuracy on two seeds:
+
+| The clinics' model | Modality | Classes | Images |
+|---|---|---|---|
+| Free router, with the loss that teaches it | 61, 68 | 94, 85 | 40, 49 |
+| The same, with three times that loss | 54, 62 | 93, 88 | 51, 59 |
+| The same, undamped rows | 64, 70 | 94, 92 | 40 |
+| Confined to its experts, with that loss | 61, 68 | 94, 90 | 78, 81 |
+| **Confined, without that loss** | 67, 73 | | 85, 85 |
+| The same, `noise_step` 0.014 | 76, 71 | | 74, 76 |
+| The same, without the routing census | 70, 78 | | 87 |
+
+I had planned to keep the free router, as the earlier simulation did. It must outgrow rows that 37 hospitals train at a higher rate, and it
+loses. Confinement cannot lose, and it makes training and inference the same function. Its price is that the clinics' model knows only their
+patients. The census of a clinic's routing, a quarter of its budget, is wasted once it is reserved, but ordinary clinics need it.
+
+## Exports without a bias
+
+A linear router gives -x the opposite logits, so no row can always lose, and the user's class fixes the expert count.
+
+| Option | Verdict |
+|---|---|
+| Remove the experts and rewrite `config.json` | Exact; used wherever there is such a file |
+| Refuse, or reserve nothing | Would drown the clinics for a very common router |
+| A masked row copies another row | Top-2 then picks a row and its copy |
+| A masked row is the mean of the others | It is never first, and second only if one logit lifts the mean above all others. Used if 12 remain |
+| For a group: copies with negated rows, and tiny other rows | The top two are always the group's experts, with logits \|l\|. Used |
+
+The last two change the softmax, so the sites compute the same logits, and an evaluation equals the export. For that reason a round has two
+masks: an evaluation uses that of the round that trained the version.
+
+## The status
+
+Earlier advice from token counts alone misled, and was removed. Now a site that reports is judged by its error share. For the others, the
+status warns only if most of an expert's weight comes from sites that use it ten times less than the small site does.
