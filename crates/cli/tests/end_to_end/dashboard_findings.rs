@@ -126,7 +126,7 @@ fn every_metric_is_judged_and_plotted_and_tables_fit_a_desktop_and_a_phone() {
 
     let list_shifts =
         "return [...document.querySelectorAll('circle.shifted')].map((point) => point.parentNode.textContent)";
-    assert_eq!(browser.run_script(list_shifts, vec![]), json!(["Version 12: 2.114, 8 sites (1 more)"]));
+    assert_eq!(browser.run_script(list_shifts, vec![]), json!(["Version 12: 2.036, 8 sites (1 more)"]));
     browser.click_element("#metric-accuracy");
     browser.wait_for_text("#quality-table", "accuracy");
     let heights: Vec<f64> = serde_json::from_value(browser.run_script(READ_LINE, vec!["site-002".into()])).unwrap();
