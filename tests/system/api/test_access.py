@@ -1,4 +1,4 @@
-"""Access."""
+"""What a token may read and change."""
 
 import contextlib
 import http.client

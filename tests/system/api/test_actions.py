@@ -1,4 +1,4 @@
-"""Actions."""
+"""Validation and retries of an operator's actions."""
 
 import shutil
 import time

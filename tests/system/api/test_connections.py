@@ -1,4 +1,4 @@
-"""Connections."""
+"""How sites share a node's limited connections."""
 
 import contextlib
 import http.client

@@ -1,4 +1,4 @@
-"""Extreme values."""
+"""Requests with values at the limits of their types."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Openapi."""
+"""The OpenAPI document that a node serves."""
 
 from system.harness.direct_cluster import DirectCluster
 

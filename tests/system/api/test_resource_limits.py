@@ -1,4 +1,4 @@
-"""Resource limits."""
+"""One client cannot exhaust a node's memory, disk or processors."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Versions."""
+"""Holds and downloads of versions around a publication."""
 
 import signal
 import threading

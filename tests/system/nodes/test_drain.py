@@ -1,4 +1,4 @@
-"""Drain."""
+"""Draining and removing nodes while disks or other nodes fail."""
 
 import os
 import signal

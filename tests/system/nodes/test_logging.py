@@ -1,4 +1,4 @@
-"""Logging."""
+"""Nodes whose standard error is blocked or full."""
 
 import contextlib
 import fcntl

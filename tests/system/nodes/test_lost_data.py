@@ -1,4 +1,4 @@
-"""Lost data."""
+"""Segments and chunks that are deleted or damaged on every replica."""
 
 import json
 import time

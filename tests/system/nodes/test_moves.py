@@ -1,4 +1,4 @@
-"""Moves."""
+"""Moves of stripes to nodes that fail or cannot fetch."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""Partitions."""
+"""Nodes that are isolated, partly connected or removed."""
 
 import http.client
 import shutil

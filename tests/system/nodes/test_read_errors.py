@@ -1,4 +1,4 @@
-"""Read errors."""
+"""Transient read errors, which must delete no intact data."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Replacement."""
+"""The automatic replacement of a node that is dead or only partly works."""
 
 import itertools
 import os

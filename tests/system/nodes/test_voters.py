@@ -1,4 +1,4 @@
-"""Voters."""
+"""The choice of the ledger's voters, and failures while it changes."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""Write errors."""
+"""The replacement of a node whose disk refuses some or all writes."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""Alerts."""
+"""The metrics on which deploy/alerts.yml raises its alerts."""
 
 import contextlib
 import re

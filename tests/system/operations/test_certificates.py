@@ -1,4 +1,4 @@
-"""Certificates."""
+"""Provisioning and renewal of certificates and authorities."""
 
 import shutil
 import socket

@@ -1,4 +1,4 @@
-"""Export."""
+"""Durability and output directories of exports."""
 
 import fcntl
 import os

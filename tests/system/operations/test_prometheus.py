@@ -1,4 +1,4 @@
-"""Prometheus."""
+"""A real Prometheus with the configuration in deploy/."""
 
 import contextlib
 import re

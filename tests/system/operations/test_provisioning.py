@@ -1,4 +1,4 @@
-"""Provisioning."""
+"""Site lists and repeated runs of `moefed cluster provision`."""
 
 import re
 import subprocess

@@ -1,4 +1,4 @@
-"""Run."""
+"""Interrupted, failed and repeated runs of `moefed run`."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""Status."""
+"""What the status reports during faults."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""Log after full disk."""
+"""The site's log after a private step that a full disk prevented."""
 
 import shutil
 import subprocess

@@ -1,4 +1,4 @@
-"""Tied embeddings."""
+"""Detection of tied word embeddings in an imported checkpoint."""
 
 import json
 import math

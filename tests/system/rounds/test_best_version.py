@@ -1,4 +1,4 @@
-"""Best version."""
+"""Which version is the best when the reporting sites change."""
 
 from system.harness import ApiCluster, Cluster, expect_failure
 from system.rounds.metric_reports import get_best_version, report_loss

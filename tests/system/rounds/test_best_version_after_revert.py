@@ -1,4 +1,4 @@
-"""Best version after revert."""
+"""A revert releases no version that was or becomes the best."""
 
 from system.harness import ApiCluster
 from system.rounds.metric_reports import get_best_version, report_loss, revert_model

@@ -1,4 +1,4 @@
-"""Byte limit."""
+"""The upload limit that the cluster plans under overload."""
 
 import random
 import threading

@@ -1,4 +1,4 @@
-"""Close delay."""
+"""A close waits for sites that the cluster delayed, and otherwise keeps its deadline."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""Holds."""
+"""Holds of old versions during partitions and leader changes."""
 
 import time
 

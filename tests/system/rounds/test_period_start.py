@@ -1,4 +1,4 @@
-"""Period start."""
+"""A round keeps its whole period when its base version is published late."""
 
 import os
 import threading

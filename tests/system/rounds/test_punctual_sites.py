@@ -1,4 +1,4 @@
-"""Punctual sites."""
+"""Punctual sites of the command line are accepted despite restarts and removals of nodes."""
 
 import os
 import random

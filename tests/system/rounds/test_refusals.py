@@ -1,4 +1,4 @@
-"""Refusals."""
+"""Each refusal is recorded and listed exactly once."""
 
 import json
 import time

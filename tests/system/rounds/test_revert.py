@@ -1,4 +1,4 @@
-"""Revert."""
+"""Reverts while weights or replicas are missing."""
 
 import subprocess
 import time

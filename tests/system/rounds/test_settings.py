@@ -1,4 +1,4 @@
-"""Settings."""
+"""Changes of the settings while a round is open."""
 
 import time
 

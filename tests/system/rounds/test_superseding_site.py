@@ -1,4 +1,4 @@
-"""Superseding site."""
+"""A site that supersedes its own submissions while it commits them."""
 
 import random
 import time

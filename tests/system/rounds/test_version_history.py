@@ -1,4 +1,4 @@
-"""Version history."""
+"""Which old versions the history retains."""
 
 import time
 

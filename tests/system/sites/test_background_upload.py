@@ -1,4 +1,4 @@
-"""Background upload."""
+"""The lifetime and the result of `submit_in_background`."""
 
 import threading
 

@@ -1,4 +1,4 @@
-"""Fork."""
+"""Sites in forked processes."""
 
 import multiprocessing
 import os

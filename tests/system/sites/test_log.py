@@ -1,4 +1,4 @@
-"""Log."""
+"""`moefed site log` lists what left the site, and nothing else."""
 
 import numpy as np
 

@@ -1,4 +1,4 @@
-"""Proxies."""
+"""Sites behind forward proxies and reverse proxies."""
 
 import codecs
 import os

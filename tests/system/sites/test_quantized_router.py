@@ -1,4 +1,4 @@
-"""Quantized router."""
+"""Quantized submissions while the gate's merge policy changes."""
 
 import numpy as np
 from safetensors.numpy import load_file

@@ -1,4 +1,4 @@
-"""Spool."""
+"""Spooled submissions across outages, damage and corrections."""
 
 import contextlib
 import logging.handlers

@@ -1,10 +1,9 @@
-"""State directory."""
+"""The location and the size of a site's state directory."""
 
 import os
 import subprocess
 
 import moefed
-import moefed.torch
 from system.harness import Cluster, create_directory, create_random_tensors
 
 

@@ -1,4 +1,4 @@
-"""Sync."""
+"""Interrupted and repeated syncs, their cache and their output."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""Tensors."""
+"""Fused, shared and rounded tensors in a site's deltas."""
 
 import numpy as np
 from safetensors.numpy import load_file

@@ -1,4 +1,4 @@
-"""Transfers."""
+"""Long transfers on slow links."""
 
 import json
 import re
