@@ -15,5 +15,7 @@ config = Qwen3MoeConfig(
     num_experts=4,
     num_experts_per_tok=2,
 )
-Qwen3MoeForCausalLM(config).save_pretrained("model")
+model = Qwen3MoeForCausalLM(config)
+torch.nn.init.normal_(model.lm_head.weight, std=0.25)  # The sites freeze it, so its rows must be distinct already.
+model.save_pretrained("model")
 tokenizer.save_pretrained("model")
