@@ -29,7 +29,9 @@ class Observer:
 
     def export_version(self, version):
         path = self.cluster.directory / "export.safetensors"
-        result = self.cluster.run_command("model", "export", "--version", version, "--output", path, timeout_seconds=60)
+        result = self.cluster.run_command(
+            "model", "export", "--exact", "--version", version, "--output", path, timeout_seconds=60
+        )
         digests = None
         if result["exit_status"] == 0:
             digests = compute_digests(weights := load_file(path))

@@ -201,12 +201,12 @@ def test_backup_is_restored_with_the_later_revocations(extract_stage, release, s
     assert (audit["matches"], audit["submission_ids"]) == (True, [receipt["submission_id"]])
 
 
-def train_clinic(deployment):
+def train_clinic(deployment, name="clinic"):
     """Takes one private step on the recorded patients, and returns its receipt."""
     from moefed.torch import Site
     from system.upgrades.site_model import Model, compute_loss, create_patients
 
-    with Site(deployment.directory / "sites/clinic.toml", Model) as site:
+    with Site(deployment.directory / f"sites/{name}.toml", Model) as site:
         training_round = next(iter(site.iterate_rounds()))
         training_round.train_patients(create_patients(range(300)), compute_loss)
         return training_round.submit()
@@ -224,9 +224,9 @@ def open_next_round(deployment, round_duration):
 def test_privacy_charges_are_not_refunded(extract_stage, release, stage):
     deployment, expected = extract_stage(release, stage)
     assert_includes(deployment.run_site_command("clinic", "log"), expected["clinic_log"])
-    open_next_round(deployment, "10s")
-    # Two steps were charged, so one step on a refunded budget would stay below their epsilon.
-    assert train_clinic(deployment).max_epsilon > expected["clinic_log"]["max_epsilon"]
+    # A new campaign's first step costs the same at a site that has never been charged, such as `ward`.
+    open_next_round(deployment, '10s --training-config {"campaign":1}')
+    assert train_clinic(deployment).max_epsilon > 1.1 * train_clinic(deployment, "ward").max_epsilon
 
 
 @pytest.mark.parametrize("release", PRIVATE_RELEASES)
