@@ -231,6 +231,12 @@ class Counter(torch.nn.Module):
         return self.count
 
 
+def toggle_gradients(_):
+    was_enabled = torch.is_grad_enabled()
+    torch.set_grad_enabled(True)
+    return 1 + was_enabled
+
+
 def call_function(function):
     return function()
 
@@ -262,6 +268,7 @@ REACHABLE_STATES = {
     "requires_grad": (lambda: torch.zeros((), requires_grad=True), freeze_parameter),
     "graph": (lambda: torch.zeros(()), attach_graph),
     "full_cache": (create_full_cache, lambda state: state(1) * state(2) / 2),
+    "gradient_mode": (tuple, toggle_gradients),
     "script_module": (lambda: script(Counter()), call_function),
 }
 """A function that creates state, and one that changes it and returns 1 only for the first call."""

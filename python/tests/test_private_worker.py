@@ -68,6 +68,38 @@ def test_patient_who_ends_or_hangs_the_worker_costs_only_that_patient(cluster, c
     assert cohorts[1].read_count <= cohorts[0].read_count + len(entries) + 2 * len(FAULTS)
 
 
+class Unrestorable(dict):
+    def clear(self):
+        raise RuntimeError("cannot be cleared")
+
+
+def create_model_with_cache():
+    (model := ClinicModel()).cache = Unrestorable()
+    return model
+
+
+def compute_disruptive_metric(model, kind):
+    if kind == "unrestorable":
+        model.cache["patient"] = 1
+    time.sleep(3 * (kind == "slow"))
+    return {"value": len(model.cache) + (kind != "ordinary")}
+
+
+class SlowPatients(dict):
+    def __getitem__(self, identifier):
+        time.sleep(4 * (identifier == "after slow"))
+        return super().__getitem__(identifier)
+
+
+def test_late_or_unrestorable_pass_adds_nothing_whoever_follows(cluster, caplog):
+    """The slow pass ends while the script loads the next patient, so the script's own wait never expires."""
+    patients = SlowPatients({"unrestorable": "unrestorable", "slow": "slow", "after slow": "ordinary"})
+    patients.update(dict.fromkeys(range(20), "ordinary"))
+    with moefed.torch.Site(remove_noise(cluster), create_model_with_cache, patient_timeout_seconds=2.5) as site:
+        means = next(site.iterate_rounds()).evaluate_patients(patients, compute_disruptive_metric, {"value": (-1, 1)})
+    assert means["value"] == pytest.approx(0, abs=0.01) and "2 patients add nothing" in caplog.text
+
+
 def test_worker_that_ended_between_calls_is_replaced(cluster):
     with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
         training_round, patients = next(site.iterate_rounds()), create_patients(50)

@@ -78,7 +78,7 @@ def test_upload_of_over_a_round_does_not_expire():
             print(f"base {receipt.base_version}: {receipt.status} ({receipt.reason}); epsilon {epsilon}")
             if epsilon > previous_epsilon and receipt.status == "refused":
                 violations.append(f"the step on base {receipt.base_version} was charged, and is {receipt.reason}")
-    with expect_failure("XB6"):
+    with expect_failure("XB6", strict=False):
         assert not violations
 
 

@@ -112,7 +112,7 @@ class PatientPasses:
     def _compute_sums(
         self, costs: dict[bytes, int], measurement: Measurement, specs: dict[str, SumSpec]
     ) -> dict[str, _native.BoundedSum]:
-        request = PassRequest(self._callback, measurement, specs, self._list_failure_sums(specs))
+        request = PassRequest(self._callback, measurement, specs, self._list_failure_sums(specs), self._timeout_seconds)
         queue, salt = deque(costs), os.urandom(16)
         with self.worker.stop_on_error(), _preserve_generators():
             self.worker.call(sum_patients, request)

@@ -32,8 +32,9 @@ from moefed.torch.observe.routing import TokenCounter
 
 IMPORT_RULE = (
     "The worker imports create_model, compute_loss and compute_metrics by name. Define them at the top level of a "
-    "module or script, not as a lambda, inside a function or in a notebook; functools.partial may add arguments. Put "
-    'the rest of the script under `if __name__ == "__main__":`. Nothing was charged'
+    "module or script: not as a lambda, inside a function, in a notebook or in a package's __main__.py. "
+    'functools.partial may add arguments. Put the rest of the script under `if __name__ == "__main__":`. Nothing was '
+    "charged"
 )
 
 
@@ -176,6 +177,7 @@ def serve_requests(connection: Connection, environment: dict[str, str], thread_c
             model = WorkerModel(settings, fills_empty_tensors, server.exchange)
             function, arguments, keywords = server.exchange(model.summary)
             while True:
-                function, arguments, keywords = server.exchange(function(model, *arguments, **keywords))
+                results, arguments = [function(model, *arguments, **keywords)], ()  # Both may be gigabytes.
+                function, arguments, keywords = server.exchange(results.pop())
         except Exception as error:
             server.exchange(error=encode_error(error))  # The site then ends this process.

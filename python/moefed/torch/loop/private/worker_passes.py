@@ -4,9 +4,11 @@ Invariant: a patient adds at most one vector to each sum. It depends only on tha
 """
 
 import os
-from collections.abc import Callable, Mapping
-from contextlib import ExitStack
-from functools import cache
+import time
+import traceback
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from functools import cache, partial
 from pickle import PickleBuffer
 from typing import Any, NamedTuple
 
@@ -27,6 +29,7 @@ class PassRequest(NamedTuple):
     specs: Mapping[str, SumSpec]
     failure_names: frozenset[str]
     """A failed pass adds one to the last element of these sums, and nothing else."""
+    timeout_seconds: float
 
 
 class Patient(NamedTuple):
@@ -37,7 +40,7 @@ class Patient(NamedTuple):
 
 
 def check_callback(model: WorkerModel, name: str, callback: Encoded) -> None:
-    ModelState(model.module, decode_function(name, callback, "model", "records"))
+    decode_function(name, callback, "model", "records")
 
 
 def sum_patients(model: WorkerModel, request: PassRequest) -> dict[str, PickleBuffer]:
@@ -52,8 +55,9 @@ def sum_patients(model: WorkerModel, request: PassRequest) -> dict[str, PickleBu
             with ExitStack() as stack:
                 measure_patient = _observe_buffers(model, request.measurement.observe_model(model, stack))
                 while (patient := model.exchange(error)) is not None:
-                    state.restore_model()
-                    error = _add_patient(sums, request, patient, measure_patient, lambda data: callback(module, data))
+                    with _exit_on_error():
+                        error = _add_patient(sums, request, patient, measure_patient, partial(callback, module))
+                        state.restore_model()
             if not state.detect_untracked_writes():
                 return {name: PickleBuffer(sums.pop(name).export_values()) for name in request.specs}
 
@@ -70,24 +74,36 @@ def _add_patient(
     if isinstance(records := patient.records, Encoded):
         seed_generators(patient.seed)
         try:
-            vectors = measure_patient(lambda: run_callback(records.decode()))
+            with torch.set_grad_enabled(request.measurement.is_training):
+                started_at, results = time.monotonic(), measure_patient(lambda: run_callback(records.decode()))
+            # The site's own wait begins only after it has loaded the next patient, who must not decide this.
+            if time.monotonic() - started_at > request.timeout_seconds:
+                raise TimeoutError(f"the pass exceeded patient_timeout_seconds={request.timeout_seconds:g}")
+            vectors = results
         except Exception as exception:
             error = encode_error(exception)
-        _exit_if_device_failed()
+        _synchronize_devices()
     for name in sums.keys() & vectors.keys():
         segments, weight = vector if isinstance(vector := vectors.pop(name), tuple) else (vector, 1)
         sums[name].add_patient(patient.cost, segments, weight)
     return error
 
 
-def _exit_if_device_failed() -> None:
-    """A kernel's assertion, as for an invalid index, would fail every later pass of this process."""
+@contextmanager
+def _exit_on_error() -> Iterator[None]:
+    """After a pass that left a device or the model unusable, the site starts another worker without that patient."""
     try:
-        for device in range(len(torch.cuda.default_generators)):
-            if torch.cuda.memory_reserved(device):
-                torch.cuda.synchronize(device)
-    except RuntimeError:
+        yield
+    except Exception:
+        traceback.print_exc()
         os._exit(1)
+
+
+def _synchronize_devices() -> None:
+    """A kernel's assertion, as for an invalid index, makes this and every later call on its device raise."""
+    for device in range(len(torch.cuda.default_generators)):
+        if torch.cuda.memory_reserved(device):
+            torch.cuda.synchronize(device)
 
 
 def _observe_buffers(model: WorkerModel, measure_patient: MeasurePatient) -> MeasurePatient:
