@@ -26,6 +26,19 @@ def test_retry_after_many_actions_has_no_effect():
     assert cluster.get_json_once("/v1/round")["version"] == 2
 
 
+def test_private_settings_are_checked_and_stored_at_the_top_level(api_cluster):
+    def update_training_config(config):
+        settings = api_cluster.request_with_retry("GET", "/v1/round")[1]["settings"] | {"training_config": config}
+        return api_cluster.execute_action("update_settings", settings=settings)
+
+    for config in {"budget_shares": 0.05}, {"private": {"share": 0.05}}, {"private": {"budget_share": 7}}:
+        status, error = update_training_config(config)
+        assert status == 400 and "budget_share" in str(error)
+    assert update_training_config({"private": {"budget_share": 0.05}, "epochs": 2})[0] == 200
+    settings = api_cluster.request_with_retry("GET", "/v1/round")[1]["settings"]
+    assert settings["training_config"] == {"budget_share": 0.05, "epochs": 2}
+
+
 def test_undecodable_training_config_stops_no_node():
     """Regression: an invalid `training_config` that reaches the ledger leader must be refused, and must not stop any
     node.
