@@ -97,11 +97,11 @@ class KeySets:
     def _add_entries(self, arrays: list[Keys]) -> None:
         # Sorting waits until the size has doubled, which keeps the cost per key logarithmic.
         if self._addition_count > len(self._entries):
-            self._merge_additions()
+            self.merge_additions()
         self._additions += filter(len, arrays)
         self._addition_count += sum(map(len, arrays))
 
-    def _merge_additions(self) -> None:
+    def merge_additions(self) -> None:
         if self._additions:
             entries = np.sort(np.concatenate([self._entries, *self._additions]))
             entries = entries[np.diff(entries, prepend=-1) != 0]
@@ -117,15 +117,15 @@ class KeySets:
         self.is_full = self.count_keys() >= self._limit
 
     def count_keys(self) -> Indexes:
-        self._merge_additions()
+        self.merge_additions()
         return np.bincount(self._entries >> KEY_BITS, minlength=self._set_count)
 
     def get_entries(self) -> Keys:
-        self._merge_additions()
+        self.merge_additions()
         return self._entries
 
     def get_keys(self, index: int) -> Keys:
-        self._merge_additions()
+        self.merge_additions()
         start, end = np.searchsorted(self._entries, [index << KEY_BITS, (index + 1) << KEY_BITS])
         keys: Keys = self._entries[start:end] & KEY_MASK
         return keys
@@ -237,11 +237,11 @@ class RoundUsage:
     """The tokens that reached an expert while it was frozen. They shape its router."""
     has_skipped_step: bool = False
     has_gradient: dict[str, bool] = field(default_factory=dict)
-    """For each part whose parameter or adapter has had a gradient, whether any was non-zero."""
+    """For each part whose parameter or adapter has had a gradient, whether any came from data."""
     common_indexes: dict[tuple[str, int], Flags] = field(default_factory=dict)
     """By part name and axis, the rows or columns that enough patients have trained."""
-    sparse_axes: set[tuple[str, int]] = field(default_factory=set)
-    """The keys of `common_indexes` for which a record may have trained only some of the indexes."""
+    sparse_indexes: dict[tuple[str, int], Flags] = field(default_factory=dict)
+    """Those that any patient has trained, for the axes on which a record may have trained only some."""
     record_shares: dict[str, float] = field(default_factory=dict)
     """By the name of a running statistic, the largest weight of one record in it on the first rank."""
 
@@ -253,7 +253,7 @@ class RoundUsage:
             has_skipped_step=self.has_skipped_step or other.has_skipped_step,
             has_gradient=_unite_flags(self.has_gradient, other.has_gradient),
             common_indexes=_unite_flags(self.common_indexes, other.common_indexes),
-            sparse_axes=self.sparse_axes | other.sparse_axes,
+            sparse_indexes=_unite_flags(self.sparse_indexes, other.sparse_indexes),
         )
 
     def select_first_rank(self) -> "RoundUsage":

@@ -86,7 +86,7 @@ def list_common_codes(counter, axis):
     usage = counter.read_usage()
     name = min(
         name
-        for name, other in usage.sparse_axes
+        for name, other in usage.sparse_indexes
         if name.startswith("stem") and other == axis and len(usage.common_indexes[name, axis]) == CODE_COUNT
     )
     return np.flatnonzero(usage.common_indexes[name, axis]).tolist()
@@ -165,4 +165,4 @@ def test_dense_layer_and_position_table_are_sent_whole(observe_model):
     counter.add_records(["a"])
     model(torch.randn(1, 2, WIDTH)).square().sum().backward()
     take_step(model)
-    assert counter.read_usage().sparse_axes == set()
+    assert counter.read_usage().sparse_indexes == {}

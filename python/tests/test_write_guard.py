@@ -83,6 +83,37 @@ def test_other_write_is_refused_until_it_is_undone_unless_the_round_has_a_writer
     assert read_record_counts(counter)[1] == 3
 
 
+@pytest.mark.parametrize("has_outer_optimizer", [False, True])
+def test_combination_of_trials_has_the_counts_of_all_of_them(guard_model, has_outer_optimizer):
+    counter, trials = guard_model(model := Network(Network.route)), []
+    base = copy.deepcopy(model.state_dict())
+    for trial in range(3):
+        trials.append(train_patients(model, counter, [2 * trial, 2 * trial + 1]))
+        model.load_state_dict(base)
+    average = {name: torch.stack([state[name] for state in trials]).mean(0) for name in base}
+    if has_outer_optimizer:
+        for name, parameter in model.named_parameters():
+            parameter.grad = base[name] - average[name]
+        take_step(model)
+    else:
+        counter.create_writer(lambda: model.load_state_dict(average))
+    counter.check_weights()
+    assert (read_record_counts(counter)[1], counter.read_counts()[1]) == (6, 6 * ROW_COUNT)
+
+
+def test_closure_may_name_its_records(guard_model):
+    def compute_loss():
+        counter.add_records(range(ROW_COUNT))
+        model.zero_grad()
+        (loss := model(*features).square().mean()).backward()
+        return loss
+
+    counter, features = guard_model(model := Network(Network.route)), create_features()
+    torch.optim.LBFGS(model.parameters(), max_iter=3).step(compute_loss)
+    counter.check_weights()
+    assert read_record_counts(counter) == {0: 7, 1: 1}
+
+
 def test_conversions_and_optimizers_that_step_in_the_backward_pass_are_no_writes(guard_model):
     counter = guard_model(model := Network(Network.route))
     get_state_dict(model, torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9))

@@ -59,7 +59,7 @@ class SubmissionBuilder:
         names = set()
         for name, tensor in trained.items():
             match self._withholding.has_gradient.get(name):
-                case False if tensor.isfinite().all():  # Only weight decay or momentum has changed it.
+                case False if tensor.isfinite().all():  # Only weight decay, momentum or a penalty has changed it.
                     names.add(name)
                 case None if torch.allclose(tensor.float(), loaded[name], ROUNDING_TOLERANCE, atol=0):
                     names.add(name)

@@ -61,6 +61,8 @@ class Withholding:
         self.shortfalls = {key: text for key, count in counts.items() if (text := site._find_shortfall(key, count))}
         self._rare_indexes: dict[str, dict[int, Flags]] = defaultdict(dict)
         """By part name and axis, the rows and columns that too few patients have trained."""
+        self._rare_counts: dict[str, dict[int, str]] = defaultdict(dict)
+        """Describes those of them that any patient has trained."""
         self._discarded_tensors: dict[str, str] = {}
         """By part name, why it has fewer records than its expert or module."""
         self._edits: dict[str, str] = {}
@@ -145,7 +147,7 @@ class Withholding:
             )
 
     def _find_rare_indexes(self, binding: ModelBinding) -> None:
-        for name, axis in self._usage.sparse_axes:
+        for (name, axis), is_trained in self._usage.sparse_indexes.items():
             part, is_rare = self._parts[name], ~self._usage.common_indexes[name, axis]
             parts = [part]
             if part.role == "router":
@@ -156,6 +158,10 @@ class Withholding:
             for part in parts if is_rare.any() else ():
                 if tuple(part.shape[axis : axis + 1]) == is_rare.shape:
                     self._rare_indexes[part.name][axis] = is_rare
+                    if count := np.count_nonzero(is_rare & is_trained):
+                        self._rare_counts[part.name][axis] = (
+                            f"{count} of {len(is_rare)} {'columns' if axis else 'rows'}"
+                        )
 
     def list_edited_parts(self) -> set[str]:
         """Return the parts that `edit_deltas` may change."""
@@ -213,9 +219,8 @@ class Withholding:
         for name in deltas.keys() & self._rare_indexes.keys():
             for axis, is_rare in self._rare_indexes[name].items():
                 np.moveaxis(deltas[name], axis, 0)[is_rare] *= 0
-            axes = sorted(self._rare_indexes[name].items())
-            counts = (f"{flags.sum()} of {len(flags)} {'columns' if axis else 'rows'}" for axis, flags in axes)
-            self._edits[name] = f"{' and '.join(counts)}, each not shown to have {patient_count} patients"
+            if counts := " and ".join(text for _, text in sorted(self._rare_counts[name].items())):
+                self._edits[name] = f"{counts}, each not shown to have {patient_count} patients"
         for name in deltas.keys() & self._discarded_tensors.keys():
             if deltas[name].any():
                 self._edits[name] = self._discarded_tensors[name]

@@ -76,7 +76,7 @@ class ExpertMeter(GradientMeter[Usage]):
         return total.records.is_full[self.indexes], total.positions.is_full[self.indexes]
 
     def needs_records(self) -> bool:
-        has_records, has_positions = self._find_full_sets(self._tracker.log.total)
+        has_records, has_positions = self._find_full_sets(self._tracker.log.stable_total)
         return self._tracker.tracks_records and not (has_records & (has_positions | (not self._has_positions))).all()
 
     def _prepare_pass(self, forward_pass: ForwardPass) -> None:
@@ -136,6 +136,7 @@ class ExpertMeter(GradientMeter[Usage]):
             tracker.queue.add_task(check_range, device)
         tracker.queue.add_task(partial(self._count_pass, forward_pass, None), device)
         self._finish_update(is_direct=True)
+        tracker.has_new_pass = True
         tracker.bound_tasks()
 
     def _divert_pass(self, forward_pass: ForwardPass, gradient: Tensor) -> None:
@@ -154,7 +155,7 @@ class ExpertMeter(GradientMeter[Usage]):
         if self._begin_backward() and self._fused_locations and not tracker.optimized_ids:
             _compat.call_after_backward(partial(self._observe_backward_end, dict(self._gradients)))
         for forward_pass, has_gradient in passes:
-            tracker.active_meters[self], tracker.has_expert_gradient = None, True
+            tracker.active_meters[self], tracker.has_expert_gradient, tracker.has_new_pass = None, True, True
             tracker.highest_priority = max(tracker.highest_priority, forward_pass.priority)
             is_training = forward_pass.priority == TRAINING_PRIORITY
             if is_training and forward_pass.locate_tokens and not tracker.batches.has_received_records:
@@ -163,7 +164,7 @@ class ExpertMeter(GradientMeter[Usage]):
 
     def _count_pass(self, forward_pass: ForwardPass, gradient_flags: Tensor | None) -> None:
         is_real, has_gradient = forward_pass.find_real_tokens(gradient_flags)
-        is_full = self._find_full_sets(self._tracker.log.total)
+        is_full = self._find_full_sets(self._tracker.log.stable_total)
         whole_pass = forward_pass.measure_usage(is_real, has_gradient, is_full, self._create_usage())
         for usage in self._select_usages(forward_pass.priority):
             # Several backward passes through one forward pass count each token once.

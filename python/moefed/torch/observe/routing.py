@@ -72,7 +72,7 @@ class TokenCounter:
         """The keys that `add_records` has received in this round, until there are `MAX_DECLARED_RECORD_COUNT`."""
         self._dispatchers: list[DispatcherObserver] = []
         self._replica_ranks: tuple[int, ...] | None = None
-        self._guarded_backward_id = -1
+        self._guarded_backward_id, self._is_stepping = -1, False
         self._batches = BatchTracker(self._model, self.hooks, description, self._structure.experts_by_path)
         index_count = max(self._tensor_indexes.values(), default=self._expert_count) + 1
         self._log = UsageLog(index_count, record_limit, position_limit)
@@ -113,7 +113,7 @@ class TokenCounter:
         self._log.reset_steps()
         self._statistics.reset_round()
         self._uncalled_experts.reset_round()
-        self._replica_ranks = None
+        self._replica_ranks, self._is_stepping = None, False
         for meter in self._list_meters():
             if isinstance(meter, ExpertMeter) and meter in accumulating_meters:
                 meter.retain_accumulated_tokens()
@@ -168,11 +168,18 @@ class TokenCounter:
             else:
                 updates.poll_tasks()
         updates.apply_step(optimizer, parameter_ids)
-        if has_stepped and backward_id < 0:
+        if backward_id < 0 and has_stepped:
+            self._is_stepping = False
             guard.record_step(optimizer)
             updates.run_tasks()
         elif backward_id < 0:
             updates.poll_tasks()
+            self._is_stepping = True
+
+    def _follow_weights(self) -> None:
+        """Notice a rollback. Within a step's closure, the weights are the optimizer's own trial values."""
+        if not self._is_stepping:
+            self._write_guard.check_weights(may_raise=False)
 
     def get_description(self) -> ModelDescription:
         """Return the description, with what the passes so far have shown."""
@@ -213,6 +220,7 @@ class TokenCounter:
         if len(self.declared_records) < MAX_DECLARED_RECORD_COUNT:
             self.declared_records.update(np.unique(keys).tolist())
         if self._updates.tracks_records:
+            self._follow_weights()
             self._tensors.add_records(DeclaredRows(keys, masks))
             self._batches.add_records(keys)
             self._updates.poll_tasks()
@@ -258,7 +266,7 @@ class TokenCounter:
         return usage
 
     def _finish_tasks(self) -> None:
-        self._write_guard.check_weights(may_raise=False)
+        self._follow_weights()
         self._updates.run_tasks(may_wait=True)
 
     def read_counts(self) -> dict[int, int]:

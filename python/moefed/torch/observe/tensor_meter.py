@@ -1,6 +1,6 @@
 """The records of single parameters, which can be fewer than those of their module, and their sparse rows.
 
-A parameter is credited with the declared rows of each applied pass in which it had a non-zero gradient.
+A parameter is credited with the declared rows of each applied pass in which it had a gradient from data.
 """
 
 # mypy: allow-untyped-calls
@@ -20,6 +20,7 @@ from moefed.torch.model.sharding import get_local_shard
 from moefed.torch.observe.declared_rows import BackwardRows, DeclaredRows
 from moefed.torch.observe.gradient_support import Measurement, SupportCounts, measure_gradient
 from moefed.torch.observe.hooks import copy_to_host
+from moefed.torch.observe.penalties import can_fit_penalty, is_penalty_gradient
 from moefed.torch.observe.updates import GradientMeter, Priority, UpdateTracker
 from moefed.usage import Indexes, Usage
 
@@ -52,8 +53,10 @@ class TensorUsage(Usage):
 class TensorMeter(GradientMeter[TensorUsage]):
     """One weight with its adapters. `axes` are those whose indexes are withheld unless they are common."""
 
-    def __init__(self, updates: UpdateTracker, index: int, location: Location, rows_key: str | None) -> None:
-        self.index, self.location, self.rows_key = index, location, rows_key
+    def __init__(
+        self, updates: UpdateTracker, index: int, location: Location, rows_key: str | None, is_shared: bool
+    ) -> None:
+        self.index, self.location, self.rows_key, self._is_shared = index, location, rows_key, is_shared
         self.axes: list[int] = []
         self.measures_gradient = False
         """Whether its gradient is measured as long as no call of its layer is."""
@@ -69,8 +72,10 @@ class TensorMeter(GradientMeter[TensorUsage]):
 
     def reset_usage(self) -> None:
         super().reset_usage()
-        self.has_nonzero_gradient: bool | None = None
+        self.has_data_gradient: bool | None = None
         """None until it has had a gradient."""
+        self.has_penalty = False
+        self._initial_values: dict[Tensor, Tensor] = {}
         self._reached_calls: list[LayerCall] = []
         self._call_backward_id = -1
 
@@ -78,11 +83,11 @@ class TensorMeter(GradientMeter[TensorUsage]):
         return bool(self.axes) and not self._tracker.log.supports[self.index].is_complete
 
     def _needs_records(self) -> bool:
-        return not self._tracker.log.total.records.is_full[self.index]
+        return not self._tracker.log.stable_total.records.is_full[self.index]
 
     def needs_gradient(self) -> bool:
         is_checked = self.rows_key is not None and self._tracker.tracks_records
-        return is_checked or not self.has_nonzero_gradient or self._needs_records() or self.needs_support()
+        return is_checked or not self.has_data_gradient or self._needs_records() or self.needs_support()
 
     def add_call(self, call: LayerCall) -> None:
         """The running backward pass has reached a call of the layer."""
@@ -94,9 +99,17 @@ class TensorMeter(GradientMeter[TensorUsage]):
         tracker, rows = self._tracker, self._tracker.backward_rows
         if gradient is None or tracker.diverted_passes is not None:
             return
-        rows.has_gradient = True
+        rows.has_gradient = tracker.has_new_pass = True
         if not self.needs_gradient():
             return
+        if self._is_shared and not self.has_data_gradient and can_fit_penalty(gradient):
+            values = parameter.detach()
+            if is_penalty_gradient(gradient, values, self._initial_values.get(parameter, values)):
+                if parameter.is_leaf and parameter not in self._initial_values:
+                    self._initial_values[parameter] = values.clone()
+                self.has_data_gradient, self.has_penalty = False, self.has_penalty or bool(gradient.any())
+                return
+            self.has_data_gradient, self._initial_values = True, {}
         if self.is_layer_called:
             calls = self._reached_calls if self._call_backward_id == _compat.get_backward_id() else []
         else:
@@ -111,7 +124,7 @@ class TensorMeter(GradientMeter[TensorUsage]):
         tracker.queue.add_task(partial(self._count_pass, is_nonzero, rows, priority, calls), gradient.device)
 
     def _count_pass(self, is_nonzero: Tensor, rows: BackwardRows, priority: Priority, calls: list[LayerCall]) -> None:
-        self.has_nonzero_gradient = bool(self.has_nonzero_gradient or is_nonzero)
+        self.has_data_gradient = bool(self.has_data_gradient or is_nonzero)
         if not (calls and is_nonzero):
             return
         supports = [measure() for measure in {call.measurement for call in calls} if measure is not None]

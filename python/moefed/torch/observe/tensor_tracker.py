@@ -16,6 +16,7 @@ from moefed.torch.observe.declared_rows import BackwardRows, DeclaredRows
 from moefed.torch.observe.description import ModelDescription
 from moefed.torch.observe.gradient_support import RowShape, is_measured_layer, list_matrix_axes, measure_call
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, select_call, select_nothing
+from moefed.torch.observe.penalties import MIN_FITTED_ELEMENT_COUNT
 from moefed.torch.observe.shared import SharedDeclaration, remove_wrappers
 from moefed.torch.observe.tensor_meter import LayerCall, TensorMeter
 from moefed.torch.observe.updates import UpdateTracker
@@ -41,7 +42,7 @@ def index_tensors(binding: ModelBinding) -> dict[str, int]:
 
 
 class TensorTracker:
-    """Without floors it only finds the shared parameters whose gradients are all zero."""
+    """Without floors it only finds the shared parameters that no data has trained."""
 
     def __init__(
         self,
@@ -64,7 +65,7 @@ class TensorTracker:
                 if role != "shared" and not updates.tracks_records:
                     continue
                 rows_key = shared.groups[name].rows_key if name in shared.groups else None
-                meter = self._meters_by_key[key] = TensorMeter(updates, index, location, rows_key)
+                meter = self._meters_by_key[key] = TensorMeter(updates, index, location, rows_key, role == "shared")
                 owner_path = OWNER_SUFFIX.sub("", location.path)
                 if role is not None and updates.log.record_limit:
                     self._select_axes(meter, key, self._get_layer(owner_path), role == "router")
@@ -177,11 +178,20 @@ class TensorTracker:
                 supports[meter] = copy.deepcopy(supports[meter])
                 supports[meter].add_counts(pending.support)
         for name, meter in self.meters.items():
-            if meter.has_nonzero_gradient is not None:
-                usage.has_gradient[name] = meter.has_nonzero_gradient
+            if meter.has_data_gradient is not None:
+                # A bias that is too short to tell has the result of its layer's weight.
+                weight = self._meters_by_key.get(
+                    f"{find_tensor_key(meter.location.path).rpartition('.')[0]}.weight", meter
+                )
+                is_short = meter.location.get_tensor().numel() < MIN_FITTED_ELEMENT_COUNT
+                is_penalized = is_short and weight.has_data_gradient is False and weight.has_penalty
+                usage.has_gradient[name] = meter.has_data_gradient and not is_penalized
             if (support := supports.get(meter)) is not None:
                 usage.common_indexes |= {(name, axis): flags.copy() for axis, flags in support.is_common.items()}
-                usage.sparse_axes |= {(name, axis) for axis in support.counts.sparse_axes & support.is_common.keys()}
+                for axis in support.counts.sparse_axes & support.is_common.keys():
+                    usage.sparse_indexes[name, axis] = support.is_common[axis] | (
+                        support.counts.unit_counts.get(axis, 0) > 0
+                    )
 
 
 def _is_measurable(inputs: object, reads_any_input: bool) -> bool:

@@ -56,8 +56,8 @@ class UpdateTracker:
         self.has_pass_run = self.has_stepped = False
         self.optimized_ids: set[int] = set()
         """The parameters that an optimizer has stepped."""
-        self.has_expert_gradient = False
-        """Whether an expert has had one since the last step."""
+        self.has_expert_gradient = self.has_new_pass = False
+        """Whether, since the last step, an expert has had a gradient; and whether any pass may have trained."""
 
     @property
     def tracks_records(self) -> bool:

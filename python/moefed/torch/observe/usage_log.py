@@ -32,6 +32,12 @@ class UsageLog:
 
     def reset_steps(self) -> None:
         self.total, self.has_skipped_step = self.create_usage(), False
+        self.stable_total = self.total
+        """What the totals are expected to keep. A set that is full here needs no further records."""
+        self._all_steps = Step(None, self.create_usage())
+        """The sum of every step, including those that were undone."""
+        self._has_undone_steps = self.has_returned = False
+        """`has_returned` is set from a return until the end of the next step."""
         self.frozen_usage = self.create_usage()
         """The tokens that reached frozen experts. It only protects routers, so no rollback removes any."""
         self.supports: dict[int, GradientSupport] = defaultdict(lambda: GradientSupport(self.record_limit))
@@ -42,21 +48,42 @@ class UsageLog:
         return self._open_step.parent
 
     def add_usage(self, usage: Usage, indexes: Indexes) -> None:
-        self.total.add_usage(usage, indexes)
-        self._open_step.usage.add_usage(usage, indexes)
+        for target in (self.total, self._open_step.usage, self._all_steps.usage):
+            target.add_usage(usage, indexes)
 
     def add_support(self, index: int, counts: SupportCounts) -> None:
-        self._open_step.proofs += ((index, *proof) for proof in self.supports[index].add_counts(counts))
+        proofs = [(index, *proof) for proof in self.supports[index].add_counts(counts)]
+        self._open_step.proofs += proofs
+        self._all_steps.proofs += proofs
 
     def finish_step(self) -> Step:
-        self._open_step = Step(self._open_step, self.create_usage())
+        self._open_step, self.has_returned = Step(self._open_step, self.create_usage()), False
         return self.get_last_step()
 
     def return_to_step(self, step: Step) -> None:
         """Later steps stay valid, because the caller may restore their weights in turn."""
-        if step is self.get_last_step():
-            return
-        self._open_step.parent, self.total, self.has_skipped_step = step, self.create_usage(), True
+        if step is not self.get_last_step():
+            self._open_step.parent, self.has_skipped_step = step, True
+            self._has_undone_steps = self.has_returned = True
+            self._sum_steps()
+            # A script that has returned once may return here again, as meta-learning does in each iteration.
+            self.stable_total = self._copy_usage(self.total)
+
+    def include_undone_steps(self) -> None:
+        """For weights that may combine any of the steps, as an average of trials or an outer optimizer's step does."""
+        if self._has_undone_steps:
+            all_steps = Step(None, self._copy_usage(self._all_steps.usage), list(self._all_steps.proofs))
+            self._open_step, self._has_undone_steps = Step(all_steps, self.create_usage()), False
+            self._sum_steps()
+
+    def _copy_usage(self, usage: Usage) -> Usage:
+        (duplicate := self.create_usage()).add_usage(usage)
+        duplicate.records.merge_additions()
+        duplicate.positions.merge_additions()
+        return duplicate
+
+    def _sum_steps(self) -> None:
+        self.total = self.create_usage()
         for support in self.supports.values():
             support.clear_counts()
         ancestor: Step | None = self._open_step

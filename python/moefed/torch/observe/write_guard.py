@@ -87,7 +87,8 @@ class WriteGuard:
 
     def record_step(self, optimizer: Optimizer) -> None:
         if self.is_active and (self.has_writer or is_trusted(optimizer)):
-            self._submit_sample(self._add_step)
+            self._submit_sample(partial(self._add_step, self._updates.has_new_pass))
+        self._updates.has_new_pass = False
 
     def _submit_sample(self, task: Callable[[Sample], None]) -> None:
         # After a pass without a backward, FSDP2 leaves gathered parameters in place of the shards.
@@ -125,15 +126,20 @@ class WriteGuard:
             log.return_to_step(self._steps[key])
         elif not is_unchanged and _is_rounded(values, self._values):
             self._steps[key] = self._steps.get(_hash_values(self._values), log.get_last_step())
-        elif not (is_unchanged or self.has_writer):
+        elif not is_unchanged and self.has_writer:
+            log.include_undone_steps()
+        elif not is_unchanged:
             self._is_violated = True
             if may_raise:
                 raise InvalidInputError(UNDECLARED_WRITE)
             return
         self._values, self._is_violated = values, False
 
-    def _add_step(self, sample: Sample) -> None:
-        step, self.has_changed = self._updates.log.finish_step(), True
+    def _add_step(self, has_new_pass: bool, sample: Sample) -> None:
+        log = self._updates.log
+        if log.has_returned and not has_new_pass:
+            log.include_undone_steps()  # Its gradient can only have been computed from those.
+        step, self.has_changed = log.finish_step(), True
         if not self._is_violated:
             self._values = self._select_values(sample, admits_adapters=False)
             self._steps.setdefault(_hash_values(self._values), step)
