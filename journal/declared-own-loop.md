@@ -20,14 +20,24 @@ fix left a remainder. Commit 565a8f95 has that design, and `experiments/stale-co
 | The counts after a rollback | Those of the step with the same hash | `usage_log.py` |
 | A restarted round | Begins at its base | None |
 
-`observe/` has 3,500 lines, and 939 left `model/`. The estimate was about 1,000 lines lower: it left out the code that decides whether a
+`observe/` has 3,600 lines, and 939 left `model/`. The estimate was about 1,000 lines lower: it left out the code that decides whether a
 gradient was applied, and the hooks that compile. 89 of transformers' 91 MoE architectures pass in `public` mode, as before.
 
 Twenty AdamW steps of a two-layer Mixtral of width 128, with a shared backbone and floors, took 1.3 to 1.5 CPU seconds without moefed.
 They took 2.43 to 2.56 s with 0.3.1 and 1.77 to 1.81 s now (three runs each, side by side on a loaded machine).
 
 Protection that was lost: a wrong declaration leaks, and so does a `forward` that reorders rows. An outdated proximal anchor is not
-found. A penalty in the loss makes an unused head look trained, because its gradient cannot be told from that of `x @ head.weight.T`.
+found.
+
+Three guesses were wrong, and another model's tests of correctly declared programs found them:
+
+| Guess | Result | Now |
+|---|---|---|
+| Weights that equal a step have that step's counts, and later writes change nothing | An average of four folds, each begun at the base, had a quarter of its tokens. An outer optimizer's step from the base had none | A writer's unknown weights, and a step without a new pass after a return, have the counts of all steps |
+| A full set of records needs no more | After a rollback it was no longer full, and first-order meta-learning never sent anything | `add_records` looks for a rollback, and after one only its target counts as full |
+| The detection of penalties can go | FedProx gave an unused head a gradient, and the one clinic that trained it kept a 17th of its delta | It is back, in 30 lines of 125: a gradient in the span of the weights, their signs and their change is no data. Calls cannot decide it, because `x @ head.weight.T` has none either |
+
+With master weights, a backward pass whose gradient the script discards still counts. Only the writer knows what it applied.
 
 ## Sparse rows
 
