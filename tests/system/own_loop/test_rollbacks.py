@@ -5,7 +5,6 @@ from contextlib import contextmanager
 import pytest
 import torch
 
-from system.harness import expect_failure
 from system.harness.models import MixtureClassifier, copy_state, take_step
 from system.own_loop.study import (
     PUBLIC,
@@ -15,7 +14,6 @@ from system.own_loop.study import (
     add_expert_adapters,
     assert_same_weights,
     count_tokens,
-    expect_failure_if,
     record_routing_manually,
     select_trainable,
 )
@@ -85,8 +83,7 @@ def test_accumulated_step_after_a_trial_has_its_counts(routing):
         for rows in cohort.batches:
             cohort.compute_loss(model, rows, training_round).backward()
         torch.optim.SGD(model.parameters(), lr=0.05).step()
-        with expect_failure("OM4"):
-            assert count_tokens(training_round.submit()) == 2 * cohort.row_count
+        assert count_tokens(training_round.submit()) == 2 * cohort.row_count
     assert_same_weights(study.publish_version(), model.state_dict())
 
 
@@ -102,8 +99,7 @@ def test_first_order_meta_learning_counts_its_outer_steps(routing, inner_row_cou
             cohort.compute_loss(model, rows[384:], training_round).backward()
             model.load_state_dict(state)
             torch.optim.SGD(model.parameters(), lr=0.05).step()
-        with expect_failure_if(inner_row_count == 384, "OP3b"):
-            assert count_tokens(training_round.submit()) == 2 * 8 * 128
+        assert count_tokens(training_round.submit()) == 2 * 8 * 128
     assert_same_weights(study.publish_version(), model.state_dict())
 
 
@@ -120,8 +116,7 @@ def test_outer_optimizer_keeps_the_tokens_of_its_inner_steps(routing):
             parameter.grad = base[name] - parameter.detach()
         model.load_state_dict(base)
         torch.optim.SGD(model.parameters(), lr=0.7).step()
-        with expect_failure("OM2"):
-            assert 2048 <= count_tokens(training_round.submit()) <= 2048 + 16 * (routing == "manual")
+        assert 2048 <= count_tokens(training_round.submit()) <= 2048 + 16 * (routing == "manual")
     assert_same_weights(study.publish_version(), model.state_dict())
 
 

@@ -15,7 +15,6 @@ from system.own_loop.study import (
     add_expert_adapters,
     assert_same_weights,
     count_tokens,
-    expect_failure_if,
 )
 
 
@@ -69,8 +68,7 @@ def test_penalty_on_an_unused_head_does_not_dilute_the_clinic_that_trains_it(pen
                 terms = [compute_penalty(weight, anchors[name]) for name, weight in model.named_parameters()]
                 take_step(optimizer, cohort.compute_loss(model, rows, training_round) + sum(terms))
             training_round.submit()
-    with expect_failure_if(declaration == "all_rows", "T22"):
-        assert_same_weights(study.publish_version(), {"rare_head.weight": model.rare_head.weight.detach()})
+    assert_same_weights(study.publish_version(), {"rare_head.weight": model.rare_head.weight.detach()})
 
 
 @pytest.mark.parametrize("has_optimizer", [True, False])

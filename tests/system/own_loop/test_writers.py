@@ -17,7 +17,6 @@ from system.own_loop.study import (
     add_expert_adapters,
     assert_same_weights,
     count_tokens,
-    expect_failure_if,
     flatten_tensors,
     select_trainable,
     submit_round,
@@ -147,8 +146,7 @@ def test_writer_is_refused_until_the_round_creates_it(case):
     model, cohort = MixtureClassifier(), Cohort()
     study = Study(model)
     receipt = check_writer(study, model, cohort, WRITERS[case])
-    with expect_failure_if(case.startswith("average"), "W5"):
-        assert count_tokens(receipt) == 2 * cohort.row_count
+    assert count_tokens(receipt) == 2 * cohort.row_count
     assert_same_weights(study.publish_version(), model.state_dict())
 
 
@@ -156,8 +154,7 @@ def test_average_in_half_precision_has_the_tokens_of_every_fold():
     model, cohort = MixtureClassifier().bfloat16(), Cohort()
     cohort.features = cohort.features.bfloat16()
     receipt = check_writer(Study(model), model, cohort, partial(average_folds, 4))
-    with expect_failure("W5"):
-        assert count_tokens(receipt) == 2 * cohort.row_count
+    assert count_tokens(receipt) == 2 * cohort.row_count
 
 
 @pytest.mark.parametrize("layout", MASTER_LAYOUTS)

@@ -117,7 +117,7 @@ class ExpertMeter(GradientMeter[Usage]):
             own_pass.measure_usage(*tokens, self._find_full_sets(total), self._create_usage()), self.indexes
         )
 
-    def add_pass(self, forward_pass: ForwardPass, device: torch.device) -> None:
+    def add_pass(self, forward_pass: ForwardPass, device: torch.device, has_gradients: bool) -> None:
         """Count a pass without waiting for its gradient."""
         tracker, size, forward_pass.is_reached = self._tracker, len(self.indexes), True
 
@@ -136,7 +136,7 @@ class ExpertMeter(GradientMeter[Usage]):
             tracker.queue.add_task(check_range, device)
         tracker.queue.add_task(partial(self._count_pass, forward_pass, None), device)
         self._finish_update(is_direct=True)
-        tracker.has_new_pass = True
+        tracker.has_new_pass |= has_gradients
         tracker.bound_tasks()
 
     def _divert_pass(self, forward_pass: ForwardPass, gradient: Tensor) -> None:
