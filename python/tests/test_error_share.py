@@ -35,3 +35,11 @@ def test_one_wrong_prediction_of_four_is_a_quarter(convert_logits, compute_loss)
     model.register_forward_hook(counter.observe_outputs)
     compute_loss(model(convert_logits(LOGITS.clone().requires_grad_()))).backward()
     assert [counter.take_error_share(), counter.take_error_share()] == [0.25, None]
+
+
+def test_loss_that_precedes_a_conversion_of_the_logits_is_observed():
+    """accelerate converts a half-precision model's outputs after the model has computed its loss."""
+    model, counter, logits = nn.Identity(), ErrorCounter(), LOGITS.clone().requires_grad_().bfloat16() * 1
+    model.register_forward_hook(counter.observe_outputs)
+    model({"loss": functional.cross_entropy(logits, LABELS), "logits": logits.float()})["loss"].backward()
+    assert counter.take_error_share() == 0.25

@@ -5,6 +5,7 @@ import pytest
 import torch
 from torch import nn
 
+from moefed.rounds import ExpertMask, RoutingInstructions
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.hooks import HookSet
@@ -112,3 +113,47 @@ def test_router_loss_follows_a_gradient_scaler(variant):
         scaler.update()
         gradients.append(model.gate.weight.grad)
     torch.testing.assert_close(gradients[1:], [gradients[0]] * 2)
+
+
+def mask_experts(model, outer_model, training_mask, evaluation_mask):
+    routing = ReservedRouting(outer_model, ModelBinding(model, create_layout(model)), HookSet())
+    routing.set_experts((), RoutingInstructions(training_mask, evaluation_mask))
+
+
+def test_training_and_evaluation_have_their_own_masks_despite_a_balancing_bias():
+    model, tokens = SparseModel(torch.tensor([4.0, 4, 2, 2, 0, 0])), torch.randn(32, WIDTH)
+    mask_experts(model, model, ExpertMask(frozenset(range(4))), ExpertMask(frozenset(range(2))))
+    assert model.gate(tokens)[1].unique().tolist() == [4, 5]
+    with torch.no_grad():
+        assert model.eval().gate(tokens[:1])[1].unique().tolist() == [2, 3]
+
+
+@pytest.mark.parametrize(
+    "mask",
+    [
+        ExpertMask(frozenset({0, 1})),
+        ExpertMask(frozenset({0, 1}), averaged_experts=frozenset({0, 1})),
+        ExpertMask(frozenset(range(4)), mirrored_experts=frozenset({4, 5})),
+    ],
+)
+def test_masked_router_compiles_as_one_graph(mask):
+    model, tokens = SparseModel(None), torch.randn(32, WIDTH)
+    model.gate = nn.Linear(WIDTH, EXPERT_COUNT, bias=False)
+    unmasked_logits = model.gate(tokens)
+    mask_experts(model, model, mask, mask)
+    logits = torch.compile(nn.Sequential(model.gate), backend="aot_eager", fullgraph=True)(tokens)
+    torch.testing.assert_close(logits, model.gate(tokens))
+    assert not logits.allclose(unmasked_logits)
+
+
+def test_masked_experts_do_not_stall_ddp(monkeypatch):
+    model, mask = SparseModel(torch.zeros(EXPERT_COUNT)), ExpertMask(frozenset(range(4)))
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    try:
+        mask_experts(model, wrapper := nn.parallel.DistributedDataParallel(model), mask, mask)
+        for _ in range(2):
+            wrapper(torch.randn(32, WIDTH)).backward()
+    finally:
+        torch.distributed.destroy_process_group()
+    assert [index for index, expert in enumerate(model.experts) if expert.weight.grad.any()] == [4, 5]

@@ -18,16 +18,13 @@ from torch.nn import Module
 from moefed.torch.loop.private.output_errors import find_logits, iterate_outputs
 
 
-def _measure_alignments(output: Tensor, gradient: Tensor, operations: list[str]) -> Tensor:
-    """Return, for each prediction, the product of its logits with the loss's gradient in them."""
-    output, gradient = (tensor.float() if tensor.ndim > 1 else tensor.float()[:, None] for tensor in (output, gradient))
+def _recover_logits(output: Tensor, operations: list[str]) -> Tensor:
+    """Invert `operations`. A softmax loses a constant, which no gradient in its logits has a component along."""
     if "Softmax" in operations:
-        output, gradient = output.clamp(min=1e-30).log(), gradient * output
-    elif "Sigmoid" in operations:
-        output, gradient = output.logit(1e-7), gradient * output * (1 - output)
-    if "Softmax" in operations or "LogSoftmax" in operations:
-        gradient = gradient - output.exp() * gradient.sum(-1, keepdim=True)
-    return (gradient * output).nansum(-1)
+        return output.clamp(min=1e-30).log()
+    if "Sigmoid" in operations or "LogSigmoid" in operations:
+        return (output.exp() if "LogSigmoid" in operations else output).logit(1e-7)
+    return output
 
 
 class ErrorCounter:
@@ -38,12 +35,18 @@ class ErrorCounter:
 
     def observe_outputs(self, module: Module, arguments: object, result: object) -> None:
         for output in iterate_outputs(result):
-            output.register_hook(partial(self._count_errors, output.detach(), find_logits(output)[1]))  # type: ignore[no-untyped-call]
+            edge, operations = find_logits(output)
+            edge.node.register_prehook(partial(self._receive_gradients, [output.detach()], operations, edge.output_nr))
 
-    def _count_errors(self, output: Tensor, operations: list[str], gradient: Tensor | None) -> None:
-        if gradient is not None:
-            alignments = _measure_alignments(output, gradient.detach(), operations)
-            self._counts.append(torch.stack([(alignments > 0).sum(), (alignments != 0).sum()]))
+    def _receive_gradients(self, outputs: list[Tensor], operations: list[str], index: int, gradients: Any) -> None:
+        """It empties `outputs`, because a loss that the script keeps would otherwise keep the output."""
+        if outputs and gradients[index] is not None:
+            logits = _recover_logits(outputs.pop().float(), operations)
+            self._count_errors(logits * gradients[index].detach().to(logits).reshape(logits.shape))
+
+    def _count_errors(self, products: Tensor) -> None:
+        alignments = products.nansum(-1) if products.ndim > 1 else products
+        self._counts.append(torch.stack([(alignments > 0).sum(), (alignments != 0).sum()]))
 
     def take_error_share(self) -> float | None:
         """Return the share since the last call, if there were any predictions."""

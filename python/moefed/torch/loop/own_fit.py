@@ -38,9 +38,9 @@ class RoundFit(ErrorCounter):
         if not torch.compiler.is_compiling() and self._is_active:
             self.observe_outputs(module, arguments, result)
 
-    def _count_errors(self, output: Tensor, operations: list[str], gradient: Tensor | None) -> None:
-        super()._count_errors(output, operations, gradient)
-        self._row_count += len(output)
+    def _count_errors(self, products: Tensor) -> None:
+        super()._count_errors(products)
+        self._row_count += len(products)
         self._record_count = len(self._counter.declared_records)
 
     def _stop_measuring(self, min_row_count: int) -> None:

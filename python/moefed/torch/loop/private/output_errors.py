@@ -12,7 +12,7 @@ from torch import Tensor
 from torch.autograd.graph import GradientEdge, get_gradient_edge
 from torch.nn import Module
 
-SKIPPED_OPERATIONS = ("Sigmoid", "LogSigmoid", "Softmax", "LogSoftmax", "Squeeze", "View")
+SKIPPED_OPERATIONS = ("Sigmoid", "LogSigmoid", "Softmax", "LogSoftmax", "Squeeze", "View", "ToCopy")
 """The error is taken before these. In a log-probability, every patient's error would have the same norm."""
 
 
