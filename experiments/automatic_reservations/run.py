@@ -70,7 +70,7 @@ def train_federation(task, arguments):
             for index, site in enumerate(task.sites)
         ]
         reserved_rounds, refused_count = {}, 0
-        for _ in range(arguments.rounds or (12 if arguments.loop == "own" else 40)):
+        for _ in range(arguments.rounds or (8 if arguments.loop == "own" else 40)):
             refused_count += sum(next(loop).status == "refused" for loop in loops)
             version = cluster.close_round()
             for reservation in cluster.run_command("settings", "show")["automatic_reservations"]:
@@ -106,10 +106,10 @@ def main():
     parser.add_argument("--loop", choices=["private", "own"], default="private")
     parser.add_argument("--mode", choices=["automatic", "manual"], default="automatic", help="manual reserves nothing")
     parser.add_argument("--budget-share", type=float, default=0.5)
-    parser.add_argument("--sites", type=int, default=20)
-    parser.add_argument("--ordinary-clinics", type=int, default=4)
+    parser.add_argument("--sites", type=int, default=13)
+    parser.add_argument("--ordinary-clinics", type=int, default=2)
     parser.add_argument("--max-site-size", type=int, default=3000)
-    parser.add_argument("--rounds", type=int, help="by default 40 for the private loop, and 12 for the own loop")
+    parser.add_argument("--rounds", type=int, help="by default 40 for the private loop, and 8 for the own loop")
     arguments = parser.parse_args()
     logging.getLogger("moefed").setLevel(logging.ERROR)
     torch.set_num_threads(1)

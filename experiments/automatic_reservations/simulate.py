@@ -39,12 +39,13 @@ class Variant:
     reserved_router_rate: float = 1
     reserved_clip: float = 1
     damps_reserved_rows: bool = True
-    min_excess: float = 0.15
+    min_excess: float = 0.1
+    min_relative_excess: float = 0.5
     noise_deviations: float = 5
     min_similarity: float = 0.5
     projects: bool = True
     """Whether the large sites' routing is projected out, instead of subtracted."""
-    compares_with_peer: bool = False
+    compares_with_peer: bool = True
     """Whether a small site must also exceed the large site whose routing is most like its own."""
     last_step: int = STEP_COUNT
     is_verbose: bool = False
@@ -161,7 +162,8 @@ class Campaign:
         precisions = 0.7 * self.excess_precisions + deviations**-2
         self.excesses += (errors - median - self.excesses) * deviations**-2 / precisions
         self.excess_precisions = precisions
-        limits = np.maximum(self.variant.min_excess + 2 * precisions**-0.5, 3 * np.hypot(spread, precisions**-0.5))
+        min_excess = self.variant.min_excess + self.variant.min_relative_excess * median
+        limits = np.maximum(min_excess + 2 * precisions**-0.5, 3 * np.hypot(spread, precisions**-0.5))
         limits = np.maximum(limits, self.variant.noise_deviations * precisions**-0.5)
         if self.variant.is_verbose:
             ordinary = self.excesses[CLINIC_COUNT * len(self.task.rare_tests) :][

@@ -18,8 +18,9 @@ use crate::{Ledger, Outcome, Response};
 pub const SMALL_SITE_FACTOR: f64 = 3.0;
 const MIN_LARGE_SITE_COUNT: usize = 2;
 const MIN_REPORT_COUNT: u32 = 2;
-/// Ordinary small sites differ from the large sites' median by less, since each has its own mix of classes.
-const MIN_EXCESS: f64 = 0.15;
+const MIN_EXCESS: f64 = 0.1;
+/// Each ordinary site has its own mix of classes, so it may also exceed the large sites' median by this share of it.
+const MIN_RELATIVE_EXCESS: f64 = 0.5;
 const MIN_EXCESS_DEVIATIONS: f64 = 2.0;
 const MIN_SPREAD_DEVIATIONS: f64 = 3.0;
 /// Hundreds of small sites are tested in every round, most of them with imprecise reports.
@@ -55,6 +56,7 @@ fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
 
 /// What the large sites report.
 struct Reference {
+    reports: Vec<FitReport>,
     version: f64,
     error_share: f64,
     /// The standard deviation of their error shares, estimated from the median absolute deviation.
@@ -74,7 +76,16 @@ impl Reference {
         }
         let spread = 1.48 * compute_median(error_shares.map(|share| (share - error_share).abs()));
         let version = compute_median(reports.iter().map(|report| report.version.0 as f64));
-        Self { version, error_share, spread, routing }
+        Self { reports: reports.iter().copied().cloned().collect(), version, error_share, spread, routing }
+    }
+
+    /// Returns the excess of the large site that has the task of `report`, or 0. Such a task is hard, and not drowned.
+    fn find_peer_excess(&self, report: &FitReport) -> f64 {
+        let peers = self.reports.iter().map(|peer| (self.measure_similarity([report, peer], &BTreeSet::new()), peer));
+        let peer = peers
+            .filter(|(similarity, _)| *similarity >= MIN_SIMILARITY)
+            .max_by(|first, second| first.0.total_cmp(&second.0));
+        peer.map_or(0.0, |(_, peer)| f64::from(peer.error_share) - self.error_share)
     }
 
     /// Returns the cosine of two sites' routing, without its component along the large sites' and the noise's norm.
@@ -127,9 +138,13 @@ impl SiteFit {
         self.review_count += 1;
         let variance = 1.0 / self.excess_precision;
         self.stands_out = self.review_count >= MIN_REPORT_COUNT
-            && self.excess > MIN_EXCESS + MIN_EXCESS_DEVIATIONS * variance.sqrt()
+            && self.excess
+                > MIN_EXCESS
+                    + MIN_RELATIVE_EXCESS * reference.error_share.max(0.0)
+                    + MIN_EXCESS_DEVIATIONS * variance.sqrt()
             && self.excess > MIN_SPREAD_DEVIATIONS * (reference.spread * reference.spread + variance).sqrt()
-            && self.excess > MIN_NOISE_DEVIATIONS * variance.sqrt();
+            && self.excess > MIN_NOISE_DEVIATIONS * variance.sqrt()
+            && self.excess > MIN_EXCESS + reference.find_peer_excess(&self.report);
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::instructions::{Reservation, partition_reserved_experts};
-use crate::{ExpertIndex, ModelLayout, TensorInfo, TensorRole};
+use crate::{ExpertIndex, Group, ModelLayout, TensorInfo, TensorRole};
 
 /// A masked logit. It is finite in float16, and far below any trained logit.
 pub const MASKED_LOGIT: f32 = -1e4;
@@ -57,10 +57,14 @@ pub fn list_routers(layout: &ModelLayout) -> Vec<Router<'_>> {
 }
 
 impl Router<'_> {
-    /// Returns the tensors beside this router that are added to its scores, such as `e_score_correction_bias`.
+    /// Returns the tensors of this router's block that are added to its scores, such as `e_score_correction_bias`.
     pub fn list_selection_biases<'a>(&self, layout: &'a ModelLayout) -> Vec<&'a TensorInfo> {
-        let prefix_length = self.weight.name.rmatch_indices('.').nth(1).map_or(0, |(index, _)| index + 1);
-        let (prefix, tensors) = (&self.weight.name[..prefix_length], layout.get_tensors());
+        let (name, tensors) = (&self.weight.name, layout.get_tensors());
+        let stripe =
+            layout.iterate_group_stripes(Group::Expert(self.experts[0])).next().expect("an expert has a stripe");
+        let expert_name = &tensors[layout.get_stripe(stripe).slices[0].tensor_index].name;
+        let mut prefixes = name.rmatch_indices('.').map(|(index, _)| &name[..=index]);
+        let prefix = prefixes.find(|prefix| expert_name.starts_with(prefix)).unwrap_or("");
         let siblings = tensors[tensors.partition_point(|tensor| tensor.name.as_str() < prefix)..].iter();
         let is_selection_bias = |tensor: &&TensorInfo| {
             tensor.name.ends_with("_bias")
@@ -119,13 +123,15 @@ pub fn choose_mask_method(layout: &ModelLayout, masked_experts: &BTreeSet<Expert
     }
     let is_masked = |router: &&Router| router.count_remaining_experts(masked_experts) < router.experts.len();
     let (mut averaged_experts, mut mirrored_experts) = (BTreeSet::new(), BTreeSet::new());
-    let mut overwrite_error = None;
+    let (min_remaining_count, mut overwrite_error) = (find_choice_count(layout).unwrap_or(1), None);
+    let has_groups =
+        find_config_numbers(&layout.get_spec().files.config, &GROUP_COUNT_KEYS).iter().any(|(_, count)| *count > 1);
     for router in routers.iter().filter(is_masked) {
         let (name, remaining_count) = (&router.weight.name, router.count_remaining_experts(masked_experts));
-        if remaining_count < find_choice_count(layout).unwrap_or(1) {
+        if remaining_count < min_remaining_count {
             return Err(format!("{name} would keep {remaining_count} experts, which is fewer than a token chooses"));
         }
-        if find_config_numbers(&layout.get_spec().files.config, &GROUP_COUNT_KEYS).iter().any(|(_, count)| *count > 1) {
+        if has_groups {
             return Err(format!("{name} chooses among groups of experts, whose sizes must stay equal"));
         }
         if let Some(tensor) = router.list_selection_biases(layout).first() {

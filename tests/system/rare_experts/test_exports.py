@@ -82,6 +82,7 @@ def test_state_dicts_compute_what_their_sites_compute(tmp_path, has_bias):
         ("Mixtral", "mixtral", {"num_local_experts": 8}),
         ("Qwen3Moe", "qwen-moe", {"num_experts": 8}),
         ("GptOss", "fused", {"num_local_experts": 8, "head_dim": 8}),
+        ("Afmoe", "qwen-moe", {"num_experts": 8, "num_dense_layers": 0, "head_dim": 8}),
         ("Glm4Moe", "qwen-moe", {"n_routed_experts": 8, "first_k_dense_replace": 0, "n_group": 1, "topk_group": 1}),
     ],
 )

@@ -88,6 +88,7 @@ fn ordinary_studies_get_no_reservation() {
     for profiles in [
         &[ORDINARY_CLINIC, HOSPITAL, HOSPITAL, HOSPITAL][..],
         &[hard_hospital, HOSPITAL, HOSPITAL, HOSPITAL],
+        &[FIRST_RARE_CLINIC, hard_hospital, HOSPITAL, HOSPITAL, HOSPITAL],
         &[FIRST_RARE_CLINIC, ORDINARY_CLINIC, ORDINARY_CLINIC, ORDINARY_CLINIC],
         &[FIRST_RARE_CLINIC, hard_hospital, easy_hospital, (2000, 0.25, 0)],
     ] {
