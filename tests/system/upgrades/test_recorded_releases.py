@@ -86,6 +86,18 @@ def check_receipts(deployment, expected_receipts):
         assert_includes(deployment.run_command(f"receipts {site}")["receipts"], receipts, f"receipts of {site}")
 
 
+def check_stored_receipts(deployment, expected, discarded_rounds=()):
+    """From 0.2.0 on, the recorded releases listed an acknowledgement that a restore had discarded as a refusal."""
+    study_ids = {receipt["submission_id"] for receipts in expected["receipts"].values() for receipt in receipts}
+    for site, receipts in expected["site_receipts"].items():
+        stored = {row["submission_id"]: row for row in deployment.run_site_command(site, "receipts")["receipts"]}
+        for receipt in receipts:
+            row, is_acknowledged = stored[receipt["submission_id"]], receipt["status"] != "refused"
+            assert_includes(row, receipt if is_acknowledged else {}, f"a stored receipt of {site}")
+            is_in_model = is_acknowledged and row["submission_id"] in study_ids and row["round"] not in discarded_rounds
+            assert row["is_in_model"] == is_in_model, row
+
+
 def sync_site(deployment, site):
     version = deployment.run_site_command(site, "sync --output sync.safetensors")["version"]
     return version, read_tensors(deployment.directory / "sync.safetensors")
@@ -128,8 +140,8 @@ def test_cluster_keeps_its_history_and_finishes_its_open_round(extract_stage, re
     deployment, expected = extract_stage(release, stage)
     if (release, stage) == ("0.1.0", "restored"):
         forget_later_tokens(expected, "-after-backup")
-    for site, receipts in expected["site_receipts"].items():
-        assert_includes(deployment.run_site_command(site, "receipts")["receipts"], receipts, f"offline {site}")
+    else:
+        check_stored_receipts(deployment, expected)
     start_upgraded_nodes(deployment)
     check_history(deployment, expected)
     deployment.stop_nodes()
@@ -151,14 +163,8 @@ def test_cluster_keeps_its_history_and_finishes_its_open_round(extract_stage, re
     assert audit["matches"]
     assert sorted(audit["submission_ids"]) == sorted([receipt.submission_id, open_receipt["submission_id"]])
     assert sync_site(deployment, "south") == (version + 1, expected["next_version"])
-    for site, receipts in expected["site_receipts"].items():
-        stored_receipts = deployment.run_site_command(site, "receipts")["receipts"]
-        if (release, stage) == ("0.1.0", "restored"):
-            # That release kept the receipts of the two rounds that its restore discarded.
-            receipts = [
-                {"status": "refused", "reason": "stale_base"} if row["round"] in (7, 8) else row for row in receipts
-            ]
-        assert_includes(stored_receipts[: len(receipts)], receipts, f"stored receipts of {site}")
+    # Release 0.1.0 kept the receipts of the two rounds that its restore discarded.
+    check_stored_receipts(deployment, expected, [7, 8] if (release, stage) == ("0.1.0", "restored") else [])
 
     deployment.run_command("backup create backups/upgraded")
     assert deployment.export_version(restore_backup(deployment, "upgraded")["version"]) == expected["next_version"]
@@ -186,12 +192,9 @@ def test_backup_is_restored_with_the_later_revocations(extract_stage, release, s
         deployment.run_command("status").get("site_privacy", {}), expected["status"].get("site_privacy", {})
     )
 
-    # A site's stored receipt stays acknowledged exactly if the backup has its round.
     kept_ids = {receipt["submission_id"] for receipt in backup["receipts"]["south"] if receipt["status"] != "refused"}
-    first_round = min(receipt["round"] for receipt in backup["receipts"]["south"])
     stored_receipts = deployment.run_site_command("south", "receipts")["receipts"]
-    acknowledged = [receipt for receipt in stored_receipts if receipt["status"] != "refused"]
-    assert {receipt["submission_id"] for receipt in acknowledged if receipt["round"] >= first_round} == kept_ids
+    assert {receipt["submission_id"] for receipt in stored_receipts if receipt["is_in_model"]} == kept_ids
     assert [(receipt.status, receipt.reason) for receipt in resume_spool(deployment)] == [("refused", "stale_base")]
 
     arguments = re.sub(r"--base-version \d+", f"--base-version {version}", expected["submit_arguments"])
