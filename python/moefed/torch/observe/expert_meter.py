@@ -117,7 +117,7 @@ class ExpertMeter(GradientMeter[Usage]):
             own_pass.measure_usage(*tokens, self._find_full_sets(total), self._create_usage()), self.indexes
         )
 
-    def add_pass(self, forward_pass: ForwardPass, device: torch.device, has_gradients: bool) -> None:
+    def add_pass(self, forward_pass: ForwardPass, device: torch.device) -> None:
         """Count a pass without waiting for its gradient."""
         tracker, size, forward_pass.is_reached = self._tracker, len(self.indexes), True
 
@@ -130,13 +130,14 @@ class ExpertMeter(GradientMeter[Usage]):
         if tracker.diverted_passes is not None:
             tracker.queue.add_task(partial(tracker.diverted_passes.append, (self.indexes, forward_pass, None)), device)
             return
+        for parameter in () if self._handles else self._list_parameters():
+            self.watch_parameter(parameter)  # Only to notice backward passes.
         if device.type == "cpu":
             check_range()
         else:
             tracker.queue.add_task(check_range, device)
         tracker.queue.add_task(partial(self._count_pass, forward_pass, None), device)
         self._finish_update(is_direct=True)
-        tracker.has_new_pass |= has_gradients
         tracker.bound_tasks()
 
     def _divert_pass(self, forward_pass: ForwardPass, gradient: Tensor) -> None:
@@ -152,10 +153,11 @@ class ExpertMeter(GradientMeter[Usage]):
         if gradient is None:
             return
         passes, self._reached_passes, tracker = self._reached_passes, [], self._tracker
+        tracker.has_new_pass = True
         if self._begin_backward() and self._fused_locations and not tracker.optimized_ids:
             _compat.call_after_backward(partial(self._observe_backward_end, dict(self._gradients)))
         for forward_pass, has_gradient in passes:
-            tracker.active_meters[self], tracker.has_expert_gradient, tracker.has_new_pass = None, True, True
+            tracker.active_meters[self], tracker.has_expert_gradient = None, True
             tracker.highest_priority = max(tracker.highest_priority, forward_pass.priority)
             is_training = forward_pass.priority == TRAINING_PRIORITY
             if is_training and forward_pass.locate_tokens and not tracker.batches.has_received_records:

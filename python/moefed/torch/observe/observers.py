@@ -197,9 +197,7 @@ class ManualObserver(ModuleObserver):
         layout, selection = self._get_layout(), copy_to_host(experts.flatten(0, -2))
         locate_tokens = partial(layout.locate_tokens, len(selection), experts.shape)
         mask = None if mask is None else copy_to_host(mask)
-        # A model that runs with gradients may disable them here, as reentrant checkpointing does.
-        has_gradients = torch.is_grad_enabled() or layout.batch.is_running(self.path)
-        self._meter.add_pass(ForwardPass(len(selection), selection, mask, locate_tokens), experts.device, has_gradients)
+        self._meter.add_pass(ForwardPass(len(selection), selection, mask, locate_tokens), experts.device)
 
 
 def _select_input_and_output(arguments: Arguments, keywords: Keywords, output: Any) -> list[Any]:

@@ -57,7 +57,7 @@ class UpdateTracker:
         self.optimized_ids: set[int] = set()
         """The parameters that an optimizer has stepped."""
         self.has_expert_gradient = self.has_new_pass = False
-        """Whether, since the last step, an expert has had a gradient; and whether any pass may have trained."""
+        """Whether, since the last step, an expert has had a gradient; and whether any parameter has."""
 
     @property
     def tracks_records(self) -> bool:
