@@ -33,9 +33,12 @@ def train_site(site: moefed.torch.OwnSite, model: ClinicalModel, cases: EncodedC
         for task, accuracy in measure_accuracies(model, *cases.dataset.tensors).items():
             metrics = {f"training_accuracy/{TASKS[task].name}": accuracy}
             training_round.report_metrics(metrics, record_count=case_counts[task])
-        for batch in training_round.iterate_batches(
-            cases.dataset, cases.names, batch_size=BATCH_SIZE, min_step_count=MIN_STEP_COUNT
+        for rows in training_round.iterate_batches(
+            range(len(cases.names)), batch_size=BATCH_SIZE, min_step_count=MIN_STEP_COUNT
         ):
+            batch = [tensor[rows] for tensor in cases.dataset.tensors]
+            head_rows = {f"heads.{task}": batch[1] == task for task in range(len(TASKS))}
+            training_round.add_records([cases.names[row] for row in rows], rows=head_rows)
             run_training_step(model, optimizer, batch)
         training_round.submit()
 
@@ -77,7 +80,8 @@ def main() -> None:
             with moefed.torch.Site(arguments.config, partial(create_model, tasks), policy) as private_site:
                 train_site_privately(private_site, cases)
         else:
-            with moefed.torch.Site(arguments.config, model := create_model(tasks), policy) as site:
+            model, shared = create_model(tasks), {f"heads.{task}": "named_rows" for task in range(len(TASKS))}
+            with moefed.torch.Site(arguments.config, model, policy, shared=shared) as site:
                 train_site(site, model, cases)
     except (CaseError, moefed.MoefedError) as error:
         sys.exit(f"error: {error}")

@@ -110,6 +110,20 @@ def test_worker_that_ended_between_calls_is_replaced(cluster):
     assert means["loss"] == pytest.approx(model.compute_loss(torch.cat(list(patients.values()))).item(), abs=0.01)
 
 
+def test_copy_computes_what_the_evaluation_measures_with_masked_experts(start_cluster):
+    torch.manual_seed(0)
+    cluster = start_cluster(ClinicModel(), "--backbone=shared", "--reserve=2,3=site-001")
+    records = torch.cat(list((patients := create_patients(50)).values()))
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel) as site:
+        take_step(site, patients)
+        site.load_latest(cluster.close_round())
+        site.copy_weights(model := ClinicModel())
+        means = site.evaluate_patients(patients, compute_loss_metric, {"loss": (0, 5)})
+    (unmasked_model := ClinicModel()).load_state_dict(model.state_dict())
+    assert means["loss"] == pytest.approx(model.compute_loss(records).item(), abs=0.003)
+    assert abs(means["loss"] - unmasked_model.compute_loss(records).item()) > 0.02
+
+
 def compute_loss_without_model(records):
     raise NotImplementedError
 

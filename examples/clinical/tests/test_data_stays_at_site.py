@@ -120,7 +120,7 @@ def test_marker_is_in_nothing_that_the_site_sends(cluster, proxy, tmp_path, enco
     run_rounds(cluster, directory, ROUND_COUNT, [f"--encoding={encoding}"])
 
     stripes = [stripe for version in range(ROUND_COUNT) for stripe in export_decoded_stripes(cluster, version + 1)]
-    targets = [request.target.split("/chunks/") for request in proxy.parse_requests() if request.method == "PUT"]
+    targets = [request.target.split("/chunks/") for request in proxy.parse_requests() if "/chunks/" in request.target]
     chunks = {(submission, stripe) for submission, suffix in targets for stripe in re.findall(r"\d+", suffix)}
     assert len(chunks) == len(stripes) > ROUND_COUNT, "every merged stripe must have passed through the proxy"
     assert not contains_marker(proxy.recordings)

@@ -21,7 +21,7 @@ from moefed._arguments import Encoding, WeightsFormat, check_positive
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.receipts import Status
-from moefed.rounds import RoundInfo
+from moefed.rounds import RoundInfo, RoutingInstructions
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.evaluation import Bounds, evaluate_version
@@ -32,10 +32,12 @@ from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.worker import Worker, encode_function
 from moefed.torch.loop.private.worker_model import ModelSettings, RoutingSettings, WorkerModel
 from moefed.torch.loop.release_plan import read_release_plan
+from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.site import Site, check_site_options, open_client
 from moefed.torch.loop.upload_planner import UploadPlanner, UploadPolicy
 from moefed.torch.model.binding import ModelBinding
 from moefed.torch.observe.description import ModelDescription
+from moefed.torch.observe.hooks import HookSet
 
 PATIENT_TIMEOUT_SHARE, MIN_PATIENT_TIMEOUT_SECONDS = 0.1, 10.0
 
@@ -68,6 +70,7 @@ class PrivateSite(Site):
         create_model = encode_function("create_model", model)
         self._patient_timeout_seconds, self._routing = patient_timeout_seconds, RoutingSettings()
         self._last_round: PrivateRound | None = None
+        self._masked_copies: dict[Module, ReservedRouting] = {}
         self._process_id, self._outer_exception, self.resumed_receipts = os.getpid(), sys.exception(), []
         with ExitStack() as cleanup:
             self.client: moefed.Site = cleanup.enter_context(
@@ -107,6 +110,7 @@ class PrivateSite(Site):
         self.resumed_receipts += session.start_loop(round_count)
         for _ in itertools.count() if round_count is None else range(round_count):
             if not session.load_round():
+                self._follow_reservations(self.client.get_round())
                 break
             self._last_round = private_round = PrivateRound(session, self._get_snapshot(), self._create_passes)
             self._follow_reservations(private_round._round_info)
@@ -146,7 +150,9 @@ class PrivateSite(Site):
 
     def load_latest(self, min_version: int = 0, *, weights_format: WeightsFormat | None = None) -> int:
         """Load every tensor of the latest version, once `min_version` is published, and return that version."""
-        return self._session.load_latest(min_version, weights_format)
+        version = self._session.load_latest(min_version, weights_format)
+        self._follow_reservations(self.client.get_round())
+        return version
 
     def _get_snapshot(self, *, is_whole: bool = False) -> Snapshot:
         if self._session.snapshot is None or (is_whole and self._session.list_new_experts(None)):
@@ -154,11 +160,22 @@ class PrivateSite(Site):
         return self._session.snapshot
 
     def copy_weights(self, model: Module) -> int:
-        """Write the version that the site holds into `model`, a module of the caller's, and return that version."""
+        """Write the version that the site holds into `model`, a module of the caller's, and return that version.
+
+        Hooks on its routers mask the experts that the site's export masks.
+        """
         snapshot, binding = self._get_snapshot(is_whole=True), ModelBinding(model, self.client.layout)
         binding.tensors.reset_adapters()
         binding.load_arrays(snapshot.read_frozen())
         binding.load_groups(arrays for _, arrays in self._session.read_groups(snapshot, self._session.working_set))
+        mask = self._routing.instructions.evaluation_mask
+        if mask.masked_experts and model not in self._masked_copies:
+            LOGGER.warning(
+                "hooks mask the reserved experts in this module, but not in its state_dict; deploy an export"
+            )
+            self._masked_copies[model] = ReservedRouting(model, binding, HookSet())
+        if model in self._masked_copies:
+            self._masked_copies[model].set_experts((), RoutingInstructions(mask, mask, is_automatic=True))
         return snapshot.version
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, version: int, record_count: int) -> Status:
