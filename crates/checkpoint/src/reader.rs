@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use half::slice::HalfFloatSliceExt;
 use half::{bf16, f16};
-use moefed_protocol::{Dtype, Hash, ModelLayout, StripeIndex, Version};
+use moefed_protocol::{Dtype, Hash, ModelLayout, StripeIndex};
 
 use crate::error::{CheckpointError, Result};
-use crate::model_files::{CLUSTER_ID_KEY, VERSION_KEY};
 use crate::parts::TensorPart;
 
 /// The bytes behind one or more tensors: a file, or memory that the caller owns.
@@ -81,11 +80,6 @@ impl Checkpoint {
 
     pub fn from_tensors(tensors: BTreeMap<String, StoredTensor>) -> Self {
         Self { tensors, ..Self::default() }
-    }
-
-    /// Returns the cluster id and the version that `moefed model export` has written into the metadata.
-    pub fn get_export_origin(&self) -> Option<(String, Version)> {
-        Some((self.metadata.get(CLUSTER_ID_KEY)?.clone(), Version(self.metadata.get(VERSION_KEY)?.parse().ok()?)))
     }
 
     /// Fills `output`, which must have the stripe's `parameter_count`. Merged tensors are widened to f32; the stripes

@@ -104,10 +104,14 @@ impl Ancestry {
         self.ancestors.first().map_or(self.current, |ancestor| ancestor.timeline)
     }
 
+    /// Yields the ancestors, oldest first, and then the current timeline.
+    pub fn iterate_timelines(&self) -> impl DoubleEndedIterator<Item = Timeline> {
+        self.ancestors.iter().map(|ancestor| ancestor.timeline).chain([self.current])
+    }
+
     /// Returns the timeline that accepted submissions on `base_version`.
     pub fn find_timeline(&self, base_version: Version) -> Option<TimelineId> {
-        let mut timelines = self.ancestors.iter().map(|ancestor| ancestor.timeline).chain([self.current]);
-        timelines.rfind(|timeline| timeline.initial_version <= base_version).map(|timeline| timeline.id)
+        self.iterate_timelines().rfind(|timeline| timeline.initial_version <= base_version).map(|timeline| timeline.id)
     }
 
     /// Returns whether one of these timelines issued `receipt`, and has kept the round that the receipt names.

@@ -2,7 +2,7 @@
 
 import shutil
 
-from system.harness import create_directory
+from system.harness import Node, create_directory
 
 
 def restore_backup(cluster, *arguments, config="admin.toml", **options):
@@ -67,3 +67,13 @@ def copy_kit(cluster, site):
 def get_sync_status(cluster, kit, timeout="10s"):
     """Returns the exit status of `moefed site sync`: 3 for a refused token, and 4 for an unavailable cluster."""
     return cluster.sync_site("any", "--timeout", timeout, kit=kit).returncode
+
+
+def replace_machines(cluster):
+    """Stops the nodes, and starts three empty ones with other names and addresses."""
+    cluster.stop_nodes()
+    first_index = len(cluster.all_nodes)
+    cluster.nodes = [Node(cluster, index) for index in range(first_index, first_index + 3)]
+    cluster.all_nodes += cluster.nodes
+    cluster.provision_nodes()
+    cluster.start_nodes()

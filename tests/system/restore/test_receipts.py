@@ -183,6 +183,16 @@ def test_site_of_the_previous_release_gets_stale_base_and_keeps_its_receipts_aft
     assert statuses == [None, "stale_base", None, None]
 
 
+def test_spool_of_the_previous_release_survives_if_that_release_has_joined_the_next_study(cluster, previous_binary):
+    first = publish_submission(cluster)
+    cluster.start_next_study()
+    second = cluster.sync_and_submit(0, binary=previous_binary).json
+    assert repeat_submission(cluster, second) == second
+    assert len(list(cluster.get_state_directory(0).glob("spool/*.chunks"))) == 1
+    cluster.close_round()
+    assert_listed(cluster, [second], [first])
+
+
 def test_backup_of_the_previous_release_is_the_parent_of_its_restore(previous_binary):
     cluster = Cluster(binary=previous_binary)
     saved = publish_submission(cluster, binary=BINARY)

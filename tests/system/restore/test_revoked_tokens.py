@@ -129,6 +129,17 @@ def test_token_that_another_directory_issued_and_replaced_between_two_commands_s
     assert [get_sync_status(cluster, path) for path in (kit, other_directory / "sites/s0.toml")] == [3, 0]
 
 
+def test_revocation_from_elsewhere_on_a_rolled_back_cluster_covers_the_newer_token(cluster):
+    other_directory, old_disks = copy_operator_directory(cluster), save_disks(cluster)
+    cluster.request_json("account", "rotate-token", "s0")
+    return_disks(cluster, old_disks)
+    cluster.request_json("account", "revoke", "s0", directory=other_directory)
+    cluster.request_json("backup", "create", "backup")
+    cluster.wipe_nodes()
+    restore_backup(cluster, "backup")
+    assert [cluster.sync_site(site).returncode for site in (0, 1)] == [3, 0]
+
+
 def test_refused_revocation_is_not_recorded(cluster):
     cluster.request_json("backup", "create", "backup")
     assert cluster.run_command("account", "revoke", "operator").returncode == 3

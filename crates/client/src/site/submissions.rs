@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::{Hash, Receipt, SubmissionId, Verdict, Version};
+use moefed_protocol::timeline::is_in_model;
+use moefed_protocol::{Hash, Receipt, SubmissionId, TimelineId, Verdict, Version};
 use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
@@ -175,8 +176,11 @@ impl StateDirectory {
             current.list_stored_receipts()?.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)),
         );
         for directory in others {
-            let stored = directory.list_stored_receipts()?.into_iter();
-            receipts.extend(stored.map(|receipt| ListedReceipt { receipt, is_in_model: false }));
+            // Only a random id shows that a receipt of another directory is of this study.
+            receipts.extend(directory.list_stored_receipts()?.into_iter().map(|receipt| ListedReceipt {
+                is_in_model: receipt.timeline.is_some_and(TimelineId::is_random) && is_in_model(&receipt, &ancestry),
+                receipt,
+            }));
         }
         receipts.sort_by_key(|ListedReceipt { receipt, .. }| {
             (receipt.base_version, receipt.submission_id, receipt.status == Verdict::Refused, receipt.timeline)

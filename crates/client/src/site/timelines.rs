@@ -134,10 +134,14 @@ impl StateDirectory {
 
     /// Only reads, so it works while another process has the site open.
     pub(super) fn read_studies(&self) -> Result<Studies> {
-        let Some(position) = self.read_record::<Position>(POSITION_FILE)? else {
-            let restores = self.read_restores()?;
+        let (stored, restores) = (self.read_record::<Position>(POSITION_FILE)?, self.read_restores()?);
+        // Release 0.3.1 may have seen a later restore or study. Its files are all in the state directory itself.
+        let is_current = |position: &Position| restores.keys().all(|version| *version <= position.origin.restored_version);
+        let Some(position) = stored.clone().filter(is_current) else {
+            let timelines = stored.iter().flat_map(|position| position.ancestry.iterate_timelines());
+            let ids = timelines.map(|timeline| (timeline.initial_version, timeline.id)).collect();
             let position = self.read_origin()?.map(|origin| Position {
-                ancestry: Ancestry::new(origin.first_version, &restores, &BTreeMap::new()),
+                ancestry: Ancestry::new(origin.first_version, &restores, &ids),
                 origin,
             });
             return Ok(Studies { position, current: self.clone(), others: self.list_timeline_directories()? });
@@ -191,10 +195,11 @@ impl StateDirectory {
 
     /// Release 0.3.1 may share the state directory, and needs `restores`.
     pub(super) fn write_position(&self, position: &Position, restores: &BTreeMap<Version, Version>) -> Result<()> {
+        self.write_record(POSITION_FILE, position, Durability::Durable)?;
         if self.read_restores()?.last_key_value() < restores.last_key_value() {
             self.write_record(RESTORES_FILE, restores, Durability::Durable)?;
         }
-        self.write_record(POSITION_FILE, position, Durability::Durable)
+        Ok(())
     }
 }
 
