@@ -75,7 +75,9 @@ fn merge_tables(table: &mut Table, additions: Table) {
     for (key, addition) in additions {
         match (table.get_mut(&key), addition) {
             (None, addition) => drop(table.insert(key, addition)),
-            (Some(Value::Table(nested)), Value::Table(additions)) if ["description", "settings", "resources"].contains(&&*key) => {
+            (Some(Value::Table(nested)), Value::Table(additions))
+                if ["description", "settings", "resources"].contains(&&*key) =>
+            {
                 merge_tables(nested, additions);
             }
             // An earlier release has written the key since.

@@ -136,14 +136,14 @@ impl StateDirectory {
     pub(super) fn read_studies(&self) -> Result<Studies> {
         let (stored, restores) = (self.read_record::<Position>(POSITION_FILE)?, self.read_restores()?);
         // Release 0.3.1 may have seen a later restore or study. Its files are all in the state directory itself.
-        let is_current = |position: &Position| restores.keys().all(|version| *version <= position.origin.restored_version);
+        let is_current =
+            |position: &Position| restores.keys().all(|version| *version <= position.origin.restored_version);
         let Some(position) = stored.clone().filter(is_current) else {
             let timelines = stored.iter().flat_map(|position| position.ancestry.iterate_timelines());
             let ids = timelines.map(|timeline| (timeline.initial_version, timeline.id)).collect();
-            let position = self.read_origin()?.map(|origin| Position {
-                ancestry: Ancestry::new(origin.first_version, &restores, &ids),
-                origin,
-            });
+            let position = self
+                .read_origin()?
+                .map(|origin| Position { ancestry: Ancestry::new(origin.first_version, &restores, &ids), origin });
             return Ok(Studies { position, current: self.clone(), others: self.list_timeline_directories()? });
         };
         let (mut current, mut others) = (None, Vec::new());

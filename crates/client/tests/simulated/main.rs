@@ -8,6 +8,7 @@ mod compatibility;
 mod downloads;
 mod early_upload;
 mod failover;
+mod known_accounts;
 mod lateness;
 mod slow_leader;
 mod slow_nodes;

@@ -115,10 +115,8 @@ class ClusterSession(ABC):
             self.resume_reports()
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
-        acknowledged_bases = [receipt.base_version for receipt in receipts if receipt.is_acknowledged]
         self._settle_carry(resumed_receipts + receipts)
-        duplicate_bases = [receipt.base_version for receipt in receipts if receipt.original]
-        self._min_version = max(acknowledged_bases + duplicate_bases, default=-1) + 1
+        self._min_version = max((receipt.base_version for receipt in receipts if receipt.is_in_model), default=-1) + 1
         return resumed_receipts
 
     def _get_pending_base_version(self) -> int | None:
@@ -211,7 +209,7 @@ class ClusterSession(ABC):
         return snapshot, round_info
 
     def _list_acknowledged_receipts(self) -> list[Receipt]:
-        return [receipt for receipt in self.client.list_receipts() if receipt.is_acknowledged]
+        return [receipt for receipt in self.client.list_receipts() if receipt.is_acknowledged and receipt.is_in_model]
 
     def has_private_upload_expired(self) -> bool:
         receipts = self.client.list_receipts()[-1:] if self.client.privacy_mode == "differential" else []
