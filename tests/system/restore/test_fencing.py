@@ -36,7 +36,7 @@ def test_emptied_member_does_not_join_the_cluster_from_before_a_restore():
     cluster.stop_nodes("n2")
     install_old_disk("n2")
     cluster.start_nodes("n2")
-    wait_until(lambda: list((data_directory / "n2").glob("superseded-*")))
+    wait_until(lambda: list((data_directory / "n2/data").glob("superseded-*")))
     cluster.wait_until_ready()
 
     cluster.create_node()
@@ -53,7 +53,7 @@ def test_emptied_member_does_not_join_the_cluster_from_before_a_restore():
         install_old_disk(name)
         cluster.start_nodes(name)
     for name in ("ledger", "store"):
-        shutil.rmtree(data_directory / "n2" / name)
+        shutil.rmtree(data_directory / "n2/data" / name)
     cluster.start_nodes("n2")
     time.sleep(6)
     result = cluster.sync_and_submit(0)
@@ -110,7 +110,7 @@ def test_node_with_a_damaged_ledger_rejoins_after_a_restore_is_undone():
     shutil.rmtree(data / "n2")
     (old_data / "n2").rename(data / "n2")
     cluster.start_nodes("n2")
-    [superseded_directory] = wait_until(lambda: list((data / "n2").glob("superseded-*")))
+    [superseded_directory] = wait_until(lambda: list((data / "n2/data").glob("superseded-*")))
     cluster.wait_until_ready()
 
     cluster.stop_nodes()
@@ -118,15 +118,15 @@ def test_node_with_a_damaged_ledger_rejoins_after_a_restore_is_undone():
         shutil.rmtree(data / name)
         (old_data / name).rename(data / name)
     for name in ("ledger", "store"):
-        shutil.rmtree(data / "n2" / name)
-        (superseded_directory / name).rename(data / "n2" / name)
+        shutil.rmtree(data / "n2/data" / name)
+        (superseded_directory / name).rename(data / "n2/data" / name)
     cluster.start_nodes()
     cluster.wait_until_ready()
     assert cluster.sync_and_submit(1).returncode == 0
     assert cluster.close_round() == last_version + 1
 
     cluster.stop_nodes("n2")
-    (data / "n2" / "ledger").rename(cluster.directory / "damaged-ledger")
+    (data / "n2/data/ledger").rename(cluster.directory / "damaged-ledger")
     cluster.start_nodes("n2")
     try:
         cluster.wait_until_ready()
@@ -152,7 +152,7 @@ def test_emptied_member_serves_after_a_second_restore_is_undone():
     shutil.rmtree(data_directory / "n2")
     (cluster.directory / "created-data" / "n2").rename(data_directory / "n2")
     cluster.start_nodes("n2")
-    wait_until(lambda: list((data_directory / "n2").glob("superseded-*")))
+    wait_until(lambda: list((data_directory / "n2/data").glob("superseded-*")))
     cluster.wait_until_ready()
 
     cluster.stop_nodes()
@@ -160,7 +160,7 @@ def test_emptied_member_serves_after_a_second_restore_is_undone():
         shutil.rmtree(data_directory / name)
         (cluster.directory / "restored-data" / name).rename(data_directory / name)
     for name in ("ledger", "store"):
-        shutil.rmtree(data_directory / "n2" / name)
+        shutil.rmtree(data_directory / "n2/data" / name)
     cluster.start_nodes()
     timed_out = False
     try:

@@ -23,7 +23,8 @@ use crate::{ClientError, Result};
 pub(super) const HIGH_WATER_MARK_FILE: &str = "high-water-mark";
 pub(super) const LAYOUT_FILE: &str = "layout";
 pub(super) const CLUSTER_FILE: &str = "cluster";
-const ENCODING_LIMITS_FILE: &str = "encoding-limits";
+/// Release 0.3.1 reads the second name, and fails on a feature level that it does not know.
+const ENCODING_LIMITS_FILES: [&str; 2] = ["encoding-limits-5", "encoding-limits"];
 /// After this time a call continues with what the site has stored.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LAYOUT_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -87,7 +88,9 @@ impl RoundWatcher {
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
             placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
             position: Mutex::new(studies.position.clone()),
-            encoding_limits: Mutex::new(directory.read_record(ENCODING_LIMITS_FILE)?),
+            encoding_limits: Mutex::new(
+                directory.read_record(ENCODING_LIMITS_FILES[0])?.or(directory.read_record(ENCODING_LIMITS_FILES[1])?),
+            ),
             position_file_lock: Arc::default(),
             last_round: Mutex::default(),
             high_water_mark: AtomicU64::new(high_water_mark.0),
@@ -217,7 +220,7 @@ impl RoundWatcher {
             // The position selects a directory by its origin, so that is written first.
             study_directory.write_origin(&reported)?;
             directory.write_position(&reported, &restores)?;
-            directory.write_record(ENCODING_LIMITS_FILE, &limits, Durability::Recomputable).map(|()| reported)
+            directory.write_record(ENCODING_LIMITS_FILES[0], &limits, Durability::Recomputable).map(|()| reported)
         };
         let position = run_blocking(write_files).await?;
         (*self.position.lock(), *self.encoding_limits.lock()) = (Some(position), Some(limits));
