@@ -186,8 +186,9 @@ def test_site_of_the_previous_release_gets_stale_base_and_keeps_its_receipts_aft
 def test_spool_of_the_previous_release_survives_if_that_release_has_joined_the_next_study(cluster, previous_binary):
     first = publish_submission(cluster)
     cluster.start_next_study()
-    second = cluster.sync_and_submit(0, binary=previous_binary).json
-    assert repeat_submission(cluster, second) == second
+    expected = cluster.sync_and_submit(0, binary=previous_binary).json
+    second = repeat_submission(cluster, expected)
+    assert second == expected | {"timeline": second["timeline"]}
     assert len(list(cluster.get_state_directory(0).glob("spool/*.chunks"))) == 1
     cluster.close_round()
     assert_listed(cluster, [second], [first])

@@ -99,13 +99,13 @@ def test_no_metric_is_accepted_after_the_final_backup():
     site = moefed.Site(cluster.get_kit("s1"), timeout_seconds=20)
     version = cluster.publish_round([0, 1])
 
-    def report_metric():
-        return site.report_metrics({"final_loss": 0.25}, version=version, record_count=100)
+    def report_metric(name):
+        return site.report_metrics({name: 0.25}, version=version, record_count=100)
 
     cluster.request_json("study", "finish")
-    assert report_metric() == moefed.Status.ACCEPTED
+    assert report_metric("loss") == moefed.Status.ACCEPTED
     cluster.request_json("backup", "create", "backups/final")
-    assert report_metric() == moefed.Status.REFUSED
+    assert report_metric("late_loss") == moefed.Status.REFUSED
 
 
 def test_site_with_slow_connections_joins_the_next_study():
