@@ -260,7 +260,7 @@ fn settings_of_later_releases_are_kept_outside_the_inventory_file() {
         provision(directory.path(), &format!("{settings}{}", describe_nodes(&["a", "b", "c"])), &[]).unwrap();
     let inventory: toml::Table = load_config(directory.path().join("output/authority/inventory.toml")).unwrap();
     let stored: Settings = inventory["description"]["settings"].clone().try_into().unwrap();
-    assert_eq!((stored.max_staleness, stored.get_required_level()), (3, FeatureLevel::V3));
+    assert_eq!((stored.max_staleness, stored.get_required_level()), (3, FeatureLevel::V2));
     assert_eq!(
         Deployment::open(&directory.path().join("output")).unwrap().get_description(),
         deployment.get_description()

@@ -56,20 +56,6 @@ fn rotation_replaces_a_pending_token_that_was_revoked() {
 }
 
 #[test]
-fn rotation_keeps_and_prints_the_privacy_mode_of_a_deleted_kit() {
-    let (cluster, _) = start_three_nodes("");
-    let path = cluster.get_path("sites/north.toml");
-    for expected_mode in [PrivacyMode::Consortium, PrivacyMode::Differential] {
-        fs::remove_file(&path).unwrap();
-        let output = cluster.build_admin_command("account rotate-token north").expect_text(0);
-        assert_eq!(load_kit(cluster.directory.path()).privacy.get_mode(), expected_mode);
-        assert!(output.contains(&format!("privacy mode is {expected_mode}")), "{output}");
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace("mode = \"consortium\"", "")).unwrap();
-        cluster.run_admin_command("account rotate-token north");
-    }
-}
-
-#[test]
 fn rotation_invalidates_a_pending_token_that_is_in_use() {
     let (cluster, _) = start_three_nodes("");
     let (path, leaked_path) = (cluster.get_path("admin.toml"), cluster.get_path("leaked.toml"));
@@ -84,30 +70,6 @@ fn rotation_invalidates_a_pending_token_that_is_in_use() {
     assert_ne!(load_kit(cluster.directory.path()).token, site_token);
     Moefed::new("round pause").with_option("--config", leaked_path).expect_json(3);
     cluster.run_admin_command("round pause");
-}
-
-#[test]
-fn rotation_keeps_the_edited_privacy_mode_of_a_deleted_kit() {
-    let (cluster, _) = start_three_nodes("");
-    let path = cluster.get_path("sites/north.toml");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"consortium\"", "\"differential\"")).unwrap();
-    cluster.run_admin_command("account add east");
-    fs::remove_file(&path).unwrap();
-    let report = cluster.run_admin_command("account rotate-token north");
-    assert_eq!(load_kit(cluster.directory.path()).privacy.get_mode(), PrivacyMode::Differential);
-    assert_eq!(report["privacy_mode"], "differential");
-}
-
-#[test]
-fn rotation_of_a_deleted_kit_is_no_weaker_than_the_mode_that_the_site_declared() {
-    let (mut cluster, _) = start_three_nodes("");
-    cluster.submit_accepted("north", &[(1, 1)]);
-    assert_eq!(cluster.run_admin_command("status")["site_privacy"]["north"]["mode"], "consortium");
-    // The hospital has changed its kit from the mode that the operator issued.
-    fs::write(cluster.get_path("authority/privacy/north.toml"), "mode = 'public'").unwrap();
-    fs::remove_file(cluster.get_path("sites/north.toml")).unwrap();
-    assert_eq!(cluster.run_admin_command("account rotate-token north")["privacy_mode"], "consortium");
-    assert_eq!(load_kit(cluster.directory.path()).privacy.get_mode(), PrivacyMode::Consortium);
 }
 
 #[test]

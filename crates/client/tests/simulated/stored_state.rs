@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use moefed_client::{BackupDirectory, ClientError, Site, SubmissionInput};
+use moefed_client::{BackupDirectory, ClientError, ListedReceipt, Site, SubmissionInput};
 use moefed_platform::{Lane, TransferProgress, Transport, TransportError};
 use moefed_protocol::{Encoding, Receipt, RefusalReason, Verdict, Version};
 use moefed_test_cluster::{Fault, TestCluster, list_site_receipts};
@@ -58,34 +58,31 @@ fn stored_receipt_follows_a_restore_that_discards_its_round_and_one_that_contain
 }
 
 #[test]
-fn submission_to_a_restored_cluster_updates_the_stored_receipts() {
+fn submission_to_a_restored_cluster_updates_the_ancestry_of_the_stored_receipts() {
     run_with_cluster(async |cluster| {
         let (north, backup) = (cluster.create_site("north"), create_backup(&cluster).await);
         let site = north.open().await;
-        site.submit(create_input(0, [3], 1)).await.unwrap();
+        let receipt = site.submit(create_input(0, [3], 1)).await.unwrap();
         site.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
         restore_on_wiped_nodes(&cluster, &backup, 100).await;
         let site = north.reopen(site).await;
         site.submit(create_input(1, [3], 2)).await.unwrap();
-        assert_eq!(read_first_receipt(&site).await.reason, Some(RefusalReason::StaleBase));
+        assert_eq!(site.list_receipts().await.unwrap()[0], ListedReceipt { receipt, is_in_model: false });
     });
 }
 
 #[test]
-fn restore_that_the_cluster_does_not_report_discards_the_stored_receipt() {
+fn node_of_a_release_before_0_3_1_is_refused() {
     run_with_cluster(async |cluster| {
-        let (north, backup) = (cluster.create_site("north"), create_backup(&cluster).await);
+        let north = cluster.create_site("north");
         let site = north.open().await;
-        site.submit(create_input(0, [3], 1)).await.unwrap();
-        restore_on_wiped_nodes(&cluster, &backup, 10_000_000).await;
         let mut round = serde_json::json!(cluster.admin.get_round().await.unwrap());
         let later_fields = ["feature_level", "restores", "incarnation_id", "layout_hash"];
         round.as_object_mut().unwrap().retain(|name, _| !later_fields.contains(&name.as_str()));
         north
             .link
             .set_faults(move |request| request.contains("/v1/round").then(|| Fault::Respond(200, round.to_string())));
-        site.get_round().await.unwrap();
-        assert_eq!(read_first_receipt(&site).await.reason, Some(RefusalReason::StaleBase));
+        assert!(site.get_round().await.unwrap_err().to_string().contains("upgrade every node"));
     });
 }
 
@@ -95,14 +92,14 @@ fn cluster_that_was_created_again_gets_no_spool_and_confirms_no_receipt_of_the_f
         let north = cluster.create_site("north");
         let site = north.open().await;
         site.sync(None).await.unwrap();
-        site.submit(create_input(0, [3], 1)).await.unwrap();
+        let receipt = site.submit(create_input(0, [3], 1)).await.unwrap();
         site.prepare(create_input(0, [3], 2)).await.unwrap();
         wipe_nodes(&cluster).await;
         cluster.import_model(create_source(7, 0.05)).await;
         assert!(matches!(site.sync(None).await, Err(ClientError::StudyReplaced(Version(0)))));
         let site = north.reopen(site).await;
         assert_eq!(site.resume_submissions().await.unwrap(), []);
-        assert_eq!(read_first_receipt(&site).await.reason, Some(RefusalReason::StaleBase));
+        assert_eq!(site.list_receipts().await.unwrap(), [ListedReceipt { receipt, is_in_model: false }]);
         site.sync(None).await.unwrap();
         cluster.verify_weights(&site, 0, None).await;
         cluster.close_and_verify_round(&[site.submit(create_input(0, [3], 1)).await.unwrap()]).await;

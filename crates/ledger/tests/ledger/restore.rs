@@ -64,7 +64,7 @@ fn receipt_survives_a_restore_exactly_if_its_round_was_published() {
 
 #[test]
 fn resumed_restore_at_level_4_repeats_each_new_invalidation_once_before_it_opens() {
-    let mut restore = create_restore(&Harness::new());
+    let mut restore = create_restore(&Harness::with_feature_level(FeatureLevel::V4));
     let mut harness = Harness::default();
     let set_state = |name: &str, state| AdminAction::SetAccountState { name: name.into(), state };
     let rotate_token =

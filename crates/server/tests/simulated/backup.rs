@@ -87,7 +87,9 @@ fn restore_keeps_published_receipts_and_moves_sites_that_saw_later_versions_forw
             cluster.admin.export_model(version, Arc::new(|_, _: &[f32]| Ok(()))).await.unwrap();
         }
         assert_eq!(cluster.admin.list_receipts("site-0", Some(Version(0)), None).await.unwrap(), receipts);
-        assert_eq!(cluster.admin.list_actions().await.unwrap(), actions);
+        let mut restored_actions = cluster.admin.list_actions().await.unwrap();
+        assert_eq!(restored_actions.pop().unwrap().action, AdminAction::ConfirmRestore);
+        assert_eq!(restored_actions, actions);
         assert_eq!(cluster.admin.get_round_record(Version(2)).await.unwrap(), record);
         assert_eq!(cluster.admin.get_round_record(version).await.unwrap().reverted_to, Some(Version(5)));
         let node = cluster.get_node(1);
@@ -133,7 +135,7 @@ fn backup_of_a_restored_cluster_is_restored_in_turn_after_an_interruption() {
         send(&restore).await.unwrap();
         // The restore is interrupted here. No receipt is given until it is complete.
         let stale = RawSubmission::new(&cluster, 0, 0, &[1]);
-        assert_error(stale.begin(&node).await, ErrorCode::Unavailable, "not imported");
+        assert_error(stale.begin(&node).await, ErrorCode::Unavailable, "backup confirm");
         assert_eq!(restore_backup(&cluster, &backup, Some(Version(300))).await.unwrap(), Version(200));
         assert_eq!(
             cluster.admin.list_receipts("site-0", None, None).await.unwrap(),

@@ -145,7 +145,7 @@ fn intact_weights_are_restored_whatever_other_file_is_damaged_or_missing() {
             let has_records = (name, is_missing) != ("archive", true);
             let expected_record = if has_records { Ok(record.unwrap()) } else { Err(Some(ErrorCode::Released)) };
             assert_eq!(admin.get_round_record(Version(1)).await.map_err(|error| error.get_api_code()), expected_record);
-            assert_eq!(admin.list_actions().await.unwrap().len(), if has_records { 2 } else { 0 });
+            assert_eq!(admin.list_actions().await.unwrap().len(), if has_records { 3 } else { 1 });
             cluster.run_round().await;
             assert_eq!(admin.list_receipts("site-0", Some(version), None).await.unwrap().len(), 1);
             create_backup(&cluster).await;
@@ -243,6 +243,7 @@ fn pinned_version_is_restored_from_deferred_stripe_hashes() {
         admin.begin_restore(&restore, &damage).await.unwrap();
         sleep(Duration::from_secs(30)).await;
         admin.complete_restore(&backup, &damage).await.unwrap();
+        cluster.execute_action(AdminAction::ConfirmRestore).await;
         cluster.wait_until_ready().await;
         assert_eq!(admin.get_stripe_hashes(Version(0)).await.unwrap(), backup.get_ledger().stripe_hashes[&Version(0)]);
         admin.export_model(Version(0), Arc::new(|_, _: &[f32]| Ok(()))).await.unwrap();
@@ -271,9 +272,9 @@ fn backup_has_the_metrics_that_selected_its_best_version_and_no_later_report() {
 }
 
 #[test]
-fn backup_is_refused_to_a_client_below_feature_level_3() {
+fn backup_is_refused_to_a_client_that_would_omit_its_timelines() {
     run_with_cluster(ClusterOptions::default(), async |cluster| {
-        for (feature_level, expected_status) in [(2, 409), (3, 200), (4, 200)] {
+        for (feature_level, expected_status) in [(2, 409), (3, 409), (4, 409), (5, 200)] {
             let mut request = build_request("operator", "GET /v1/backup", ().into());
             request.headers_mut().insert(FEATURE_LEVEL_HEADER, feature_level.into());
             assert_eq!(cluster.get_node(0).send_request(request).await.status(), expected_status);
