@@ -74,12 +74,8 @@ class GradientMeasurement:
         # This may replay an earlier pass, which cannot run within `avoid_reentrant_checkpoints`.
         take_counts = stack.enter_context(counter.count_passes())
         stack.enter_context(_compat.avoid_reentrant_checkpoints())
-
-        output_errors, scale_gradients = (
-            OutputErrors(model.module, stack),
-            self.scaling.bind_parameters(binding, space.parameters),
-        )
-
+        output_errors = OutputErrors(model.module, stack)
+        scale_gradients = self.scaling.bind_parameters(binding, space.parameters)
         stack.enter_context(model.module.register_forward_hook((error_counter := ErrorCounter()).observe_outputs))
 
         def record_input(
@@ -88,11 +84,12 @@ class GradientMeasurement:
             if arguments and isinstance(tokens := arguments[0], Tensor) and tokens.shape[-1:] == (width,):
                 inputs[name] = [(0, build_vector(tokens.detach().reshape(-1, width).float()))]
 
-        layers = [(name, name, compute_mean_direction) for name in self.router_names]
-        layers += [(head.statistic_name, head.weight_name, build_head_vector) for head in self.heads]
-        for name, part_name, build_vector in layers:
-            hook = partial(record_input, name, binding.get_current_tensor(part_name).shape[1], build_vector)
-            stack.enter_context(binding.locations[part_name].module.register_forward_pre_hook(hook))
+        for name in self.router_names:
+            hook = partial(record_input, name, binding.get_current_tensor(name).shape[1], compute_mean_direction)
+            stack.enter_context(binding.locations[name].module.register_forward_pre_hook(hook))
+        for head in self.heads:
+            hook = partial(record_input, head.statistic_name, head.width, build_head_vector)
+            stack.enter_context(model.module.get_submodule(head.module_path).register_forward_pre_hook(hook))
 
         def measure_loss(compute_loss: Callable[[], Any]) -> Vectors:
             # The previous patient's pass may have ended with an exception.

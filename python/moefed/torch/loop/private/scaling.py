@@ -32,6 +32,7 @@ class Head(NamedTuple):
     """A trainable shared linear layer with fewer outputs than inputs, outside the list of blocks that have experts."""
 
     statistic_name: str
+    module_path: str
     weight_name: str
     bias_name: str | None
     width: int
@@ -47,15 +48,16 @@ def list_heads(model: WorkerModel) -> tuple[Head, ...]:
     expert_modules = {binding.locations[name].module for name in binding.locations.keys() & expert_parts}
     block_lists = (set(module.modules()) for module in model.module.modules() if isinstance(module, nn.ModuleList))
     block_modules = set[nn.Module]().union(*(modules for modules in block_lists if modules & expert_modules))
-    for layer in reversed([module for module in model.module.modules() if module not in block_modules]):
+    for path, layer in reversed(list(model.module.named_modules())):
         if (
             isinstance(layer, nn.Linear)
+            and layer not in block_modules
             and layer.weight in names
             and layer.out_features < layer.in_features <= MAX_TOTAL_HEAD_WIDTH - sum(head.width for head in heads)
             and layer.weight.numel() <= MAX_HEAD_SIZE
         ):
             name = f"head/{len(heads)}/{layer.in_features}"
-            heads.append(Head(name, names.pop(layer.weight), names.get(layer.bias), layer.in_features))
+            heads.append(Head(name, path, names.pop(layer.weight), names.get(layer.bias), layer.in_features))
     return tuple(heads[:MAX_HEAD_COUNT])
 
 
@@ -151,7 +153,8 @@ class Scaling(NamedTuple):
     def restore_heads(self, gradient: dict[str, Floats]) -> None:
         """Apply the transpose of `scale_gradients`, so that the step is one of descent."""
         for scaling in self.heads:
-            (_, weight_name, bias_name, _), scale, center = scaling
+            (head, scale, center) = scaling
+            weight_name, bias_name = head.weight_name, head.bias_name
             gradient[weight_name] = weight = gradient[weight_name] * np.float32(scale)
             if bias_name is None:
                 weight -= np.outer(weight @ center, scaling.compute_bias_direction())
