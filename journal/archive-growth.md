@@ -65,3 +65,25 @@ Full disks release every second version, not the oldest: that takes five steps i
 
 Deleting old records would turn a repeated input's receipt into a `duplicate` refusal, because its id depends on a random nonce. A derived nonce does not
 help, since the id also depends on the cached base of the encoding. An 8-byte fingerprint for each base, in a table of 2 MiB, keeps the promise for seven years.
+
+## Measurements of release 0.3.1
+
+Three nodes with five years of synthetic 400-site records: 175,200 rounds, 350,000 records and 34 GB. These are single runs of a
+development build with data on tmpfs, on 32 cores that other work kept at a load of 85 to 170. A real disk limits the rows that
+read or write the whole archive.
+
+    python benchmarks/aged_cluster.py --directory /dev/shm/aged
+
+| | Time |
+|---|---|
+| A wiped node has published a round with one other node | 12 s |
+| It has the whole archive, and is ready | 213 s, with at most 420 MB of memory |
+| All nodes restart: first round; all verified and ready | 15 s; 97 s |
+| `moefed receipts SITE` without `--from-version`, with release 0.2.0 | 216 s |
+| First backup | 126 s |
+| Each of three later backups, one round apart | 2.1 to 2.9 s, for the new records, the weights and an index of 28 MB |
+
+With 4,000 sites of 25 experts and two retained rounds, the ledger's state is 2.5 MB after a publication. It grows by 29 KB with each
+submission of the open round. Entries wait 40 to 70 ms for a snapshot, while the state is cloned.
+
+    cargo test -p moefed-ledger measure_the_state -- --ignored --nocapture

@@ -81,3 +81,12 @@ recent transfer, 60 of 60 pass.
 
 With those changes, its three reproductions accepted 65 of 65 punctual submissions. The third row's site was stuck because of a fault in the client's probes, which is fixed too.
 The longer failover time first excused later uploads in a healthy round, in 2 of 60 seeds. Without that, 1,000 of 1,000 pass.
+
+## Details of the rules in release 0.4.0
+
+- Failures at intervals shorter than a failover add twice its time, plus the time that they span.
+- An API address counts as failed only if it answered within the last period and `max_close_delay`. The other voters probe every 5 s, so a new
+  leader has such an answer too. A stalled barrier does not count on a node that stores delayed chunks.
+- A node that has been down for `replace_node_after` and holds no stripe does not count as down.
+- A wait during which no waiting chunk is stored, and after which no request still waits, is a stall and does not lower the capacity.
+- After a restart of all nodes, the plan is measured again in one round.

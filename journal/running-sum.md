@@ -48,3 +48,9 @@ cores takes 0.2 s in the first case and 1 s in the second, against a target of 5
   once by running `merge_rule` under `qemu-x86_64 -cpu Haswell` and `-cpu Nehalem`, without its slowest test.
 
 The `i128` path and the budget of 16 bytes have since been replaced by carries into a second limb; see one-pass-ingest.md.
+
+## The speed of release 0.3.1
+
+Decoding, validating and adding a quantized chunk of 500,000 parameters takes 0.26 ms on one core. Wide sums take up to 1.04 times as long with
+10 million tokens a site, and 1.3 times with a billion. That is from three runs of `cargo bench -p moefed-codec ingest` on a loaded
+AMD EPYC virtual machine with AVX-512.

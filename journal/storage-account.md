@@ -29,7 +29,7 @@ leader proposes two facts: each node's storage, and which uploads have stalled. 
 | The releases are a list of alternatives, evaluated without a change | Release 0.3.1 applied them to a copy of the ledger, which a refused begin would now pay for at every retry |
 | An expired lease only permits an eviction | Evicting at once would cost a site its uploaded chunks after 10 s without a link, on empty disks |
 | `storage_bytes` is measured: free space, plus what the store holds or can reclaim | A configured size is wrong by default, and knows nothing of other programs. The declaration is lower by 1/64 of the free space, so that the ledger's own growth causes few entries |
-| "Never fits" refers to the most that a node has ever declared | With the current declaration, another program's temporary file would give sites a final error |
+| "Never fits" refers to the size of the file system | With `storage_bytes`, another program's temporary file would give sites a final error |
 | A majority must have space | Requiring all replicas would let one small disk release everyone's history |
 | Full nodes give stripes to nodes that remain emptier | "The target must fit one more submission" moves nothing when all nodes are nearly full, although a small submission would then fit. Each such move lowers the sum of the squares of the free space, so none is undone |
 
@@ -52,6 +52,8 @@ If the chunk lists leave the ledger, a begin needs only its totals by set. The s
   meets a full disk evicts itself, because it would otherwise never begin again.
 - **Declaring each node that goes down.** A leader whose inbound links were cut appended that entry to some logs, which changed who could win
   the election. Availability is now declared only while space is limited.
+- **Defining "never fits" by the most that a node had ever declared.** In 2 of 200 new seeds the disks were full from the cluster's creation on,
+  and a site got the final error for 370 bytes.
 - **Assuming that an evicted chunk is deleted.** A chunk stayed until it was subtracted from its running sum, and no subtraction runs while a
   round is closing. The account had space for the publication and the disk had none. A node without space now empties such a sum instead.
 

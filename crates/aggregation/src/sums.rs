@@ -277,6 +277,7 @@ mod tests {
             encoding: None,
             privacy: None,
             unused_tensors: Default::default(),
+            training_config_hash: None,
         };
         Chunk::find(manifest.compute_id(), Arc::new(manifest), STRIPE).unwrap()
     }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct DiskReport {
     /// The space that the store's chunks and weights take or could take. Release 0.3.1 reports none.
     pub storage_bytes: Option<u64>,
+    /// The size of the file system.
+    pub disk_bytes: u64,
     /// `reserved_disk_bytes`.
     pub reserved_bytes: u64,
     /// The placement for which the node has counted the next three sizes. Only a leader of release 0.3.1 reads them.

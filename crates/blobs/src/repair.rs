@@ -85,6 +85,7 @@ impl Repairer {
             write_error: self.replica.store.get_write_error().map(|error| error.to_string()),
             has_stalled_write: self.replica.store.has_stalled_write(),
             storage_bytes: Some(usage.get_usable_bytes().saturating_add(usage.durable_record_bytes)),
+            disk_bytes: usage.total_bytes,
             reserved_bytes: self.resources.reserved_disk_bytes,
             publication_deficit_bytes: required_bytes.saturating_sub(usage.get_usable_bytes()),
             ..self.disk_report.lock().clone()

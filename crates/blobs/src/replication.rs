@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use moefed_platform::process::spawn;
 use moefed_protocol::limits::MAX_BATCHED_CHUNK_BYTES;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, StripePlacement};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, StripePlacement};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -44,24 +44,12 @@ impl Replicator {
     }
 
     /// `local_copy` runs if this node is a replica, after `data` has been verified against `blob.hash`.
-    pub async fn replicate_blob(
-        &self,
-        blob: BlobId,
-        data: Bytes,
-        feature_level: FeatureLevel,
-        local_copy: LocalCopy,
-    ) -> Result<(), ApiError> {
+    pub async fn replicate_blob(&self, blob: BlobId, data: Bytes, local_copy: LocalCopy) -> Result<(), ApiError> {
         let (placement, started_at) = (self.peers.catalog.get_placement(blob.stripe), Instant::now());
         blob.verify_hash(&data).await?;
         let (result_sender, result) = oneshot::channel();
-        let replication = Replication {
-            replicator: self.clone(),
-            blob,
-            feature_level,
-            placement,
-            started_at,
-            cancellation: SetOnce::new(),
-        };
+        let replication =
+            Replication { replicator: self.clone(), blob, placement, started_at, cancellation: SetOnce::new() };
         // The copies that have been sent continue after the majority, and if the caller is cancelled.
         spawn(replication.send_copies(data, local_copy, result_sender));
         result.await.unwrap_or_else(|_| Err(ApiError::unavailable("the node is shutting down")))
@@ -72,7 +60,6 @@ impl Replicator {
 struct Replication {
     replicator: Replicator,
     blob: BlobId,
-    feature_level: FeatureLevel,
     placement: StripePlacement,
     started_at: Instant,
     /// Cancels the copies that still wait for a send window. Repair restores them.
@@ -190,9 +177,7 @@ impl Replication {
         };
         let result = match local_copy {
             Some(local_copy) => local_copy.await,
-            None if self.feature_level >= FeatureLevel::V2 && data.len() <= MAX_BATCHED_CHUNK_BYTES => {
-                batcher.store_copy(peers, node, self.blob, data).await
-            }
+            None if data.len() <= MAX_BATCHED_CHUNK_BYTES => batcher.store_copy(peers, node, self.blob, data).await,
             // Boxed, so that the other copies need not allocate and move its state.
             None => Box::pin(peers.call_node(node, &STORE_BLOB, &self.blob.build_payload(data))).await.map(drop),
         };

@@ -312,7 +312,7 @@ impl Injector {
     async fn pause_before_proposal(&self, duration: Duration) {
         let world = &self.world;
         let [host, _] =
-            world.request_monitor.wait_for_request(world.choose_item(&["confirm-chunks", "report-hashes"])).await;
+            world.request_monitor.wait_for_request(world.choose_item(&["report-chunks", "report-hashes"])).await;
         let Some(process) = world.nodes.iter().find(|node| node.host == host).and_then(Machine::get_process) else {
             return;
         };

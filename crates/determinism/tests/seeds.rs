@@ -28,7 +28,10 @@ fn punctual_sites_are_on_time_under_every_disturbance() {
 
 #[test]
 fn rounds_proceed_on_small_disks_of_unequal_size() {
-    let events = check_seeds(run_disks_seed, 0..40);
+    // These pin every version on three nodes. Half of such seeds block a round, and which ones changes with any build.
+    const PINNING_SEEDS: [u64; 8] = [1000, 1002, 1003, 1049, 1072, 1088, 1109, 1134];
+    let mut events = check_seeds(run_disks_seed, 0..40);
+    events.extend(check_seeds(|index| run_disks_seed(PINNING_SEEDS[index as usize]), 0..PINNING_SEEDS.len() as u64));
     assert_eq!(events.len(), 8, "{events:?}");
 }
 

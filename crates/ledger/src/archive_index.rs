@@ -67,6 +67,13 @@ impl Ledger {
         if self.feature_level < FeatureLevel::V4 {
             return;
         }
+        if self.feature_level >= FeatureLevel::V5
+            && !self.is_open()
+            && parse_round_key(key).is_some_and(|round| self.restores.get(&self.latest_version) == Some(&round))
+            && let Ok(record) = decode_value(value)
+        {
+            self.restore_learning_rates(&record);
+        }
         if is_action_key(key)
             && let Ok(record) = decode_value::<ActionRecord>(value)
         {

@@ -135,8 +135,12 @@ pub enum Operation {
     SetStudyReadOnly,
     /// At feature level 4: releases a base within `max_staleness`.
     ReleaseFreshBase(Version),
-    /// Extends the deadline of `round`, if it is open, as if its predecessor were published by this entry.
+    /// At feature level 4: extends the deadline of `round`, if it is open, as if its predecessor were published by this entry.
     ExtendDeadline {
+        round: Version,
+    },
+    /// Like `ExtendDeadline`, once for each publication. The proposer has applied that publication.
+    StartPeriod {
         round: Version,
     },
     DeclareStorage(BTreeMap<NodeId, NodeStorage>),
@@ -179,6 +183,7 @@ impl RequiredLevel for Operation {
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
             Self::ReportFit { site, report } => combine_levels!(V5, site, report),
             Self::SetStudyReadOnly => FeatureLevel::V4,
+            Self::StartPeriod { round } => combine_levels!(V5, round),
             Self::DeclareStorage(_) | Self::SetLeases(_) => FeatureLevel::V5,
             Self::RecordRoundBytes { round, stripe_bytes } => combine_levels!(V5, round, stripe_bytes),
             Self::ExtendDeadline { round } => combine_levels!(V4, round),

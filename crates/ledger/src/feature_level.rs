@@ -35,6 +35,7 @@ impl Ledger {
             }
             self.get_open_round_mut().feature_level = feature_level.get_merge_level();
             self.settings = self.settings.upgrade_to(feature_level);
+            self.record_offered_rates();
             if previous_level < FeatureLevel::V3 {
                 self.migrate_outlier_factor();
                 self.migrate_best_version();

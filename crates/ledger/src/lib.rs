@@ -39,6 +39,7 @@ mod storage;
 mod study;
 mod submissions;
 mod timelines;
+mod training_configs;
 mod version_series;
 
 pub use automatic_reservations::SMALL_SITE_FACTOR;

@@ -37,9 +37,6 @@ pub struct NodeRecord {
     /// `None` until the node's first declaration.
     #[serde(default, skip_serializing_if = "is_default")]
     pub storage: Option<NodeStorage>,
-    /// The largest `storage_bytes` that the node has declared.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub max_storage_bytes: u64,
 }
 
 impl NodeRecord {
@@ -106,14 +103,7 @@ impl Ledger {
         if self.nodes.len() == MAX_NODE_COUNT {
             return Err(create_conflict(format!("the cluster has {MAX_NODE_COUNT} nodes, which is the limit")));
         }
-        let record = NodeRecord {
-            spec,
-            state: NodeState::Active,
-            is_failed: false,
-            is_voter: false,
-            storage: None,
-            max_storage_bytes: 0,
-        };
+        let record = NodeRecord { spec, state: NodeState::Active, is_failed: false, is_voter: false, storage: None };
         self.nodes.insert(record.spec.id, record);
         Ok(())
     }

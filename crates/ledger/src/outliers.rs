@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use moefed_protocol::instructions::TrainingConfig;
 use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
-use moefed_protocol::{FeatureLevel, Outlier, Settings, Version};
+use moefed_protocol::{FeatureLevel, Manifest, Outlier, Settings, Version};
 
 use crate::Ledger;
 use crate::outlier_rule::{
     Peers, record_close, record_revert, record_submission, remove_departed_sites, restore_references,
 };
+use crate::training_configs::find_learning_rate;
 
 /// A merged outlier is reported until this many further rounds have closed.
 const REPORTED_ROUND_COUNT: u64 = 4;
@@ -30,8 +30,11 @@ const MIN_MEASURED_TOKEN_COUNT: f64 = 1e3;
 /// The estimate of a private site with few patients can be far below its tokens.
 const MIN_PRIVATE_COUNT_REFERENCE: f64 = 1e4;
 
-fn find_learning_rate(config: &TrainingConfig) -> Option<f64> {
-    config.get("learning_rate")?.as_f64().filter(|rate| *rate > 0.0)
+/// What the ledger knows of the configuration that a submission was trained with.
+#[derive(Clone, Copy)]
+pub(crate) struct Training {
+    base_version: Version,
+    declared_rate: Option<f64>,
 }
 
 impl Ledger {
@@ -55,15 +58,21 @@ impl Ledger {
             && !self.evaluations.best_versions.is_ancestor(round, self.latest_version)
     }
 
+    pub(crate) fn describe_training(&self, manifest: &Manifest) -> Training {
+        Training { base_version: manifest.base_version, declared_rate: self.find_declared_rate(manifest) }
+    }
+
     /// Returns the reason to refuse a submission that is being committed, if there is one.
-    pub(crate) fn find_outlier(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<Outlier> {
+    pub(crate) fn find_outlier(&self, site: &str, training: Training, size: &SubmissionSize) -> Option<Outlier> {
         let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
         let usual = self.site_sizes.find_usual_size(site, size);
-        let is_unchanged = self.site_sizes.sites.get(site).is_some_and(|previous| {
-            previous.is_acknowledged && size.rms <= MAX_UNCHANGED_RMS_RATIO * previous.latest.rms
-        }) || self.is_usual_at_continued_rate(site, base_version, size);
+        let may_continue_rate = training.declared_rate.is_some()
+            || self.site_sizes.sites.get(site).is_some_and(|previous| {
+                previous.is_acknowledged && size.rms <= MAX_UNCHANGED_RMS_RATIO * previous.latest.rms
+            })
+            || self.is_usual_at_continued_rate(site, training.base_version, size);
         let compare_size = |peers| {
-            self.compare_with_peers(&self.scale_peers(peers, base_version, size, is_unchanged), size, usual, 0.0)
+            self.compare_with_peers(&self.scale_peers(peers, training, size, may_continue_rate), size, usual, 0.0)
         };
         if let Break(outlier) = self.judge_submission(site, is_same_kind, compare_size) {
             return outlier;
@@ -113,7 +122,7 @@ impl Ledger {
         rates.into_iter().map(|(_, rate)| rate).filter(|_| self.feature_level >= FeatureLevel::V4)
     }
 
-    /// Returns the configured `learning_rate` of a submission without noise. A manifest does not declare it, so if it has
+    /// Returns the configured `learning_rate` of a submission without noise. Its manifest does not declare it, so if it has
     /// changed since `base_version`, the growth of the site's RMS selects a value between the lowest and the highest.
     /// A new site's RMS is compared with its peers'. Without peers it gets the highest rate, which raises no limit.
     fn estimate_learning_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> Option<f64> {
@@ -140,11 +149,12 @@ impl Ledger {
 
     /// Scales the peers of a submission without noise to the highest `learning_rate` of a retained round since its
     /// `base_version`. The operator may have withdrawn one of `initial_rates` as harmful, so such a rate counts only if
-    /// the round of `base_version` had it throughout and merged submissions, and `may_continue_rate` is set.
+    /// the round of `base_version` had it throughout and merged submissions, and `may_continue_rate` is set. A declared rate
+    /// can only lower the result.
     fn scale_peers(
         &self,
         peers: Peers,
-        base_version: Version,
+        Training { base_version, declared_rate }: Training,
         size: &SubmissionSize,
         may_continue_rate: bool,
     ) -> Peers {
@@ -154,7 +164,9 @@ impl Ledger {
             .reduce(f64::max)
             .map(|rate| rate.max(self.find_continued_rate(base_version).filter(|_| may_continue_rate).unwrap_or(0.0)));
         match max_rate.zip(self.find_oldest_rate()) {
-            Some((max_rate, oldest_rate)) if !size.has_noise() => peers.scale_to_rate(max_rate, oldest_rate),
+            Some((max_rate, oldest_rate)) if !size.has_noise() => {
+                peers.scale_to_rate(declared_rate.map_or(max_rate, |rate| rate.min(max_rate)), oldest_rate)
+            }
             _ => peers,
         }
     }
@@ -236,7 +248,7 @@ impl Ledger {
     pub(crate) fn record_size(
         &mut self,
         site: &str,
-        base_version: Version,
+        training: Training,
         size: SubmissionSize,
         outlier: Option<Outlier>,
     ) {
@@ -244,7 +256,9 @@ impl Ledger {
             self.outlier_window.record_refusal(self.open_round, site, outlier);
         }
         if self.feature_level >= FeatureLevel::V3 {
-            let learning_rate = self.estimate_learning_rate(site, base_version, &size);
+            let declared_rate = training.declared_rate.filter(|_| !size.has_noise());
+            let learning_rate =
+                declared_rate.or_else(|| self.estimate_learning_rate(site, training.base_version, &size));
             record_submission(&mut self.site_sizes, site, size, learning_rate, outlier.is_none());
         } else if outlier.is_none() {
             self.outlier_window.record_acknowledgement(self.open_round, size);
@@ -265,7 +279,7 @@ impl Ledger {
                 peers = Peers::select(sizes, site, |_| true);
             }
             // The commit has replaced the site's previous RMS.
-            let peers = self.scale_peers(peers, record.manifest.base_version, &size, true);
+            let peers = self.scale_peers(peers, self.describe_training(&record.manifest), &size, true);
             let outlier = self.compare_with_peers(&peers, &size, None, 0.0)?;
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))

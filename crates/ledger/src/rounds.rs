@@ -50,6 +50,9 @@ pub struct Round {
     /// Set by the close.
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub uncounted_sites: BTreeMap<String, AccountState>,
+    /// The previous round is published, and `StartPeriod` has yet to say when. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub awaits_period_start: bool,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -65,13 +68,13 @@ impl Round {
         self.deadline_ms.saturating_sub(time_ms) > 2 * self.duration_ms
     }
 
-    /// Returns how far the deadline must move if the previous round's version becomes visible at `time_ms`.
-    pub fn compute_extension_ms(&self, time_ms: u64) -> u64 {
-        time_ms.saturating_add(self.duration_ms * MIN_REMAINING_PERCENT / 100).saturating_sub(self.deadline_ms)
+    fn get_min_remaining_ms(&self) -> u64 {
+        self.duration_ms * MIN_REMAINING_PERCENT / 100
     }
 
+    /// The previous round's version becomes visible at `time_ms`.
     fn extend_deadline(&mut self, time_ms: u64) {
-        let extension_ms = self.compute_extension_ms(time_ms);
+        let extension_ms = time_ms.saturating_add(self.get_min_remaining_ms()).saturating_sub(self.deadline_ms);
         self.deadline_extension_ms += extension_ms;
         self.deadline_ms += extension_ms;
     }
@@ -103,7 +106,8 @@ impl Ledger {
     /// Returns the time until the open round's deadline, or `None` while rounds are paused.
     pub fn get_remaining_ms(&self, time_ms: u64) -> Option<u64> {
         let round = self.rounds.get(&self.open_round).filter(|_| !self.is_paused)?;
-        Some(round.deadline_ms.saturating_sub(time_ms).min(round.duration_ms))
+        let min_remaining_ms = if round.awaits_period_start { round.get_min_remaining_ms() } else { 0 };
+        Some(round.deadline_ms.saturating_sub(time_ms).clamp(min_remaining_ms, round.duration_ms))
     }
 
     /// Returns the longer of the open round's period and the `round_duration` of the next round.
@@ -178,6 +182,7 @@ impl Ledger {
         round.has_masks =
             !reservations.is_empty() && reservation_mode.is_some_and(|mode| mode != ReservationMode::Unmasked);
         round.reservations = reservations;
+        self.record_offered_rates();
     }
 
     /// Gives the open round another period. If it is empty it takes the current settings, since its own may be the cause.
@@ -294,8 +299,21 @@ impl Ledger {
         self.rounds.get_mut(&round).expect("the closing round is retained").published_at_ms = Some(time_ms);
         self.record_version(round, hashes, None, archive);
         self.get_open_round_mut().extend_deadline(time_ms);
+        self.await_period_start();
         self.advance_revert(time_ms, archive);
         self.release_expired_data();
+        Ok(Outcome::Applied)
+    }
+
+    /// An entry has the time of its proposal, and a stalled ledger can commit it much later.
+    fn await_period_start(&mut self) {
+        self.get_open_round_mut().awaits_period_start = self.feature_level >= FeatureLevel::V5;
+    }
+
+    pub(crate) fn start_period_after_publication(&mut self, round: Version, time_ms: u64) -> Response {
+        if round == self.open_round && std::mem::take(&mut self.get_open_round_mut().awaits_period_start) {
+            self.get_open_round_mut().extend_deadline(time_ms);
+        }
         Ok(Outcome::Applied)
     }
 
@@ -399,5 +417,6 @@ impl Ledger {
         self.record_version(round, self.versions[&target].clone(), Some(target), archive);
         self.rounds.remove(&round);
         self.start_round(round.get_next(), time_ms, time_ms);
+        self.await_period_start();
     }
 }

@@ -27,6 +27,7 @@ use crate::reservations::FormerReservations;
 use crate::rounds::Revert;
 use crate::storage::StorageAccount;
 use crate::timelines::Timelines;
+use crate::training_configs::OfferedRates;
 use crate::version_series::VersionSeries;
 use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
 
@@ -126,6 +127,8 @@ pub struct Ledger {
     /// Present in an open cluster from feature level 5 on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) storage: Option<StorageAccount>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) offered_rates: OfferedRates,
 }
 
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
@@ -171,6 +174,7 @@ impl Ledger {
             }
             Operation::CheckDeadline { round } => self.check_deadline(round, time_ms, archive),
             Operation::ExtendDeadline { round } => self.extend_deadline(round, time_ms),
+            Operation::StartPeriod { round } => self.start_period_after_publication(round, time_ms),
             Operation::ArchiveManifests(ids) => self.archive_manifests(&ids, archive),
             Operation::ReleaseFreshBase(version) => self.release_fresh_base(version),
             Operation::ReleaseVersions(versions) => self.release_versions_early(&versions),

@@ -254,11 +254,12 @@ impl Ledger {
         let round = self.open_round;
         if self.feature_level >= FeatureLevel::V2 {
             let size = SubmissionSize::new(&record.manifest, magnitude);
-            if let Some(outlier) = self.find_outlier(site, base_version, &size) {
+            let training = self.describe_training(&record.manifest);
+            if let Some(outlier) = self.find_outlier(site, training, &size) {
                 let response = self.refuse_outlier(site, id, base_version, outlier);
-                return response.inspect(|_| self.record_size(site, base_version, size, Some(outlier)));
+                return response.inspect(|_| self.record_size(site, training, size, Some(outlier)));
             }
-            self.record_size(site, base_version, size, None);
+            self.record_size(site, training, size, None);
         }
         self.privacy.record_acknowledgement(round, &self.submissions[&id].manifest);
         self.update_submission(id, |record| {

@@ -45,6 +45,12 @@ pub trait FileSystem: Send + Sync {
     /// Takes an exclusive lock until the result is dropped or the process ends; fails with `WouldBlock` if it is held.
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>>;
 
+    /// Returns the size of the file system that contains `path`. A simulated disk has no size: its capacity stands for the
+    /// space that other programs leave.
+    fn get_total_bytes(&self, _path: &Path) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     /// Opens a file that bypasses the page cache where the file system allows it. The offset, length and buffer address
     /// of each read and write must be multiples of [`BLOCK_BYTES`]. Durability still requires [`File::sync`].
     fn open_direct(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {

@@ -122,6 +122,11 @@ impl FileSystem for OsFileSystem {
         Ok(statistics.f_bavail * statistics.f_frsize)
     }
 
+    fn get_total_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_blocks * statistics.f_frsize)
+    }
+
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>> {
         let file = build_open_options().create(true).open(path)?;
         file.try_lock().map_err(|error| name_operation("flock", error.into()))?;

@@ -116,6 +116,9 @@ pub struct RoundInfo {
     #[serde(default, skip_serializing_if = "crate::is_default")]
     #[schema(value_type = Object)]
     pub training_config: TrainingConfig,
+    /// Identifies `training_config` in a manifest. Absent if a node of release 0.3.1 answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub training_config_hash: Option<Hash>,
     /// The experts that the open round reserves for the caller.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub reserved_experts: BTreeSet<ExpertIndex>,

@@ -80,6 +80,7 @@ declare_field_levels!(Manifest {
     V1: [cluster_id, site, base_version, tokens, chunks, nonce],
     V2: [encoding],
     V3: [unused_tensors, privacy],
+    V5: [training_config_hash],
 });
 
 declare_field_levels!(PrivacyDeclaration { V3: [mode, noise] });

@@ -89,9 +89,23 @@ pub struct Manifest {
     /// From feature level 3 on. It is not part of the id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub privacy: Option<PrivacyDeclaration>,
+    /// The `training_config_hash` of the round whose `training_config` the site trained with. From feature level 5 on. It
+    /// is not part of the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub training_config_hash: Option<Hash>,
 }
 
 impl Manifest {
+    /// Omits the declarations that a ledger at `level` cannot store. None of them is part of the id.
+    pub fn restrict_to(self, level: FeatureLevel) -> Self {
+        Self {
+            encoding: self.encoding.filter(|_| level >= FeatureLevel::V2),
+            privacy: self.privacy.filter(|_| level >= FeatureLevel::V3),
+            training_config_hash: self.training_config_hash.filter(|_| level >= FeatureLevel::V5),
+            ..self
+        }
+    }
+
     /// Returns `None` unless the deltas are those of a private step.
     pub fn get_noise(&self) -> Option<&DeclaredNoise> {
         self.privacy.as_ref()?.noise.as_ref()

@@ -31,18 +31,10 @@ pub(crate) async fn request_hold(context: &NodeContext, hold: Hold) -> Result<()
         tokio::select! {
             biased;
             _ = leader_ids.wait_for(|id| *id != Some(leader_id)) => {}
-            result = request_hold_at(context, NodeId(leader_id), hold.clone()) => return result,
+            result = context.shard.replica.peers.call_node(NodeId(leader_id), &GRANT_HOLD, &hold) => return result,
         }
     }
     Err(ApiError::unavailable(format!("the leader changed {MAX_ATTEMPT_COUNT} times during the request")))
-}
-
-async fn request_hold_at(context: &NodeContext, leader: NodeId, hold: Hold) -> Result<(), ApiError> {
-    match context.shard.replica.peers.call_node(leader, &GRANT_HOLD, &hold).await {
-        // Releases before 0.3.1 lack the method.
-        Err(error) if error.code == ErrorCode::NotFound => wait_for_hold(context, hold).await,
-        result => result,
-    }
 }
 
 /// Serves [`GRANT_HOLD`].

@@ -54,8 +54,4 @@ impl HoldRequests {
         requests.retain(|_, (_, requested_at)| requested_at.elapsed() < REPORT_DURATION);
         requests.keys().cloned().collect()
     }
-
-    pub fn list_recent_versions(&self) -> Vec<Version> {
-        BTreeSet::from_iter(self.list_recent_holds().into_iter().map(|(_, version)| version)).into_iter().collect()
-    }
 }

@@ -34,7 +34,6 @@ mod replicated_ledger;
 mod request_metrics;
 mod response_cache;
 mod runtime;
-mod settings_updates;
 mod shard;
 mod slow_nodes;
 mod startup;

@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use moefed_platform::Lane;
-use moefed_protocol::{ErrorCode, NodeId};
-use moefed_rpc::{CallError, Method};
+use moefed_protocol::NodeId;
+use moefed_rpc::Method;
 
 use crate::node::NodeContext;
 
@@ -22,21 +22,13 @@ const CONSENSUS_PING: Method<(), ()> = Method::new(PING.path, Lane::Consensus);
 /// Covers a new connection and a request in each direction.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(700);
 
-/// Includes this node. A node of release 0.1.0 refuses the request instead of calling back. It counts as linked if this
-/// node is known to accept connections: from `accepts_connections`, or because another node has called back.
-pub(crate) async fn list_linked_nodes(context: &NodeContext, accepts_connections: bool) -> BTreeSet<NodeId> {
-    let own_id = context.config.node_id;
-    let checks = context
-        .list_nodes()
-        .into_iter()
-        .map(|node| async move { (node.id, context.rpc.call_node(&node, &PING_NODE, &own_id, LINK_TIMEOUT).await) });
-    let results = join_all(checks).await;
-    let has_callback = results.iter().any(|(node, result)| *node != own_id && matches!(result, Ok(true)));
-    let is_linked = |result| match result {
-        Err(CallError::Refused(error)) if error.code == ErrorCode::NotFound => accepts_connections || has_callback,
-        result => result.unwrap_or(false),
-    };
-    results.into_iter().filter_map(|(node, result)| is_linked(result).then_some(node)).collect()
+/// Includes this node.
+pub(crate) async fn list_linked_nodes(context: &NodeContext) -> BTreeSet<NodeId> {
+    let checks = context.list_nodes().into_iter().map(|node| async move {
+        let result = context.rpc.call_node(&node, &PING_NODE, &context.config.node_id, LINK_TIMEOUT).await;
+        matches!(result, Ok(true)).then_some(node.id)
+    });
+    join_all(checks).await.into_iter().flatten().collect()
 }
 
 /// Returns whether each of `nodes` calls this node back within `timeout`.

@@ -45,8 +45,6 @@ pub(crate) struct Components {
     pub known_expiries: KnownExpiries,
     /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
     pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
-    /// See [`crate::settings_updates`].
-    pub settings_lock: tokio::sync::Mutex<()>,
 }
 
 impl Components {

@@ -22,7 +22,6 @@ use crate::links::{LIST_LINKS, PING, PING_NODE, list_linked_nodes, ping_node};
 use crate::node::NodeContext;
 use crate::peer_filter::parse_incarnation;
 use crate::probes::{BUILD_STATUS, HEARTBEAT, HeartbeatRequest, PROBE, build_probe, build_report};
-use crate::settings_updates::{UPDATE_SETTINGS, execute_update};
 use crate::upload_activity::LIST_ACTIVE_UPLOADS;
 use crate::{fencing, status};
 
@@ -40,15 +39,12 @@ pub(crate) fn register_handlers(context: &NodeContext) {
     rpc.register_handler(BUILD_STATUS, context, async |context, _, _| Ok(status::build_local_status(&context).await));
     rpc.register_handler(GRANT_HOLD, context, async |context, hold, _| grant_hold(&context, hold).await);
     rpc.register_handler(LIST_IDLE_SITES, context, async |context, (), _| Ok(list_idle_sites(&context).await));
-    rpc.register_handler(LIST_LINKS, context, async |context, (), _| Ok(list_linked_nodes(&context, true).await));
+    rpc.register_handler(LIST_LINKS, context, async |context, (), _| Ok(list_linked_nodes(&context).await));
     rpc.register_handler(PING_NODE, context, async |context, node, _| Ok(ping_node(&context, node).await));
     rpc.register_handler(LIST_ACTIVE_UPLOADS, context, async |context, ids, _| {
         Ok(context.upload_activity.list_active_uploads(&ids))
     });
     rpc.register_handler(PING, context, async |_, (), _| Ok(()));
-    rpc.register_handler(UPDATE_SETTINGS, context, |context, (operator, request), _| {
-        execute_update(context, operator, request)
-    });
 }
 
 pub(crate) fn build_router(context: NodeContext) -> Router {

@@ -22,7 +22,7 @@ use crate::fencing::check_not_fenced;
 use crate::load::LoadReport;
 use crate::node::NodeContext;
 
-// Release 0.1.0 has one path for these methods, and tells their requests apart as the variants of one enum.
+// These methods share one path, and their requests differ as the variants of one enum.
 pub const HEARTBEAT: Method<HeartbeatRequest, NodeReport> = Method::with_envelope("node/request", Lane::Control);
 pub const PROBE: Method<ProbeRequest, Probe> = Method::with_envelope("node/request", Lane::Control);
 pub const BUILD_STATUS: Method<StatusRequest, ClusterStatus> = Method::with_envelope("node/request", Lane::Control);
@@ -53,18 +53,15 @@ pub(crate) struct NodeReport {
     pub has_refused_for_space: bool,
     #[serde(default)]
     pub disk: DiskReport,
-    /// For how long every report of this process has had a failed or a stalled write. Releases before 0.3.1 report none.
+    /// For how long every report of this process has had a failed or a stalled write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub write_blocked_duration: Option<Duration>,
-    /// The versions that clients have recently asked this node to retain.
-    #[serde(default)]
-    pub requested_holds: Vec<Version>,
-    /// The same with the accounts, which releases up to 0.3.0 neither send nor read.
+    /// The versions that accounts have recently asked this node to retain.
     #[serde(default)]
     pub account_holds: Vec<crate::hold_requests::Hold>,
     #[serde(default)]
     pub capacity: Capacity,
-    /// The highest feature level that the node supports. Release 0.1.0 reports none.
+    /// The highest feature level that the node supports.
     #[serde(default)]
     pub feature_level: u32,
     pub digest: Option<StateDigest>,
@@ -98,7 +95,7 @@ pub(crate) struct Probe {
     pub certificates: Vec<CertificateExpiry>,
     #[serde(default)]
     pub exceeded_connection_limit: Option<usize>,
-    /// Release 0.1.0 reports none, nor does a node that has just started.
+    /// `None` on a node that has just started.
     #[serde(default)]
     pub uploading_sites: Option<BTreeSet<String>>,
     /// Why the node refuses every client.
@@ -186,7 +183,6 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     let mut report = NodeReport {
         disk,
         write_blocked_duration: None,
-        requested_holds: context.hold_requests.list_recent_versions(),
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
         consensus,

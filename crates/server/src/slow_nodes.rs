@@ -24,7 +24,7 @@ pub(crate) struct SlowNodes {
     /// Each reported node, with the ticks after which it is forgotten. The highest count in a replica set is slow.
     tick_counts: BTreeMap<NodeId, u32>,
     pub nodes: BTreeSet<NodeId>,
-    /// The ticks since the first report of each node that has no confirmation. Releases up to 0.3.0 send none.
+    /// The ticks since the first report of each node that has no confirmation.
     #[serde(default)]
     unconfirmed_ages: BTreeMap<NodeId, u32>,
 }

@@ -102,7 +102,6 @@ impl Node {
             metrics: Default::default(),
             known_expiries: Default::default(),
             write_blocked_since: Default::default(),
-            settings_lock: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,
             config,

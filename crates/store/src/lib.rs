@@ -83,6 +83,8 @@ pub struct StoreUsage {
     pub file_bytes: u64,
     /// Free space of the file system, as of the last write or [`Store::reclaim`].
     pub available_bytes: u64,
+    /// The size of the file system, as of the last [`Store::reclaim`]. It is `u64::MAX` before that.
+    pub total_bytes: u64,
     /// Cached downloads and dead records, which the store deletes as soon as space is low.
     pub reclaimable_bytes: u64,
     /// Weights blobs that have left the index since the store was opened.
@@ -115,6 +117,7 @@ struct SharedState {
     reclaim_request: Notify,
     has_compaction_failed: AtomicBool,
     available_bytes: AtomicU64,
+    total_bytes: AtomicU64,
     write_error: Mutex<Option<StoreError>>,
     /// The length of the batch that failed with `write_error`.
     failed_batch_bytes: AtomicU64,
@@ -166,6 +169,7 @@ impl Store {
                 reclaim_request: Notify::new(),
                 has_compaction_failed: AtomicBool::new(false),
                 available_bytes: AtomicU64::new(0),
+                total_bytes: AtomicU64::new(u64::MAX),
                 write_error: Mutex::default(),
                 failed_batch_bytes: AtomicU64::new(0),
                 stall_detector: StallDetector::default(),
@@ -326,6 +330,7 @@ impl Store {
             durable_record_bytes: index.count_durable_record_bytes(),
             file_bytes,
             available_bytes: self.0.available_bytes.load(Ordering::Relaxed),
+            total_bytes: self.0.total_bytes.load(Ordering::Relaxed),
             reclaimable_bytes: deletable_bytes + if can_compact { compactable_bytes } else { 0 },
             removed_weights_count: index.removed_weights_count,
             corrupt_blob_count: index.corrupt_blob_count,

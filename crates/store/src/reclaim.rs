@@ -117,6 +117,8 @@ impl SharedState {
             if let Err(error) = state.measure_available_bytes() {
                 tracing::warn!(%error, "cannot measure the free disk space");
             }
+            let total_bytes = state.file_system.get_total_bytes(&state.directory);
+            state.total_bytes.store(total_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
             // Until the measurement they count as reclaimable, so that a slow deletion does not look like a shortage.
             state.index.lock().forget_segments(&dead_segments);
         })

@@ -21,13 +21,13 @@ def test_upgraded_cluster_counts_and_releases_the_history_of_the_previous_releas
     pending = cluster.create_submission("s2", version, list(EXPERTS))
     assert cluster.send_submission(*pending, should_commit=False) == {}
     cluster.upgrade_nodes()
+    assert cluster.send_submission(*pending).get("status") == "accepted"
 
     def is_account_exact():
         reports = [node["shard"] for node in cluster.get_status()["nodes"]]
         return all(report["live_bytes"] == report["accounted_bytes"] for report in reports)
 
     wait_until(is_account_exact)
-    assert cluster.send_submission(*pending).get("status") == "accepted"
     for _ in range(4):
         cluster.publish_round(EXPERTS, sites=["s0", "s3"])
     assert cluster.verify_versions() == []

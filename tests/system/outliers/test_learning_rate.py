@@ -4,8 +4,38 @@ from unittest.mock import patch
 
 import numpy as np
 
-from system.harness import ApiCluster, expect_failure
+from system.harness import ApiCluster, Cluster, create_constant_tensors
 from system.harness.constant_submissions import close_round, get_json, submit_delta
+
+
+def set_open_round_rate(cluster, rate):
+    cluster.request_json("round", "pause")
+    cluster.request_json("settings", "set", "--training-config", f'{{"learning_rate": {rate}}}')
+    cluster.request_json("round", "resume")
+
+
+def get_declaration(cluster):
+    """Returns the manifest's field for a site that trains with the open round's `training_config`."""
+    return {"training_config_hash": get_json(cluster, "/v1/round")["training_config_hash"]}
+
+
+def test_commands_of_a_site_declare_the_configuration_of_its_sync():
+    """The rate rises 100 times in the empty first round, between the sites' syncs and their submissions."""
+    cluster = Cluster(site_count=6, settings={"round_duration": "1h"})
+
+    def run_round(base_version, delta, rate_during_training):
+        for site in cluster.sites:
+            cluster.sync_site(site, check=True)
+        set_open_round_rate(cluster, rate_during_training)
+        deltas, tokens = create_constant_tensors(delta), dict.fromkeys(range(4), 100)
+        for site in cluster.sites:
+            cluster.submit_files(site, base_version, deltas, tokens, check=True)
+        assert cluster.get_status()["acknowledged_count"] == len(cluster.sites)
+        cluster.close_round()
+
+    set_open_round_rate(cluster, 1e-4)
+    run_round(0, 1e-4, 1e-2)
+    run_round(1, 1e-2, 1e-2)
 
 
 def test_configured_rise_refuses_no_deferred_site():
@@ -152,12 +182,11 @@ def test_replaced_rate_hides_no_faulty_expert_of_a_regular_site():
     for site in cluster.sites[1:]:
         assert submit_delta(cluster, site, 3, delta=USUAL_RATE)["status"] == "accepted"
     with patch.object(cluster, "generate_values", generate_faulty_delta):
-        submission = cluster.create_submission("s0", 3, range(cluster.expert_count))
-    receipt = cluster.send_submission(*submission)
+        manifest, chunks = cluster.create_submission("s0", 3, range(cluster.expert_count))
+    receipt = cluster.send_submission(manifest | get_declaration(cluster), chunks)
     close_round(cluster, 4)
     problems = [problem for problem in get_json(cluster, "/v1/status")["problems"] if "outlier" in problem]
-    with expect_failure("OC4"):
-        assert receipt["reason"] == "outlier", f"the outlier is {receipt['status']}; the status reports {problems}"
+    assert receipt["reason"] == "outlier", f"the outlier is {receipt['status']}; the status reports {problems}"
 
 
 def test_replaced_rate_hides_no_outlier():
@@ -221,18 +250,12 @@ def test_lowered_rate_refuses_no_new_site_that_began_before():
     cluster = ApiCluster(site_count=6, expert_count=2, expert_bytes=1024)
     initial_rate, new_rate = 1e-2, 1e-4
 
-    def set_open_round_rate(rate):
-        cluster.request_json("round", "pause")
-        cluster.request_json("settings", "set", "--training-config", f'{{"learning_rate": {rate}}}')
-        cluster.request_json("round", "resume")
-        assert get_json(cluster, "/v1/round")["training_config"]["learning_rate"] == rate
-
-    set_open_round_rate(initial_rate)
+    set_open_round_rate(cluster, initial_rate)
     for base_version in range(4):
         for site in cluster.sites[:-1]:
             assert submit_delta(cluster, site, base_version, delta=initial_rate)["status"] == "accepted"
         close_round(cluster, base_version + 1)
-    set_open_round_rate(new_rate)
+    set_open_round_rate(cluster, new_rate)
     for site in cluster.sites[:-1]:
         assert submit_delta(cluster, site, 4, delta=new_rate)["status"] == "accepted"
     receipt = submit_delta(cluster, cluster.sites[-1], 4, delta=initial_rate)
@@ -247,25 +270,19 @@ def test_lowered_rate_refuses_no_new_site_with_uneven_experts():
     def generate_uneven_delta(_, group):
         return np.full_like(cluster.initial_weights[group], initial_rate * (3 if group == 0 else 1))
 
-    def set_open_round_rate(rate):
-        cluster.request_json("round", "pause")
-        cluster.request_json("settings", "set", "--training-config", f'{{"learning_rate": {rate}}}')
-        cluster.request_json("round", "resume")
-        assert get_json(cluster, "/v1/round")["training_config"]["learning_rate"] == rate
-
-    set_open_round_rate(initial_rate)
+    set_open_round_rate(cluster, initial_rate)
     for base_version in range(4):
         for site in cluster.sites[:-1]:
             assert submit_delta(cluster, site, base_version, delta=initial_rate)["status"] == "accepted"
         close_round(cluster, base_version + 1)
-    set_open_round_rate(new_rate)
+    declaration = get_declaration(cluster)
+    set_open_round_rate(cluster, new_rate)
     for site in cluster.sites[:-1]:
         assert submit_delta(cluster, site, 4, delta=new_rate)["status"] == "accepted"
     with patch.object(cluster, "generate_values", generate_uneven_delta):
-        submission = cluster.create_submission(cluster.sites[-1], 4, range(cluster.expert_count))
-    receipt = cluster.send_submission(*submission)
-    with expect_failure("OC5"):
-        assert receipt["status"] != "refused", f"the receipt of the site with the initial rate is {receipt}"
+        manifest, chunks = cluster.create_submission(cluster.sites[-1], 4, range(cluster.expert_count))
+    receipt = cluster.send_submission(manifest | declaration, chunks)
+    assert receipt["status"] != "refused", f"the receipt of the site with the initial rate is {receipt}"
 
 
 def test_lowered_rate_refuses_no_site_that_began_before():
@@ -273,18 +290,12 @@ def test_lowered_rate_refuses_no_site_that_began_before():
     cluster = ApiCluster(site_count=6, expert_count=2, expert_bytes=1024)
     initial_rate, new_rate = 1e-2, 1e-4
 
-    def set_open_round_rate(rate):
-        cluster.request_json("round", "pause")
-        cluster.request_json("settings", "set", "--training-config", f'{{"learning_rate": {rate}}}')
-        cluster.request_json("round", "resume")
-        assert get_json(cluster, "/v1/round")["training_config"]["learning_rate"] == rate
-
-    set_open_round_rate(initial_rate)
+    set_open_round_rate(cluster, initial_rate)
     for base_version in range(4):
         for site in cluster.sites:
             assert submit_delta(cluster, site, base_version, delta=initial_rate)["status"] == "accepted"
         close_round(cluster, base_version + 1)
-    set_open_round_rate(new_rate)
+    set_open_round_rate(cluster, new_rate)
     for site in cluster.sites[:-1]:
         assert submit_delta(cluster, site, 4, delta=new_rate)["status"] == "accepted"
     receipt = submit_delta(cluster, cluster.sites[-1], 4, delta=initial_rate)

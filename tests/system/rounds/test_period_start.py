@@ -3,11 +3,10 @@
 import os
 import threading
 import time
-from contextlib import nullcontext
 
 import pytest
 
-from system.harness import ApiCluster, create_directory, expect_failure, measure_wait, run_shell
+from system.harness import ApiCluster, create_directory, measure_wait, run_shell
 
 FAULT_SOURCE = r"""
 #include <stdio.h>
@@ -65,10 +64,9 @@ def test_round_after_stalled_publication_has_its_period(kills_leader):
     receipt = cluster.send_submission(*cluster.create_submission("s0", 1, EXPERTS))
     assert measure_wait(lambda: cluster.get_version() >= 2, 20), "version 2 is not published"
     open_ms = cluster.request_with_retry("GET", "/v1/rounds/2")[1]["closed_at_ms"] - stall_end_ms
-    with expect_failure("TA7b") if kills_leader else nullcontext():
-        assert open_ms >= 4800, (
-            f"round 2 closed {open_ms} ms after the stall, expected at least 4800; the site is {receipt['status']}"
-        )
+    assert open_ms >= 4800, (
+        f"round 2 closed {open_ms} ms after the stall, expected at least 4800; the site is {receipt['status']}"
+    )
 
 
 STALL_SECONDS = 7
@@ -106,7 +104,6 @@ int fdatasync(int descriptor) {
     assert cluster.send_submission(*cluster.create_submission("s0", 2, [0]))["status"] == "accepted"
     time.sleep(max(0, visible_at + 5 - time.monotonic()))
     receipt = cluster.send_submission(*cluster.create_submission("s1", 2, [0]))
-    with expect_failure("OA3"):
-        assert state["remaining_ms"] >= 6000, (
-            f"{state['remaining_ms']} ms remain, expected about 8000 or more; the site is {receipt['status']}"
-        )
+    assert state["remaining_ms"] >= 6000, (
+        f"{state['remaining_ms']} ms remain, expected about 8000 or more; the site is {receipt['status']}"
+    )

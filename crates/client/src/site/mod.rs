@@ -32,6 +32,7 @@ mod stripe_downloads;
 mod submissions;
 mod submitter;
 mod timelines;
+mod training_configs;
 mod upload;
 
 use std::path::Path;

@@ -333,6 +333,7 @@ impl Submitter {
             nonce: draft.get_nonce(),
             encoding: Some(input.encoding),
             privacy: Some(PrivacyDeclaration { mode: self.config.privacy.get_mode(), noise: draft.noise.clone() }),
+            training_config_hash: self.rounds.training_configs.find_hash(input.base_version),
             unused_tensors: self.select_unused_tensors(summaries).await?,
         };
         let submission_id = manifest.compute_id();

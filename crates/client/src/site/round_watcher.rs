@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::state_directory::{Durability, StateDirectory};
 use super::timelines::{Position, Studies};
+use super::training_configs::TrainingConfigs;
 use crate::connection::{Connection, Request};
 use crate::{ClientError, Result};
 
@@ -48,6 +49,7 @@ pub(super) struct RoundWatcher {
     study_directory: StateDirectory,
     /// Every part of the site holds the watcher, so the lock outlives them all.
     pub directory_lock: Mutex<Option<Box<dyn Send + Sync>>>,
+    pub training_configs: TrainingConfigs,
     layout: OnceCell<Arc<ModelLayout>>,
     /// `None` while the state directory is empty.
     position: Mutex<Option<Position>>,
@@ -85,6 +87,7 @@ impl RoundWatcher {
         });
         Ok(Self {
             directory_lock: Mutex::new(Some(directory_lock)),
+            training_configs: TrainingConfigs::open(study_directory.clone())?,
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
             placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
             position: Mutex::new(studies.position.clone()),
@@ -175,6 +178,7 @@ impl RoundWatcher {
                 current_at = Instant::now();
                 self.observe_round(round).await?;
                 if round.version >= minimum {
+                    self.training_configs.record_round(round).await;
                     return Ok(response);
                 }
                 maintain(round.clone()).await;

@@ -73,7 +73,7 @@ impl Ledger {
         release.ok_or_else(|| self.create_refusal_error(account, manifest, &set_bytes))
     }
 
-    /// The refusal is permanent if the submission and two versions exceed the most that the nodes have ever declared.
+    /// The refusal is permanent if the submission and two versions exceed the size of the nodes' file systems.
     fn create_refusal_error(&self, account: &StorageAccount, manifest: &Manifest, set_bytes: &[u64]) -> ApiError {
         let format_shortage = |nodes: &FullNodes| {
             let names = Vec::from_iter(nodes.iter().map(|node| self.nodes[node].spec.name.as_str()));
@@ -81,7 +81,7 @@ impl Ledger {
         };
         let min_bytes = set_bytes.iter().zip(&account.version.by_set).map(|(chunks, version)| chunks + 2 * version);
         let small_nodes = self.list_full_nodes(account.count_node_bytes(&Vec::from_iter(min_bytes)), |record| {
-            Some(NodeStorage { storage_bytes: record.max_storage_bytes, ..record.storage? })
+            record.storage.map(|storage| NodeStorage { storage_bytes: storage.disk_bytes, ..storage })
         });
         let can_fit = |(set, byte_count): (&StripePlacement, &u64)| {
             *byte_count == 0 || set.has_majority(|node| !small_nodes.contains(&node))

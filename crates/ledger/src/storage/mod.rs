@@ -26,7 +26,9 @@ use crate::{Ledger, Outcome, Response};
 /// What a node declares of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStorage {
-    /// The size of the disk without the files of other programs and of the ledger.
+    /// The size of the file system.
+    pub disk_bytes: u64,
+    /// `disk_bytes` without the files of other programs and of the ledger.
     pub storage_bytes: u64,
     /// The part of `storage_bytes` that submissions leave free, for compaction and for the growth of the ledger.
     pub reserved_bytes: u64,
@@ -46,7 +48,6 @@ impl Ledger {
         for (node, storage) in declarations {
             if let Some(record) = self.nodes.get_mut(node) {
                 record.storage = Some(*storage);
-                record.max_storage_bytes = record.max_storage_bytes.max(storage.storage_bytes);
             }
         }
         Ok(Outcome::Applied)

@@ -74,6 +74,8 @@ pub struct Harness {
     pub capacity_percents: Vec<u32>,
     /// The magnitude of the next commits.
     pub magnitude: Option<Magnitude>,
+    /// What the next manifests declare.
+    pub training_config_hash: Option<Hash>,
     /// The last request id or nonce.
     pub counter: u64,
     log: LogRecorder,
@@ -160,6 +162,7 @@ impl Harness {
             encoding: None,
             privacy: None,
             unused_tensors: Default::default(),
+            training_config_hash: self.training_config_hash,
         })
     }
 
@@ -228,6 +231,9 @@ impl Harness {
     pub fn publish_round(&mut self) {
         let operation = self.create_publication(self.ledger.get_closing_round().unwrap());
         assert_eq!(self.apply(operation), Ok(Outcome::Applied));
+        if self.ledger.get_feature_level() >= FeatureLevel::V5 {
+            self.apply(Operation::StartPeriod { round: self.ledger.get_open_round() }).unwrap();
+        }
     }
 
     /// Runs rounds in which site 3 alone submits.
@@ -263,7 +269,12 @@ impl Harness {
 
     /// Gives each of `nodes` space for `record_count` records, and no reserve.
     pub fn declare_storage(&mut self, nodes: impl IntoIterator<Item = u32>, record_count: u64) {
-        let storage = NodeStorage { storage_bytes: record_count * RECORD_BYTES, reserved_bytes: 0, is_available: true };
+        let storage = NodeStorage {
+            disk_bytes: u64::MAX,
+            storage_bytes: record_count * RECORD_BYTES,
+            reserved_bytes: 0,
+            is_available: true,
+        };
         self.apply(Operation::DeclareStorage(nodes.into_iter().map(|node| (NodeId(node), storage)).collect())).unwrap();
     }
 

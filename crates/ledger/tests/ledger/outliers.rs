@@ -566,12 +566,61 @@ fn assert_rise_in_empty_round_refuses_no_site(mut harness: Harness, site_count: 
     assert_eq!(submit_sized(&mut harness, 0, USUAL.scale_deltas(5000.0)), Verdict::Refused);
 }
 
+fn declare_open_config(harness: &mut Harness) {
+    let round = harness.ledger.get_round(harness.ledger.get_open_round()).unwrap();
+    harness.training_config_hash = Some(round.compute_config_hash());
+}
+
 #[test]
-#[should_panic(expected = "refused at the configured learning_rate")] // Bug UJ1b.
-fn configured_rise_in_an_empty_first_round_refuses_no_site() {
-    let mut genesis = create_federation_genesis();
-    genesis.settings.training_config = Some(create_rate_config(1.0));
-    assert_rise_in_empty_round_refuses_no_site(Harness::from_genesis(genesis), SITE_COUNT);
+fn declared_rate_decides_whether_a_rise_in_an_empty_first_round_precedes_the_first_figures() {
+    for (is_trained_before_rise, expected_sites) in [(true, &[][..]), (false, &[0, 1, 2])] {
+        let mut genesis = create_federation_genesis();
+        genesis.settings.training_config = Some(create_rate_config(1.0));
+        let mut harness = Harness::from_genesis(genesis);
+        declare_open_config(&mut harness);
+        replace_empty_round_rate(&mut harness, 100.0);
+        if !is_trained_before_rise {
+            declare_open_config(&mut harness);
+        }
+        assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        declare_open_config(&mut harness);
+        assert_eq!(run_round(&mut harness, &[USUAL.scale_deltas(100.0); SITE_COUNT]), expected_sites);
+    }
+}
+
+#[test]
+fn no_declaration_and_no_change_of_the_configuration_avoids_the_comparison() {
+    for case in ["unknown hash", "other key", "withdrawn rate"] {
+        let mut harness = create_configured_federation(&[USUAL; SITE_COUNT], create_rate_config(1.0));
+        let mut config = create_rate_config(if case == "withdrawn rate" { 100.0 } else { 1.0 });
+        config.insert("note".into(), case.into());
+        harness.update_settings(|settings| settings.training_config = Some(config));
+        assert_eq!(run_round(&mut harness, &[USUAL; SITE_COUNT]), NONE);
+        declare_open_config(&mut harness);
+        match case {
+            "unknown hash" => harness.training_config_hash = Some(Hash::default()),
+            "withdrawn rate" => replace_empty_round_rate(&mut harness, 1.0),
+            _ => {}
+        }
+        assert_eq!(submit_sized(&mut harness, 0, USUAL.scale_deltas(100.0)), Verdict::Refused, "{case}");
+    }
+}
+
+#[test]
+fn figures_of_a_level_3_backup_get_the_rate_of_its_last_round_and_not_of_its_settings() {
+    for (backup_factor, restored_factor) in [(1.0, 100.0), (100.0, 100.0), (0.01, 1.0)] {
+        let mut source = Harness::from_genesis_at_level(create_federation_genesis(), FeatureLevel::V3);
+        replace_empty_round_rate(&mut source, 1.0);
+        assert_eq!(run_round(&mut source, &[USUAL; SITE_COUNT]), NONE);
+        set_rate_factor(&mut source, backup_factor);
+        let mut restore = create_restore(&source);
+        set_rate_factor(&mut source, restored_factor);
+        let action = AdminAction::UpdateSettings { settings: source.ledger.get_settings().clone() };
+        let record =
+            admin::ActionRecord { request_id: 0, operator: "operator".into(), time_ms: 0, action, version: None };
+        restore.later_actions.push(record);
+        assert_only_faulty_site_is_refused(&mut restore_cluster(&source, restore), restored_factor);
+    }
 }
 
 #[test]

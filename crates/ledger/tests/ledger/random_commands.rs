@@ -170,8 +170,12 @@ impl Generator {
             },
             19 | 20 => {
                 let storage_bytes = self.choose_item(&[0, 20, 35, 50, 70, 1 << 40]) * RECORD_BYTES;
-                let storage =
-                    NodeStorage { storage_bytes, reserved_bytes: number * RECORD_BYTES, is_available: number > 0 };
+                let storage = NodeStorage {
+                    disk_bytes: u64::MAX,
+                    storage_bytes,
+                    reserved_bytes: number * RECORD_BYTES,
+                    is_available: number > 0,
+                };
                 let nodes = (0..8).filter(|_| self.draw_below(4) > 0);
                 Operation::DeclareStorage(nodes.map(|node| (NodeId(node), storage)).collect())
             }

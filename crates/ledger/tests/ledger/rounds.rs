@@ -241,3 +241,24 @@ fn held_version_outlasts_retention_but_yields_to_full_disks() {
     harness.apply(Operation::ReleaseVersions([Version(2)].into())).unwrap();
     assert_eq!(harness.list_versions(), [6, 7, 8, 9]);
 }
+
+#[test]
+fn period_starts_once_after_a_publication_or_a_revert_that_commits_late() {
+    for is_revert in [false, true] {
+        let mut harness = Harness::new();
+        if is_revert {
+            harness.execute(AdminAction::RevertModel { version: Version(0) }).unwrap();
+        } else {
+            harness.submit(0, 0);
+            harness.close_round().unwrap();
+            harness.apply(harness.create_publication(Version(1))).unwrap();
+        }
+        harness.time_ms += 3 * PERIOD_MS;
+        assert_eq!(harness.ledger.get_remaining_ms(harness.time_ms), Some(8000));
+        for expected_ms in [8000, 7000] {
+            harness.apply(Operation::StartPeriod { round: Version(2) }).unwrap();
+            assert_eq!(harness.ledger.get_remaining_ms(harness.time_ms), Some(expected_ms));
+            harness.time_ms += 1000;
+        }
+    }
+}

@@ -1,12 +1,13 @@
 //! Admission, releases and placement on finite disks. A version has 12 records, and a submission has 8.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
-use moefed_ledger::{NodeStorage, Operation, Outcome, SubmissionLookup, count_stripe_bytes};
-use moefed_protocol::admin::AdminAction;
-use moefed_protocol::{ErrorCode, FeatureLevel, NodeId, Verdict, Version};
+use moefed_ledger::{Command, Ledger, NodeStorage, Operation, Outcome, SubmissionLookup, count_stripe_bytes};
+use moefed_protocol::admin::{ActionRequest, AdminAction, Role};
+use moefed_protocol::*;
 
-use crate::harness::{Harness, RECORD_BYTES, assert_error, create_genesis};
+use crate::harness::{Harness, RECORD_BYTES, assert_error, create_account, create_genesis};
 
 /// Each of the three nodes holds every stripe.
 fn create_harness(round_count: usize) -> Harness {
@@ -81,14 +82,16 @@ fn refused_begin_changes_neither_history_nor_the_plan() {
 }
 
 #[test]
-fn submission_beyond_the_largest_declared_disks_is_refused_permanently() {
-    let mut harness = Harness::from_genesis(create_genesis(3, 0, 2));
-    let manifest = harness.create_manifest(0, 0);
-    harness.declare_storage(0..3, 31);
-    assert_error(harness.begin(&manifest), ErrorCode::TooLarge, "even without any history");
-    harness.declare_storage(0..3, 32);
-    harness.declare_storage(0..3, 31);
-    assert_error(harness.begin(&manifest), ErrorCode::DiskFull, "no disk space for 32 bytes");
+fn submission_is_refused_permanently_only_if_it_exceeds_the_file_systems() {
+    for (record_count, expected_code) in [(31, ErrorCode::TooLarge), (32, ErrorCode::DiskFull)] {
+        let mut harness = create_harness(2);
+        let (manifest, disk_bytes) = (harness.create_manifest(0, 2), record_count * RECORD_BYTES);
+        let storage =
+            NodeStorage { disk_bytes, storage_bytes: 31 * RECORD_BYTES, reserved_bytes: 0, is_available: true };
+        harness.apply(Operation::DeclareStorage([0, 1].map(|node| (NodeId(node), storage)).into())).unwrap();
+        assert_error(harness.begin(&manifest), expected_code, "no disk space for 32 bytes");
+        assert_eq!(get_history(&harness), (1, vec![0, 1, 2]));
+    }
 }
 
 #[test]
@@ -97,7 +100,7 @@ fn one_full_replica_costs_history_only_while_another_is_unavailable() {
     limit_free_records(&mut harness, [0], 0);
     harness.begin_pending(0, 2);
     assert_eq!(get_history(&harness).0, 1);
-    let storage = NodeStorage { storage_bytes: 1 << 50, reserved_bytes: 0, is_available: false };
+    let storage = NodeStorage { disk_bytes: u64::MAX, storage_bytes: 1 << 50, reserved_bytes: 0, is_available: false };
     harness.apply(Operation::DeclareStorage([(NodeId(1), storage)].into())).unwrap();
     assert_eq!(get_history(&harness).0, 2);
 }
@@ -237,4 +240,57 @@ fn upgraded_ledger_gets_the_account_of_one_that_began_at_level_5() {
     let expected_bytes = count_bytes(FeatureLevel::V5);
     assert_eq!(expected_bytes.values().sum::<u64>(), 3 * (2 * 12 + 3 * 8) * RECORD_BYTES);
     assert_eq!(count_bytes(FeatureLevel::V4), expected_bytes);
+}
+
+/// Prints the figures of journal/storage-account.md.
+#[test]
+#[ignore = "a measurement"]
+fn measure_the_entries_of_a_large_cluster() {
+    for site_count in [600, 6000] {
+        let mut genesis = create_genesis(12, 3, 14_848);
+        genesis.accounts.extend((4..=site_count).map(|index| create_account(&format!("site-{index}"), Role::Site)));
+        let mut harness = Harness::from_genesis(genesis);
+        harness.run_rounds(20);
+        let layout = harness.ledger.get_layout().unwrap().clone();
+        let mut begins = Vec::from_iter((0..=site_count).map(|site| {
+            let experts = (0..250).map(|index| ExpertIndex((site as u32 * 31 + index * 59) % 14_848));
+            let tokens = TokenCounts(experts.map(|expert| (expert, 10)).collect());
+            let stripes = layout.list_submission_stripes(tokens.iterate_experts()).into_iter();
+            let chunks = stripes.map(|stripe| ChunkInfo { stripe, hash: Hash::default(), length: 4 }).collect();
+            let manifest = Manifest { tokens, chunks, ..Manifest::clone(&harness.create_manifest(site, 20)) };
+            Operation::RegisterSubmission { id: manifest.compute_id(), manifest: manifest.into() }
+        }));
+        let last_begin = begins.pop().unwrap();
+        let measure = |name: &str, ledger: &mut Ledger, operations: Vec<Operation>| {
+            let (count, started_at) = (operations.len() as u32, Instant::now());
+            let responses = operations
+                .into_iter()
+                .map(|operation| ledger.apply(Command { time_ms: 0, operation }, &mut Vec::new()));
+            let error_count = responses.filter(Result::is_err).count();
+            println!("{site_count} sites, {name}: {:?} each, {error_count} errors", started_at.elapsed() / count);
+        };
+        let declare = |storage_bytes| {
+            let storage = NodeStorage { disk_bytes: u64::MAX, storage_bytes, reserved_bytes: 0, is_available: true };
+            vec![Operation::DeclareStorage((0..12).map(|node| (NodeId(node), storage)).collect())]
+        };
+        let ledger = &mut harness.ledger;
+        measure("declaration", ledger, declare(1 << 50));
+        measure("begin", ledger, begins);
+        measure("declaration that no release satisfies", ledger, declare(0));
+        measure("refused begin", ledger, vec![last_begin]);
+        let used_bytes = ledger.count_accounted_bytes().unwrap().into_values().max().unwrap();
+        measure("declaration that releases versions", ledger, declare(used_bytes));
+        measure(
+            "revert that expires every begin",
+            ledger,
+            vec![Operation::ExecuteAction {
+                operator: "operator".into(),
+                request: ActionRequest {
+                    request_id: 0,
+                    expected_settings: None,
+                    action: AdminAction::RevertModel { version: Version(20) },
+                },
+            }],
+        );
+    }
 }

@@ -13,7 +13,7 @@ use moefed_protocol::admin::{AccountState, ActionRecord, ActionRequest, AdminAct
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::{MAX_GENESIS_BYTES, MAX_REQUEST_BYTES};
 use moefed_protocol::private_settings::flatten_private_settings;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, NodeSpec, StripeIndex, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, Hash, NodeSpec, StripeIndex, quote_excerpt};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +28,6 @@ use crate::node::NodeContext;
 use crate::probes::NodeProbes;
 use crate::problems::describe_missing_majority;
 use crate::replicated_ledger::convert_consensus_error;
-use crate::settings_updates::forward_update;
 
 const IMPORT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -162,8 +161,6 @@ pub(super) async fn execute_action(
             check_omitted_settings(body.get(), settings, &current_settings)?;
         }
     }
-    let uses_settings =
-        request.expected_settings.is_some() || matches!(request.action, AdminAction::UpdateSettings { .. });
     if request.expected_settings.is_some() {
         context.ledger.wait_for_barrier().await?;
     }
@@ -172,12 +169,7 @@ pub(super) async fn execute_action(
         .ledger
         .read(|ledger| authorizes_operator(ledger, &request.action))
         .then(|| Operation::ExecuteAction { operator: operator.clone(), request: request.clone() });
-    let outcome = if uses_settings && context.ledger.read(Ledger::get_feature_level) == FeatureLevel::V1 {
-        caller.credential.check_token(&context)?;
-        forward_update(&context, operator, request).await?
-    } else {
-        caller.credential.propose_operation(&context, Operation::ExecuteAction { operator, request }).await?
-    };
+    let outcome = caller.credential.propose_operation(&context, Operation::ExecuteAction { operator, request }).await?;
     let Outcome::Action(record) = outcome else {
         unreachable!("the ledger answers an action with its record");
     };

@@ -131,6 +131,7 @@ fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyR
         pending_count: ledger.get_pending_count(),
         settings,
         training_config: round.training_config.clone(),
+        training_config_hash: Some(round.compute_config_hash()),
         reserved_experts,
         excluded_experts,
         routing: if caller.is_site() { ledger.build_routing_instructions(&caller.name) } else { Default::default() },

@@ -205,16 +205,10 @@ impl<'a> Submission<'a> {
         let mut lookup = self.look_up_state();
         if lookup == SubmissionLookup::Unknown {
             self.wait_for_admission(&manifest).await?;
-            let operation = match self.context.ledger.read(Ledger::get_feature_level) {
-                FeatureLevel::V1 => Operation::BeginSubmission(Arc::new(Manifest {
-                    encoding: None,
-                    privacy: None,
-                    ..Manifest::clone(&manifest)
-                })),
-                FeatureLevel::V2 => {
-                    let manifest = Arc::new(Manifest { privacy: None, ..Manifest::clone(&manifest) });
-                    Operation::RegisterSubmission { id: self.id, manifest }
-                }
+            let feature_level = self.context.ledger.read(Ledger::get_feature_level);
+            let manifest = Arc::new(Arc::unwrap_or_clone(manifest).restrict_to(feature_level));
+            let operation = match feature_level {
+                FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone()),
                 _ => Operation::RegisterSubmission { id: self.id, manifest: manifest.clone() },
             };
             let Some(ledger_lookup) = self.propose_operation(operation).await? else {

@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep};
 use super::Controller;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::hold_requests::{Hold, MAX_HELD_COUNT};
-use crate::probes::NodeReport;
 
 /// A version is held for this long after the last request, which covers a failover or a short outage at the client.
 const HOLD_DURATION: Duration = Duration::from_secs(30);
@@ -33,7 +32,7 @@ impl Controller {
                 // A hold of the previous leader starts anew.
                 let known_versions = BTreeSet::from_iter(requested_at.keys().map(|(_, version)| *version));
                 let inherited = held_versions.difference(&known_versions).map(create_anonymous_hold);
-                let requests = self.map_reports(list_reported_holds).into_values().flatten();
+                let requests = self.map_reports(|report| report.account_holds.clone()).into_values().flatten();
                 requested_at.extend(requests.chain(inherited).map(|hold| (hold, now)));
                 let changed_versions = {
                     let mut decisions = decisions.lock();
@@ -59,13 +58,6 @@ impl Controller {
 
 fn create_anonymous_hold(version: &Version) -> Hold {
     (String::new(), *version)
-}
-
-fn list_reported_holds(report: &NodeReport) -> Vec<Hold> {
-    match report.account_holds.is_empty() {
-        true => report.requested_holds.iter().map(create_anonymous_hold).collect(),
-        false => report.account_holds.clone(),
-    }
 }
 
 /// Takes each account's oldest version, then each one's second oldest, and so on. `holds` is sorted.

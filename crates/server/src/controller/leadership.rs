@@ -112,7 +112,7 @@ impl Controller {
     async fn find_successor(&self, slow_nodes: &NodeSet, is_ledger_stalled: bool) -> Option<NodeId> {
         let is_slow = slow_nodes.contains(&self.context.config.node_id);
         let measure_own_links = async {
-            let links = list_linked_nodes(&self.context, self.list_stalled_nodes().is_empty()).await;
+            let links = list_linked_nodes(&self.context).await;
             if is_slow || links.len() < self.context.list_nodes().len() { Ok(links) } else { Err(()) }
         };
         let measure_other_links = async {

@@ -12,7 +12,6 @@ use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
 use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId, NodeSpec, StripeIndex};
-use moefed_rpc::CallError;
 use tokio::time::sleep;
 
 use super::Controller;
@@ -141,9 +140,8 @@ impl Controller {
         let mut peers = self.context.list_nodes();
         peers.retain(|peer| if node == own_id { peer.id != own_id } else { peer.id == node });
         let checks = peers.into_iter().map(|peer| async move {
-            // Release 0.1.0 refuses the request, which is an answer too.
             let result = self.context.rpc.call_node(&peer, &PING_NODE, &own_id, PROBE_TIMEOUT).await;
-            matches!(result, Ok(true) | Err(CallError::Refused(_)))
+            matches!(result, Ok(true))
         });
         FuturesUnordered::from_iter(checks).any(std::future::ready).await
     }

@@ -13,12 +13,10 @@ use super::Controller;
 /// The wall clock is read at least this often, in case it jumps.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A publication that is applied later than this after its proposal extends the next deadline again.
-const MAX_COMMIT_DELAY_MS: u64 = 1000;
 
 enum Step {
     Publish(Version),
-    ExtendDeadline(Version),
+    StartPeriod(Version),
     CheckDeadline(Version),
     Wait(Duration),
 }
@@ -28,6 +26,7 @@ fn choose_due_step(ledger: &Ledger, time_ms: u64) -> Step {
         return Step::Publish(round);
     }
     match ledger.get_round(ledger.get_open_round()).filter(|_| !ledger.is_paused()) {
+        Some(round) if round.awaits_period_start => Step::StartPeriod(ledger.get_open_round()),
         Some(round) if time_ms >= round.deadline_ms || round.is_deadline_skewed(time_ms) => {
             Step::CheckDeadline(ledger.get_open_round())
         }
@@ -36,22 +35,8 @@ fn choose_due_step(ledger: &Ledger, time_ms: u64) -> Step {
     }
 }
 
-/// Returns whether the publication of `round`, first observed at `time_ms`, has left the next round too little time.
-fn is_extension_due(ledger: &Ledger, round: Version, time_ms: u64) -> bool {
-    let published_at_ms = ledger.get_round(round).and_then(|state| state.published_at_ms);
-    published_at_ms.is_some_and(|published_at_ms| time_ms.saturating_sub(published_at_ms) > MAX_COMMIT_DELAY_MS)
-        && ledger.get_round(round.get_next()).is_some_and(|state| state.compute_extension_ms(time_ms) > 0)
-        && ledger.check_feature_level(&Operation::ExtendDeadline { round }).is_ok()
-}
-
 impl Controller {
-    /// `publishing_round` is the round that the previous step of this term tried to publish.
-    fn choose_step(&self, publishing_round: Option<Version>) -> Step {
-        if let Some(round) = publishing_round
-            && self.context.ledger.read(|ledger| is_extension_due(ledger, round, get_unix_millis()))
-        {
-            return Step::ExtendDeadline(round.get_next());
-        }
+    fn choose_step(&self) -> Step {
         match self.context.ledger.read(|ledger| choose_due_step(ledger, get_unix_millis())) {
             Step::CheckDeadline(round) if !self.prepare_close(round) => Step::Wait(RETRY_DELAY),
             step => step,
@@ -61,18 +46,13 @@ impl Controller {
     pub(super) async fn run_rounds(self: Arc<Self>) {
         let ledger = &self.context.ledger;
         let mut applied = ledger.consensus.subscribe_applied();
-        let mut publication = None;
         loop {
             let term = self.wait_for_leader_term().await;
             applied.mark_unchanged();
-            let publishing_round = publication.take().filter(|(_, it)| *it == term).map(|(round, _)| round);
-            let result = match self.choose_step(publishing_round) {
-                Step::Publish(round) => {
-                    publication = Some((round, term));
-                    self.publish_round(round).await
-                }
-                Step::ExtendDeadline(round) => {
-                    ledger.propose_in_term(Operation::ExtendDeadline { round }, term).await.map(drop)
+            let result = match self.choose_step() {
+                Step::Publish(round) => self.publish_round(round).await,
+                Step::StartPeriod(round) => {
+                    ledger.propose_in_term(Operation::StartPeriod { round }, term).await.map(drop)
                 }
                 Step::CheckDeadline(round) => {
                     ledger.propose_in_term(Operation::CheckDeadline { round }, term).await.map(drop)

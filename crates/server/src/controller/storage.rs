@@ -55,7 +55,10 @@ fn build_declaration(
     let margin_bytes = (measured_bytes.saturating_sub(accounted_bytes.saturating_add(reserved_bytes)) / MARGIN_DIVISOR)
         .max(reserved_bytes / MIN_MARGIN_DIVISOR);
     let storage_bytes = choose_storage_bytes(declared.map(|storage| storage.storage_bytes), samples, margin_bytes)?;
-    Some(NodeStorage { storage_bytes, reserved_bytes, is_available: !report.has_write_error() })
+    // The size of some file systems changes with every write to their pool.
+    let unchanged = declared.filter(|storage| storage.storage_bytes == storage_bytes);
+    let disk_bytes = unchanged.map_or(report.disk.disk_bytes, |storage| storage.disk_bytes);
+    Some(NodeStorage { disk_bytes, storage_bytes, reserved_bytes, is_available: !report.has_write_error() })
 }
 
 fn has_account(ledger: &Ledger) -> bool {

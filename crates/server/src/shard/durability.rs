@@ -24,9 +24,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::ledger_view::{LedgerReader, create_released_error};
 
-/// The form of [`REPORT_CHUNKS`] at feature level 1, whose response has no magnitudes.
-pub(super) const CONFIRM_CHUNKS: Method<ConfirmRequest, BTreeSet<StripeIndex>> =
-    Method::new("shard/confirm-chunks", Lane::Control);
 pub(super) const REPORT_CHUNKS: Method<ConfirmRequest, ChunkReport> = Method::new("shard/report-chunks", Lane::Control);
 /// Shorter than the timeout of [`list_missing_stripes`], so that a replica which is still fetching reports what it has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -117,12 +114,7 @@ impl DurabilityChecker {
 
     async fn request_report(&self, node: NodeId, request: ConfirmRequest) -> Result<ChunkReport, ApiError> {
         let peers = &self.replica.peers;
-        if self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V2 {
-            peers.call_node(node, &REPORT_CHUNKS, &request).await
-        } else {
-            let stripes = peers.call_node(node, &CONFIRM_CHUNKS, &request).await?;
-            Ok(ChunkReport { stripes, magnitudes: ChunkMagnitudes::new() })
-        }
+        peers.call_node(node, &REPORT_CHUNKS, &request).await
     }
 
     /// Returns the stripes of the submission that this node holds durably, under an epoch at least as new as the

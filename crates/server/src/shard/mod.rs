@@ -36,7 +36,7 @@ use tokio::sync::{mpsc, watch};
 pub use self::downloads::DownloadRequest;
 use self::downloads::{Downloads, ENCODE_WEIGHTS};
 pub(crate) use self::durability::DurabilityReport;
-use self::durability::{CONFIRM_CHUNKS, DurabilityChecker, REPORT_CHUNKS};
+use self::durability::{DurabilityChecker, REPORT_CHUNKS};
 use self::ledger_view::LedgerReader;
 pub use self::ledger_view::LedgerView;
 use self::prepared_downloads::prepare_downloads;
@@ -166,9 +166,6 @@ impl Shard {
         });
         rpc.register_handler(LIST_RELEASED_KEYS, &rounds.ledger, async |ledger, (node, keys), _| {
             list_released_keys(&ledger, node, keys).await
-        });
-        rpc.register_handler(CONFIRM_CHUNKS, durability, async |checker, request, _| {
-            Ok(checker.report_chunks(request).await?.stripes)
         });
         rpc.register_handler(REPORT_CHUNKS, durability, async |checker, request, _| {
             checker.report_chunks(request).await

@@ -78,7 +78,7 @@ impl Uploads {
     async fn replicate_blob(self: &Arc<Self>, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
         let (uploads, local_data) = (self.clone(), data.clone());
         let local_copy = Box::pin(async move { uploads.store_copy(blob, local_data).await });
-        self.replicator.replicate_blob(blob, data, self.ledger.read(Ledger::get_feature_level), local_copy).await
+        self.replicator.replicate_blob(blob, data, local_copy).await
     }
 
     /// Takes the copy that another node's [`Replicator`] has sent.

@@ -7,12 +7,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use moefed_blobs::{BlobId, READ_BLOB, Replica};
+use moefed_blobs::{BlobId, Replica};
 use moefed_platform::Lane;
-use moefed_protocol::{ApiError, ErrorCode, NodeId, Version};
+use moefed_protocol::{ApiError, NodeId, Version};
 use moefed_rpc::Method;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,7 +43,7 @@ pub(super) struct BlobProbe {
 pub(super) struct VerificationProgress {
     action_count: u64,
     requested_at: Option<Instant>,
-    intact_copies: BTreeSet<(NodeId, BlobId)>,
+    intact_copies: BTreeSet<BlobId>,
 }
 
 pub(super) struct VersionChecker {
@@ -53,13 +52,9 @@ pub(super) struct VersionChecker {
 }
 
 impl VersionChecker {
-    /// Returns the answer of [`PROBE_BLOBS`] for the copies on `node`, as `verify_blob` finds them.
-    async fn verify_blobs<F: Future<Output = bool>>(
-        &self,
-        node: NodeId,
-        BlobProbe { blobs, unchanged_blobs, action_count }: &BlobProbe,
-        verify_blob: impl Fn(BlobId) -> F,
-    ) -> Vec<Option<bool>> {
+    /// Reads the blobs that have not been found intact yet, for at most `VERIFICATION_TIMEOUT`.
+    async fn verify_blobs(&self, BlobProbe { blobs, unchanged_blobs, action_count }: &BlobProbe) -> Vec<Option<bool>> {
+        let verify_blob = |blob: BlobId| async move { self.replica.store.verify_blob(&blob.get_key()).await.is_some() };
         let mut answers = {
             let mut progress = self.progress.lock();
             let is_expired =
@@ -67,8 +62,7 @@ impl VersionChecker {
             if std::mem::replace(&mut progress.action_count, *action_count) != *action_count || is_expired {
                 progress.intact_copies.clear();
             }
-            let is_intact =
-                |blob: &BlobId| unchanged_blobs.contains(blob) || progress.intact_copies.contains(&(node, *blob));
+            let is_intact = |blob: &BlobId| unchanged_blobs.contains(blob) || progress.intact_copies.contains(blob);
             Vec::from_iter(blobs.iter().map(|blob| is_intact(blob).then_some(true)))
         };
         let unverified_indexes = Vec::from_iter((0..blobs.len()).filter(|index| answers[*index].is_none()));
@@ -78,16 +72,14 @@ impl VersionChecker {
         let mut reads = pin!(reads.buffer_unordered(READ_CONCURRENCY));
         while let Some((index, is_intact)) = reads.next().await {
             answers[index] = Some(is_intact);
-            self.progress.lock().intact_copies.extend(is_intact.then_some((node, blobs[index])));
+            self.progress.lock().intact_copies.extend(is_intact.then_some(blobs[index]));
         }
         answers
     }
 
     /// Serves [`PROBE_BLOBS`].
     pub async fn probe_blobs(&self, probe: BlobProbe) -> Vec<Option<bool>> {
-        let store = &self.replica.store;
-        let verify_blob = |blob: BlobId| async move { store.verify_blob(&blob.get_key()).await.is_some() };
-        let answers = self.verify_blobs(self.replica.peers.node_id, &probe, verify_blob).await;
+        let (store, answers) = (&self.replica.store, self.verify_blobs(&probe).await);
         let flags = store.probe_blobs(probe.blobs.iter().map(|blob| blob.get_key()).collect()).await;
         answers
             .into_iter()
@@ -104,17 +96,7 @@ impl Shard {
             unchanged_blobs: blobs.iter().copied().filter(|it| it.hash == get_latest_hash(ledger, it.stripe)).collect(),
             action_count: ledger.get_action_count(),
         });
-        let peers = &self.replica.peers;
-        match peers.call_node(node, &PROBE_BLOBS, &probe).await {
-            // Releases before 0.3.1 lack the method, so they have to send the blobs.
-            Err(error) if error.code == ErrorCode::NotFound => {
-                let fetch_blob = |blob: BlobId| async move {
-                    peers.call_node(node, &READ_BLOB, &blob.build_payload(Bytes::new())).await.is_ok()
-                };
-                Ok(self.version_checker.verify_blobs(node, &probe, fetch_blob).await)
-            }
-            result => result,
-        }
+        self.replica.peers.call_node(node, &PROBE_BLOBS, &probe).await
     }
 
     /// Returns whether a holder lacks some weights of `version`, and no holder that answers has them. Fails if no

@@ -312,6 +312,7 @@ impl Cluster {
             encoding: None,
             privacy: None,
             unused_tensors: Default::default(),
+            training_config_hash: None,
         });
         self.apply_operation(Operation::BeginSubmission(manifest.clone()));
         Submission { id: manifest.compute_id(), chunks, manifest, deltas }

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join_all, select_all};
 use moefed_platform::simulation::run_simulation;
+use moefed_protocol::Version;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::status::{ClusterStatus, StripeStatus};
-use moefed_protocol::{NodeSpec, Version};
-use moefed_server::Node;
 use moefed_test_cluster::{
-    ClusterOptions, TestCluster, build_node_config, create_input, create_source, format_host, get_test_seed,
-    parse_node_index, run_with_cluster, serve_node,
+    ClusterOptions, TestCluster, create_input, create_source, format_host, get_test_seed, parse_node_index,
+    run_with_cluster,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -48,61 +46,6 @@ fn leader_that_accepts_no_connections_is_replaced() {
             let leader = cluster.find_leader().await;
             block_inbound_connections(&cluster, leader);
             assert_ne!(verify_progress(&cluster).await, leader);
-        });
-    }
-}
-
-/// Restarts a node behind a relay that refuses the methods of the link check as release 0.1.0 does: 404 without a body.
-async fn restart_without_link_check(cluster: &TestCluster, index: u32) {
-    let spec = cluster.options.create_node_spec(index);
-    let relayed_spec = NodeSpec { peer_address: format!("{}:99", format_host(index)), ..spec.clone() };
-    let config = build_node_config(spec.id, cluster.options.list_node_specs());
-    cluster.crash_node(index as usize);
-    let start = cluster.start_service(index as usize, async |process, disk, transport| {
-        let node = process.run(Node::start(config, disk, transport.clone())).await.unwrap().unwrap();
-        serve_node(&cluster.network, process, &relayed_spec, &node);
-        cluster.network.serve(&spec.peer_address, process, move |mut request| {
-            let path = request.uri().path();
-            let is_known = !["/ping", "/ping-node", "/list-links"].iter().any(|method| path.ends_with(method));
-            let uri = format!("https://{}{}", relayed_spec.peer_address, if is_known { path } else { "/unknown" });
-            *request.uri_mut() = uri.parse().unwrap();
-            let transport = transport.clone();
-            async move { transport.send(request).await.unwrap().map(|body| if is_known { body } else { Bytes::new() }) }
-        });
-        Ok::<_, ()>(node.get_api_router())
-    });
-    start.await.unwrap();
-    cluster.wait_until_ready().await;
-}
-
-#[test]
-fn leader_that_accepts_no_connections_is_replaced_beside_nodes_without_the_link_check() {
-    for node_count in [3, 5] {
-        run_with_cluster(ClusterOptions { node_count, ..Default::default() }, async |cluster| {
-            let leader = cluster.find_leader().await;
-            for offset in 2..node_count {
-                restart_without_link_check(&cluster, (leader + offset) % node_count).await;
-            }
-            block_inbound_connections(&cluster, leader);
-            assert_eq!(verify_progress(&cluster).await, (leader + 1) % node_count);
-        });
-    }
-}
-
-#[test]
-fn leader_stays_beside_nodes_without_the_link_check_if_a_follower_is_faulty() {
-    for is_crashed in [false, true] {
-        run_with_cluster(ClusterOptions::default(), async |cluster| {
-            let leader = cluster.find_leader().await;
-            let [faulty, old_nodes @ ..] = [1, 2, 3].map(|offset| (leader + offset) % 5);
-            for index in old_nodes {
-                restart_without_link_check(&cluster, index).await;
-            }
-            if is_crashed {
-                cluster.get_node(faulty).process.crash();
-            }
-            (0..5).for_each(|index| cluster.network.block_connections(&format_host(faulty), &format_host(index)));
-            assert_eq!(verify_progress(&cluster).await, leader);
         });
     }
 }
