@@ -89,7 +89,7 @@ site's choices. Its one conclusion is arithmetic: 40 records alone cannot meet a
 
 | Row | Outcome |
 |---|---|
-| UB12b: `gather` of equal rows credited nobody | Fixed. The saved indexes of `gather` and `index_select` are read too, and checked against the rows' hashes |
+| UB12b: `gather` of equal rows credited nobody | Fixed. The saved indexes of `gather` and `index_select` are read too, and checked against the rows' hashes. Compiled and checkpointed code has no readable indexes, so equal rows there still credit nobody, as the receipt's counts show |
 | S20b: any change of the base let a tiny last round shrink carried progress | Fixed. Other sites can have made at most as much of an update as the weights have moved, so that distance is subtracted. It is estimated from 4,096 elements |
 | OD4b: a rebuilt dataset restarted its pass | Fixed. Two datasets are one if their lengths and 8 rows' identifiers agree, or without identifiers their values. Treating equal lengths alone as one would starve two alternating shards. Randomly augmented rows without identifiers cannot be recognized |
 | S19b: training outside the working set is discarded | No fix. Its delta is a correction of an older version, and the site cannot know how much of it others have made without the download that it could not afford. Carrying it [doubled a correction](bugs/bug-S19b-outside-experts-lose-training.md). The receipt and `moefed run` report the share |

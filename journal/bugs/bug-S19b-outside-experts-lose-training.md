@@ -6,7 +6,7 @@
 
 **Cause.** It started from an older version.
 
-**Open.** Carrying the delta from the cached version was tried and undone. Where another site had trained on the same synthetic
+**A stated rule.** Carrying the delta from the cached version was tried and undone. Where another site had trained on the same synthetic
 batch meanwhile, the published expert moved 2.0 times the correction.
 
-**Test.** `test_training_of_an_expert_outside_the_working_set_is_carried`, expected to fail.
+**Test.** `test_receipt_has_the_discarded_training_of_an_expert_outside_the_working_set`.

@@ -6,7 +6,7 @@
 
 **Cause.** The store has only a checksum of the earlier base.
 
-**Open.** Keeping the earlier size whatever the checksum was tried and undone: it sent 0.999 of a correction that another site had
-already published. Anything between the two needs the earlier base and a threshold.
+**Fix.** Keeping the earlier size whatever the checksum was tried and undone: it sent 0.999 of a correction that another site had
+already published. The store now has a sample of the earlier base, and the distance from it is subtracted from the earlier update.
 
-**Test.** `test_small_last_round_keeps_carried_progress_after_a_negligible_change_of_its_weights`, expected to fail.
+**Test.** `test_small_last_round_keeps_carried_progress_after_a_negligible_change_of_its_weights`.

@@ -5,7 +5,9 @@
 **Symptom.** As in UB12, if an expert's rows are selected by `gather`, `index_select` or a split, or under `torch.compile` or
 checkpointing.
 
-**Test.** The case `UB12b` in python/tests/test_word_counts.py, which is expected to fail.
+**Fix.** The saved indexes of `gather` and `index_select` are read too.
 
-**Open.** The fix of UB12 reads the indexes of one indexing operation. A compiled graph has none, and reading those of a
-checkpoint would recompute it. Such rows stay ambiguous, and credit no record.
+**Limit.** A compiled graph has no such indexes, and reading those of a checkpoint would recompute it. Equal rows then credit no record,
+and the receipt has the lower count. Crediting any of them would count one patient as another in each epoch.
+
+**Test.** `test_equal_rows_credit_only_the_labelled_records`.
