@@ -1,5 +1,7 @@
 """The experts that a private step sends, and their token counts."""
 
+from functools import partial
+
 import pytest
 import torch
 from torch import nn
@@ -35,11 +37,23 @@ class PairedModel(nn.Module):
         return (self(torch.ones(token_count, 3), first_expert) - 1).square().mean()
 
 
+class TwoLayerModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layers = nn.ModuleList([PairedModel(4), PairedModel(4)])
+
+    def compute_loss(self, records):
+        return self.layers[0].compute_loss(records)
+
+
 def run_steps(cluster, model, cohorts):
-    receipts = []
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    receipts, create_model = (
+        [],
+        partial(PairedModel, len(model.experts)) if isinstance(model, PairedModel) else type(model),
+    )
+    with moefed.torch.Site(cluster.get_site_config(0), create_model) as site:
         for cohort in cohorts:
-            receipts.append(take_step(site, dict(enumerate(cohort)), model.compute_loss))
+            receipts.append(take_step(site, dict(enumerate(cohort)), type(model).compute_loss))
             cluster.close_round()
     return receipts
 
@@ -73,10 +87,8 @@ def test_hospital_sends_none_of_the_254_experts_that_it_never_uses(start_cluster
 
 @pytest.mark.parametrize("options", [(), ("--reserve=6,7=site-000",)])
 def test_site_sends_no_expert_of_a_layer_that_it_never_calls(start_cluster, tmp_path, options):
-    model = nn.ModuleDict({"layers": nn.ModuleList([PairedModel(4), PairedModel(4)])})
-    model.compute_loss = model.layers[0].compute_loss
     (tmp_path / "layout.toml").write_text(TWO_LAYERS)
-    cluster = start_cluster(model, f"--layout={tmp_path}/layout.toml", *options)
+    cluster = start_cluster(model := TwoLayerModel(), f"--layout={tmp_path}/layout.toml", *options)
     assert set(run_steps(cluster, model, [[(0, 4)] * 400])[0].selection.tokens) == {0, 1}
 
 
@@ -94,16 +106,16 @@ def test_selection_follows_a_change_of_the_routing(start_cluster):
     assert max(receipts[1].selection.tokens.values()) < 10, "the experts that were chosen before the change have noise"
 
 
+def bypass_router(model, tokens):
+    return model.experts[0](tokens).sum() + model.experts[1](tokens).sum()
+
+
 def test_router_that_ignores_a_reservation_is_an_error_until_it_is_corrected(start_cluster):
-    cluster = start_cluster(model := ClinicModel(), "--backbone=shared", "--reserve=2,3=site-000")
-
-    def bypass_router(tokens):
-        return model.experts[0](tokens).sum() + model.experts[1](tokens).sum()
-
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    cluster = start_cluster(ClinicModel(), "--backbone=shared", "--reserve=2,3=site-000")
+    with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         with pytest.raises(moefed.ModelMismatchError, match="cannot route to this site's reserved experts"):
             take_step(site, create_patients(150), bypass_router)
-        with moefed.torch.Site(cluster.get_site_config(1), other_model := ClinicModel()) as other_site:
-            take_step(other_site, create_patients(5), other_model.compute_loss)
+        with moefed.torch.Site(cluster.get_site_config(1), ClinicModel) as other_site:
+            take_step(other_site, create_patients(5))
         cluster.close_round()
-        assert set(take_step(site, create_patients(150), model.compute_loss).selection.tokens) == {2, 3}
+        assert set(take_step(site, create_patients(150)).selection.tokens) == {2, 3}
