@@ -31,10 +31,9 @@ Paths are under crates/client/src/privacy and python/moefed/torch/loop/private.
    depends on the cluster, the clock and one noisy count, which is the adaptivity that F allows. After its first
    noisy sums, a campaign's first charge may be multiplied by an integer of at most 5 that follows from them, and the earlier sums' shares
    are divided by it. That charge is at most r/14, so the product is at most r.
-2. **A patient's vectors** (`passes.py`, `isolation.py`) depend on p's records, the published model, earlier noisy results and a
-   random seed of p's own. The callback runs once for each patient, and buffers, plain attributes and small frozen parameters are
-   restored in between. A changed larger parameter ends the step before its charge, and so does a model that differs from the
-   published one. On several ranks a patient runs on one, without the wrapper's synchronization.
+2. **A patient's vectors** (`worker_passes.py`, `model_state.py`) depend on p's records, the published model, earlier noisy results and a
+   random seed of p's own. The callback runs once for each patient, in a [worker process](private-worker.md) that has built its own model,
+   and all that the model and the callback can reach is restored in between. A pass that fails, crashes or times out adds only to a count of failures.
 3. **Sensitivity** (`bounded_sum.rs`). A charge has several sums, whose shares a_j add to at most 1 (`Charge::add_noise` asserts
    it). With noise s = 2^30, p adds to sum j an integer vector of norm at most B = s × sqrt(a_j c 2^-32). The vector is scaled
    to B (1 − 1e-6) − sqrt(d)/2 and each element is rounded, which adds at most sqrt(d)/2. The norm is summed in f64, where squares of
@@ -48,8 +47,8 @@ Paths are under crates/client/src/privacy and python/moefed/torch/loop/private.
 5. **Everything else is P**: the size, token counts, choice of experts, rates, momentum, encoding, declared noise, metrics and the
    routing history that orders downloads. The list of unused tensors follows from `requires_grad`. The reported epsilon is that of
    an imaginary patient who was in every charge. It bounds every real one, because r − c never falls as r rises.
-6. **Time** (`round.py`). The release time is fixed from the deadline and the noisy plan. No request is sent, and no connection
-   opened, between the start of the round and that time. The planner gets no measured time of preparation, because writing the
+6. **Time** (`release.py`). The release time is fixed from the deadline and the noisy plan. Until then, the only requests are a long poll
+   that began before the first pass, and queries at a fixed interval once it reports a close. The planner gets no measured time of preparation, because writing the
    budgets takes longer with more patients.
 7. **Every release is charged** (`site/private_release.rs`). The order is spool, log, charge, witness, send. The charge names the
    submission's id, and a spool that no charge names is deleted, so noise that was drawn and not charged never leaves. A retry sends
@@ -126,7 +125,7 @@ python/tests/test_private_isolation.py has a test of each. An effect is one adde
 | The step raised an error if no patient had a gradient, or if one patient's callback raised an exception | With a hinge loss, a site of 100 patients was absent and one of 101 took part | Both are logged, and the site takes part |
 | The step raised an error if the noisy census chose only frozen experts | 17 uncharged errors in 30 attempts, each with new noise | None. Only trainable experts are chosen |
 
-**What remains**, from reading the code:
+**What remained** then, from reading the code. [The worker](private-worker.md) has since removed the first three:
 
 - A step stops if every patient's pass fails. That depends on the cohort, but otherwise a typing error would spend the budget on noise.
 - A helper's own helpers, closures and globals are not restored. A plain attribute that a pass between rounds has changed is not detected.

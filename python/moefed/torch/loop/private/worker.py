@@ -54,7 +54,7 @@ def encode_function(name: str, function: object) -> Encoded:
 def prepare_process_context() -> ForkServerContext:
     """The fork server imports PyTorch once, and sees no model, patient or device."""
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([worker_model.__name__, "torch._dynamo"])
+    context.set_forkserver_preload(["moefed._fork_server"])
     return context
 
 
