@@ -9,6 +9,7 @@ from torch import nn
 from torch.nn.functional import cross_entropy, one_hot
 
 import moefed.torch
+from system.harness import expect_failure
 from system.harness.local_cluster import read_version
 from system.harness.models import MixtureClassifier, copy_state, create_language_model, create_notes, take_step
 from system.own_loop.study import (
@@ -144,6 +145,36 @@ def test_carried_rounds_do_not_send_a_code_of_two_patients(case):
         version = study.cluster.close_round()
     delta = read_version(study.cluster, version)["branch.weight"] - initial["branch.weight"]
     assert not delta.select(code_axis, RARE_CODE).any()
+
+
+def read_uneven_visits(layer, hidden, codes):
+    """The rare code's patient has 17 of its batch's 32 visits."""
+    rows = torch.arange(len(codes)).repeat_interleave(1 + 16 * codes[:, RARE_CODE].long())
+    return hidden.index_add(0, rows, layer(codes[rows]))
+
+
+UNMEASURED_READERS = {
+    "vector": (
+        lambda: nn.ParameterDict({"weight": torch.randn(CODE_COUNT)}),
+        lambda table, hidden, codes: hidden + hidden.roll(1, 1) * (codes @ table.weight)[:, None],
+    ),
+    "uneven_visits": (lambda: nn.Linear(CODE_COUNT, 32), read_uneven_visits),
+    "square_sequence_first_batch": (
+        lambda: nn.Linear(CODE_COUNT, 32),
+        lambda layer, hidden, codes: hidden + layer(codes.expand(16, -1, -1)).mean(0),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", UNMEASURED_READERS)
+def test_code_of_one_patient_is_withheld_in_other_shapes(case):
+    create_branch, apply_branch = UNMEASURED_READERS[case]
+    study = Study(model := BranchClassifier(create_branch(), apply_branch))
+    submit_round(study, model, create_code_cohort(batch_size=16))
+    delta = study.publish_deltas()["branch.weight"]
+    assert delta.any()
+    with expect_failure("rare codes in other shapes"):
+        assert not delta[..., RARE_CODE].any()
 
 
 def test_selected_trial_has_no_words_of_a_later_trial():
