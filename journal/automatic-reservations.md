@@ -27,9 +27,19 @@ becomes confident: at step 10 the hospitals' mean 1 - p was still 0.6. The sign 
 which the hospitals pass after two steps. It also ignores class weights, gradient scalers and accumulation, and it is defined for each token.
 Coding it as ±1 halves its noise. A small site spends a quarter of steps 2 to 7 on it, about one unit of 42, and nobody waits.
 
-Ordinary clinics were reserved twice in 17 runs of the default rule. One was a fluctuation of imprecise late reports, so the excess must
-now also be five deviations of the noise. The other, at step 5, remains. Comparing a site with the large site of the most similar routing
-changed none of five runs, and is not shipped.
+## False reservations
+
+A false reservation trains an ordinary clinic apart, so it costs more than a miss. My first limit was 0.15 above the large sites' median.
+
+| Found by | Case | Change |
+|---|---|---|
+| Simulation, 1 of 18 runs | Late reports are imprecise, and one of many fluctuated | The excess must be five deviations of the noise |
+| A cluster of 20 sites, images | An ordinary clinic's classes were slow to learn: 0.49 and 0.43 against medians of 0.29 and 0.22. Rare clinics had 0.60 to 0.70 | The limit is 0.1 plus half the median |
+| The same, digits | A clinic shared a modality with one large site, and both stayed at 0.35 against 0.07 | It must also exceed the large site with similar routing |
+
+The simulation had shown one more false reservation, and no gain from the last change in five runs, so I had dropped that change. Then the
+first runs through a cluster had a false reservation in four of four. With half the sites, each class and modality has fewer large ones. Those
+runs used seed 101, so the final ones use other seeds.
 
 ## Groups
 
