@@ -28,6 +28,8 @@ class Variant:
     """"sign": the share of patients whose loss would fall if the output shrank. "residual": the mean 1 - p(label)."""
     noise_step: float = 0.007
     reserved_noise_step: float = 0.007
+    final_noise_step: float | None = None
+    """`reserved_noise_step` falls linearly to this at the last step."""
     error_share: float = 0.25
     """Of a small site's steps 2 to `last_error_step`."""
     last_error_step: int = 7
@@ -197,7 +199,8 @@ class Campaign:
         self.max_norms[site] = max(
             self.max_norms[site], (squares.max() + (gradient[0] ** 2).sum() + uncertainty) ** 0.5
         )
-        noise_step = variant.reserved_noise_step if is_reserved else variant.noise_step
+        noise_steps = variant.reserved_noise_step, variant.final_noise_step or variant.reserved_noise_step
+        noise_step = np.interp(self.step, (1, STEP_COUNT), noise_steps) if is_reserved else variant.noise_step
         rates = noise_step / np.clip(merged_deviations[is_sent], deviation / MAX_OWN_NOISE_STEPS, deviation)
         rates = np.minimum(rates, min(MAX_RATE, MAX_STEP_NORM / min(1, self.max_norms[site]))).astype(np.float32)
         mean = (inputs[:, :-1] / np.linalg.norm(inputs[:, :-1], axis=1, keepdims=True)).mean(0)
@@ -217,7 +220,7 @@ class Campaign:
         return deltas, error, counts
 
     def run_round(self, step):
-        variant, is_reserved = self.variant, self.site_groups >= 0
+        variant, is_reserved, self.step = self.variant, self.site_groups >= 0, step
         is_measured = self.is_small & ~is_reserved & (1 < step <= variant.last_error_step) & (variant.rule == "error")
         units = self.remaining_units / (STEP_COUNT + 1 - step)
         error_precisions = self.unit * units * np.where(is_measured, variant.error_share, 0.02)

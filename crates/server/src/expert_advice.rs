@@ -19,8 +19,10 @@ pub(crate) const WINDOW_ROUND_COUNT: usize = 5;
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// A site depends on an expert that gets this share of its tokens in the expert's layer.
 const MIN_DEPENDENT_SHARE: f64 = 0.2;
-/// A site uses an expert incidentally if its share is below a dependent site's by this factor.
+/// A site uses an expert incidentally if its share is below a dependent site's by this factor, and below
+/// [`MAX_INCIDENTAL_USE`] of an even share. A private clinic sends only its main experts, which inflates their shares.
 const INCIDENTAL_USE_FACTOR: f64 = 10.0;
+const MAX_INCIDENTAL_USE: f64 = 0.25;
 
 #[derive(Default)]
 pub(crate) struct RecentRounds(Mutex<Arc<[RoundRecord]>>);
@@ -74,7 +76,8 @@ fn find_outweighed_sites(layout: &ModelLayout, records: &[RoundRecord]) -> BTree
             / sites.iter().map(|(.., total)| total).sum::<f64>();
         for (site, counts, total) in sites.iter().filter(|(.., total)| SMALL_SITE_FACTOR * total < mean_total) {
             for expert in layer.iter().filter(|expert| counts[expert.0 as usize] / total >= MIN_DEPENDENT_SHARE) {
-                let max_incidental_share = counts[expert.0 as usize] / total / INCIDENTAL_USE_FACTOR;
+                let max_incidental_share = (counts[expert.0 as usize] / total / INCIDENTAL_USE_FACTOR)
+                    .min(MAX_INCIDENTAL_USE / layer.len() as f64);
                 let weights = sites.iter().map(|(_, counts, total)| (counts[expert.0 as usize], total));
                 let sign_weight =
                     |(count, total): (f64, &f64)| if count < max_incidental_share * total { count } else { -count };

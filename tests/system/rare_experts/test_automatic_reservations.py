@@ -12,8 +12,9 @@ from system.harness.local_cluster import set_epsilon, start_local_cluster
 from system.harness.models import create_language_model, take_step
 from system.harness.private_steps import start_fork_server
 
-WIDTH, CLASS_COUNT, EXPERT_COUNT = 16, 6, 32
+WIDTH, CLASS_COUNT, EXPERT_COUNT = 16, 8, 32
 COMMON_CLASSES, RARE_CLASSES, OTHER_RARE_CLASSES = (0, 1), (2, 3), (4, 5)
+CONFLICTING_CLASSES = 6, 7
 CLINIC_SIZE, HOSPITAL_SIZE = 80, 400
 
 
@@ -39,10 +40,10 @@ class Mixture(nn.Module):
 
 
 def create_cohort(classes, size, seed):
-    """The inputs are uncentered, and each class has a direction of its own."""
+    """The inputs are uncentered. Each class has a direction, and `CONFLICTING_CLASSES` have the common ones."""
     labels = torch.tensor(classes).repeat(size // len(classes))
     noise = torch.randn(len(labels), WIDTH, generator=torch.Generator().manual_seed(seed))
-    return 0.5 + 0.5 * noise + 4 * torch.eye(WIDTH)[labels], labels
+    return 0.5 + 0.5 * noise + 4 * torch.eye(WIDTH)[labels % 6], labels
 
 
 def iterate_own_rounds(stack, kit, model, cohort):
@@ -96,7 +97,10 @@ def test_own_loop_gives_two_rare_tasks_different_experts(tmp_path, has_bias):
 def test_private_loop_reserves_experts_for_a_rare_task(tmp_path):
     """The kits' epsilon makes the noise negligible."""
     start_fork_server()
-    cohorts = [create_cohort(RARE_CLASSES, 20, 0), *(create_cohort(COMMON_CLASSES, 100, seed) for seed in (1, 2))]
+    cohorts = [
+        create_cohort(CONFLICTING_CLASSES, 20, 0),
+        *(create_cohort(COMMON_CLASSES, 100, seed) for seed in (1, 2)),
+    ]
     with start_local_cluster(Mixture(), site_count=len(cohorts)) as cluster, ExitStack() as stack:
         loops = [
             iterate_private_rounds(stack, set_epsilon(cluster, 1000, index), cohort)
@@ -104,7 +108,7 @@ def test_private_loop_reserves_experts_for_a_rare_task(tmp_path):
         ]
         hospitals, clinic = run_rounds(cluster, loops, 12, tmp_path / "model.safetensors")
     assert clinic["sites"] == ["site-000"]
-    assert measure_accuracy(hospitals, COMMON_CLASSES) > 0.95 and measure_accuracy(clinic, RARE_CLASSES) > 0.95
+    assert measure_accuracy(hospitals, COMMON_CLASSES) > 0.95 and measure_accuracy(clinic, CONFLICTING_CLASSES) > 0.95
 
 
 def create_notes(first_word, note_count):
