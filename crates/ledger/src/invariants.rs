@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use moefed_protocol::admin::{AccountState, Role};
+
 use crate::Ledger;
 
 impl Ledger {
@@ -12,6 +14,16 @@ impl Ledger {
             self.check_submissions();
             self.check_placement();
             self.check_account();
+            self.check_tokens();
+        }
+    }
+
+    fn check_tokens(&self) {
+        for account in self.get_revoked_token_hashes().iter().filter_map(|hash| self.find_account_by_token(hash)) {
+            assert_eq!(account.state, AccountState::Revoked, "account {} has a revoked token", account.spec.name);
+        }
+        if let Some(restore) = self.get_unconfirmed_restore() {
+            assert_eq!(self.accounts.check_role(&restore.operator, Role::Operator), Ok(()), "the restore's operator");
         }
     }
 

@@ -204,3 +204,13 @@ def test_nodes_survive_a_revert_with_a_best_metric():
         f"nodes that exited at the revert: {crashed_nodes}; after a restart: {cluster.list_exited_nodes()}; "
         f"exit status of a submission: {result.returncode}, of a backup: {backup.returncode}"
     )
+
+
+def test_backup_counts_the_best_version_as_pinned_like_the_status():
+    cluster = Cluster(settings={"best_metric": "min:loss"})
+    sites = cluster.open_sites(3)
+    for loss in (3, 1, 2):
+        cluster.run_round(sites, loss)
+    assert "with 1 pinned" in cluster.run_command("backup", "create", "backup").text
+    assert cluster.request_json("backup", "verify", "backup")["pinned_versions"] == [1]
+    assert cluster.get_status()["pinned_versions"] == [1]
