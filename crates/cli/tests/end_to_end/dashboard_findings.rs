@@ -142,7 +142,7 @@ fn every_metric_is_judged_and_plotted_and_tables_fit_a_desktop_and_a_phone() {
     }
 
     browser.run_script("location.hash = 'round=2'; location.reload()", vec![]);
-    browser.wait_for_text("#overview", "Round 2 Published 1 of 8 sites counted");
+    browser.wait_for_text("#overview", "Round 2 Published 1 of 9 sites counted");
     browser.wait_for_text("#history-pages", "Newer");
     browser.wait_for_text("#history tbody tr.selected:first-child", "2");
 }
