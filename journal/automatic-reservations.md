@@ -27,6 +27,9 @@ becomes confident: at step 10 the hospitals' mean 1 - p was still 0.6. The sign 
 which the hospitals pass after two steps. It also ignores class weights, gradient scalers and accumulation, and it is defined for each token.
 Coding it as ±1 halves its noise. A small site spends a quarter of steps 2 to 7 on it, about one unit of 42, and nobody waits.
 
+The own loop sees only the batches that it trains on. I first averaged 128 rows, and two of three clinics with rare images were missed: in
+batches of nine, their error share fell from 0.53 to 0.25 within five steps. Each batch now weighs three quarters of the previous one.
+
 ## False reservations
 
 A false reservation trains an ordinary clinic apart, so it costs more than a miss. My first limit was 0.15 above the large sites' median.
