@@ -54,6 +54,10 @@ It also counts a row as trained in every step once the loss has an L2 or proxima
    gradients of a linear or convolutional layer. No order is assumed, and a penalty has no call. Other matrices keep the backward pass.
 2. An index is common once its units outnumber those of the 7 largest patients together, instead of 7 times the largest.
 
+Another model's tests then found three leaks: a bare vector, ragged visits whose number was a multiple of the rows, and a square batch
+that was sequence-first. Vectors are now measured, only a grid of the enclosing inputs counts as equal rows, and a square input takes the
+lower count of its two axes.
+
 An axis on which every trained vector was non-zero everywhere tells no patient from another, so it is sent under its module's floor. The
 same exemption for whole passes was rejected: one pass over 40 codes that all occur is dense, although one code may be one patient's.
 
@@ -93,3 +97,4 @@ site's choices. Its one conclusion is arithmetic: 40 records alone cannot meet a
 | S20b: any change of the base let a tiny last round shrink carried progress | Fixed. Other sites can have made at most as much of an update as the weights have moved, so that distance is subtracted. It is estimated from 4,096 elements |
 | OD4b: a rebuilt dataset restarted its pass | Fixed. Two datasets are one if their lengths and 8 rows' identifiers agree, or without identifiers their values. Treating equal lengths alone as one would starve two alternating shards. Randomly augmented rows without identifiers cannot be recognized |
 | S19b: training outside the working set is discarded | No fix. Its delta is a correction of an older version, and the site cannot know how much of it others have made without the download that it could not afford. Carrying it [doubled a correction](bugs/bug-S19b-outside-experts-lose-training.md). The receipt and `moefed run` report the share |
+| G15: a changed buffer that no version has is accepted, if it is an integer or not persistent | No fix. A rotary cache, a step counter and a temperature schedule make the same writes as a harmful offset, and [comparing all buffers refused them](bugs/bug-G15-changed-unsaved-buffer-accepted.md). Persistence is the model's only declaration that a buffer is state |

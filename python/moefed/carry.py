@@ -113,9 +113,9 @@ class CarryStore:
             migrated_entries[key] = self._write_file(progress), progress.token_count
         return migrated_entries
 
-    def clear_records(self, key: Key) -> None:
-        """Keep the carried deltas of `key`, and restart its count of records."""
-        progress = replace(self.read_progress(key), record_sets={})
+    def replace_records(self, key: Key, record_sets: dict[str, NDArray[Any]]) -> None:
+        """Keep the carried deltas of `key`. `record_sets` are in the form that the store holds."""
+        progress = replace(self.read_progress(key), record_sets=record_sets)
         entries = self._entries | {key: (self._write_file(progress), progress.token_count)}
         self._write_index(entries, self._previous_entries, self.pending_base_version)
 

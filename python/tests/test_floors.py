@@ -394,3 +394,15 @@ def test_round_of_single_tokens_neither_releases_nor_waits_for_carried_positions
     receipt = train_positions(position_cluster, range(100, 164), [0])
     assert (receipt.status, receipt.selection.carry_scales) == ("accepted", {})
     assert "discarding the carried progress of 0" in caplog.text
+
+
+def test_progress_that_an_earlier_release_carried_for_single_tokens_is_sent(position_cluster):
+    carried = np.full(WIDTH, 0.01, np.float32)
+    with moefed.torch.Site(position_cluster.get_site_config(0), PlainModel(16)) as site:
+        record_sets = {"records": np.arange(40), "positions": np.arange(40)}
+        site._session.carry.write_progress([(0, Progress({"experts.0.2.bias": carried}, 160, record_sets))])
+    assert train_positions(position_cluster, range(10), [0]).withheld_experts == {0: "50 of 64 records"}
+    with moefed.torch.Site(position_cluster.get_site_config(0), PlainModel(16)) as site:
+        assert site._session.carry.get_token_counts() == {0: 170}
+    receipt = train_positions(position_cluster, range(10, 24), [0])
+    assert (receipt.status, receipt.selection.carried_tokens) == ("accepted", {})

@@ -9,7 +9,6 @@ from torch import nn
 from torch.nn.functional import cross_entropy, one_hot
 
 import moefed.torch
-from system.harness import expect_failure
 from system.harness.local_cluster import read_version
 from system.harness.models import MixtureClassifier, copy_state, create_language_model, create_notes, take_step
 from system.own_loop.study import (
@@ -173,8 +172,7 @@ def test_code_of_one_patient_is_withheld_in_other_shapes(case):
     submit_round(study, model, create_code_cohort(batch_size=16))
     delta = study.publish_deltas()["branch.weight"]
     assert delta.any()
-    with expect_failure("rare codes in other shapes"):
-        assert not delta[..., RARE_CODE].any()
+    assert not delta[..., RARE_CODE].any()
 
 
 def test_selected_trial_has_no_words_of_a_later_trial():

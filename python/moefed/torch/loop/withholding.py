@@ -25,6 +25,8 @@ Arrays = dict[str, NDArray[np.float32]]
 
 DATA_MARKER = "has_data"
 """The name of an empty record set. Earlier releases left it out where a module's records may be placeholders."""
+POSITIONS_MARKER = "has_several_tokens"
+"""Likewise. Release 0.3.1 and earlier also stored the positions of rows of which one token had a gradient."""
 SHARED_KEY = "shared tensors"
 """The group of the whole model, and the tensors of no group."""
 MIN_NEW_KEY_SHARE = 1 / 16
@@ -87,7 +89,10 @@ class Withholding:
             sets = usage.get_record_sets(*parameter_names) if parameter_names or group.rows_key else expert_sets
             positions = expert_sets["positions"] if group.rows_key is None and count_records(sets) else NO_KEYS
             record_sets[group.path or SHARED_KEY] = sets | {"positions": positions, DATA_MARKER: NO_KEYS}
-        return record_sets
+        return {
+            key: sets | ({POSITIONS_MARKER: NO_KEYS} if len(sets["positions"]) else {})
+            for key, sets in record_sets.items()
+        }
 
     def _migrate_carried_progress(self) -> None:
         """An earlier release or declaration may have carried a tensor under another key, or with other counts."""
@@ -98,8 +103,12 @@ class Withholding:
             if not (carried_sets and count_records(own)):
                 continue
             if isinstance(key, str) and key != SHARED_KEY and DATA_MARKER not in carried_sets:
-                self._carry.clear_records(key)
-            elif _count_keys(carried_sets).positions and not len(own["positions"]) and self.needs_records(key):
+                self._carry.replace_records(key, {})
+            elif len(own["positions"]) or not _count_keys(carried_sets).positions:
+                continue
+            elif POSITIONS_MARKER not in carried_sets:
+                self._carry.replace_records(key, carried_sets | {"positions": NO_KEYS})
+            elif self.needs_records(key):
                 # No round without positions could lift it over their floor.
                 LOGGER.warning("discarding the carried progress of %r, whose records had several tokens each", key)
                 self._carry.discard_progress(key)

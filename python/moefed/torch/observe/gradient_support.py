@@ -8,7 +8,7 @@ any graph and any order of the rows.
 import heapq
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
@@ -76,19 +76,21 @@ class GradientSupport:
         return proofs
 
 
-def list_matrix_axes(shape: Collection[int]) -> list[int]:
-    """Return the axes of the rows and the columns, or nothing for a vector."""
-    axes = [axis for axis, length in enumerate(shape) if length > 1][:2]
-    return axes if len(axes) == 2 else []
+def list_long_axes(shape: Collection[int]) -> list[int]:
+    """Return the axes of a matrix's rows and columns, or that of a vector."""
+    return [axis for axis, length in enumerate(shape) if length > 1][:2]
 
 
 def measure_gradient(gradient: Tensor) -> Measurement:
-    """The whole backward pass is one unit."""
+    """The whole backward pass is one unit. A vector, such as a scale or a bias, is dense until it has a zero."""
     if is_sharded(gradient):
         return SupportCounts
-    is_nonzero, axes = gradient.to_dense() != 0, list_matrix_axes(gradient.shape)
-    flags = {axis: copy_to_host(is_nonzero.movedim(axis, 0).flatten(1).any(1)) for axis in axes}
-    return lambda: SupportCounts({axis: flags[axis].numpy().astype(np.int64) for axis in axes}, set(axes))
+    is_nonzero, axes = gradient.to_dense() != 0, list_long_axes(gradient.shape)
+    flags = {axis: copy_to_host(is_nonzero.movedim(axis, 0).reshape(gradient.shape[axis], -1).any(1)) for axis in axes}
+    return lambda: SupportCounts(
+        {axis: flags[axis].numpy().astype(np.int64) for axis in axes},
+        {axis for axis in axes if len(axes) > 1 or not flags[axis].all()},
+    )
 
 
 @dataclass(frozen=True)
@@ -96,17 +98,15 @@ class RowShape:
     """How a layer's input may hold a batch's rows."""
 
     counts: tuple[int, ...]
-    """The rows of the batch, after the number of those that were named for the layer."""
+    """The rows of the batch, and those that were named for the layer."""
     may_be_second_axis: bool
+    row_lengths: Mapping[int, int]
+    """The tokens of each row, by the number of tokens, for the rectangular inputs of the enclosing modules."""
 
-    def find_axis(self, shape: Collection[int]) -> int | None:
-        """`shape` has no feature axis."""
-        axes = [axis for axis, length in enumerate(shape) if length in self.counts and axis <= self.may_be_second_axis]
-        return axes[0] if len(axes) == 1 else None
-
-    def count_units_per_row(self, vector_count: int) -> int:
-        """Return the most of `vector_count` vectors, in an unknown order, that one row can have."""
-        return next((vector_count // count for count in self.counts if vector_count % count == 0), vector_count)
+    def list_axes(self, shape: Sequence[int]) -> list[int]:
+        """Return the axes that may have the rows. `shape` has no feature axis."""
+        axes = [axis for axis, length in enumerate(shape[:2]) if length in self.counts]
+        return axes if 0 in axes or self.may_be_second_axis else []
 
 
 def is_measured_layer(module: nn.Module) -> bool:
@@ -157,10 +157,12 @@ def measure_call(layer: Any, inputs: list[Any], rows: RowShape) -> Callable[[Ten
 
 
 def _count_features(flags: Tensor, rows: RowShape) -> Tensor:
-    if (axis := rows.find_axis(flags.shape[:-1])) is not None:
-        return flags.movedim(axis, 0).reshape(flags.shape[axis], -1, flags.shape[-1]).any(1).sum(0)
-    vectors = flags.reshape(-1, flags.shape[-1])
-    return -torch.div(-vectors.sum(0), rows.count_units_per_row(len(vectors)), rounding_mode="floor")
+    if axes := rows.list_axes(flags.shape[:-1]):
+        grids = (flags.movedim(axis, 0).reshape(flags.shape[axis], -1, flags.shape[-1]) for axis in axes)
+        return torch.stack([grid.any(1).sum(0) for grid in grids]).amin(0)
+    # The tokens are in an unknown order, and unless they fill a grid, one row may have all of them.
+    tokens = flags.reshape(-1, flags.shape[-1])
+    return -torch.div(-tokens.sum(0), rows.row_lengths.get(len(tokens), len(tokens)), rounding_mode="floor")
 
 
 def _count_words(
@@ -171,11 +173,9 @@ def _count_words(
         elements = np.arange(words.size)
         bags = elements // words.shape[-1] if offsets is None else offsets.numpy().searchsorted(elements, "right") - 1
         is_trained = np.append(has_gradient, False)[bags] & (weights is None or (weights != 0).numpy().reshape(-1))
-        units = bags if len(has_gradient) in rows.counts else np.zeros_like(bags)
+        candidates = [bags] if len(has_gradient) in rows.counts else []
     else:
-        axis, is_trained = rows.find_axis(words.shape), has_gradient.reshape(-1)
-        units = np.zeros(words.size, np.int64)
-        if axis is not None:
-            units = np.arange(words.size) // math.prod(words.shape[axis + 1 :]) % words.shape[axis]
-    pairs = np.unique((units * size + words.reshape(-1))[is_trained])
-    return SupportCounts({0: np.bincount(pairs % size, minlength=size)}, {0})
+        is_trained, elements, shape = has_gradient.reshape(-1), np.arange(words.size), words.shape
+        candidates = [elements // math.prod(shape[axis + 1 :]) % shape[axis] for axis in rows.list_axes(shape)]
+    pairs = (np.unique((units * size + words.reshape(-1))[is_trained]) for units in candidates or [0 * elements])
+    return SupportCounts({0: np.min([np.bincount(keys % size, minlength=size) for keys in pairs], 0)}, {0})

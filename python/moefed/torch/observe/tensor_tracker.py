@@ -14,7 +14,7 @@ from moefed.torch.observe.batches import has_forward
 from moefed.torch.observe.calls import Arguments, Keywords, list_parameter_names
 from moefed.torch.observe.declared_rows import BackwardRows, DeclaredRows
 from moefed.torch.observe.description import ModelDescription
-from moefed.torch.observe.gradient_support import RowShape, is_measured_layer, list_matrix_axes, measure_call
+from moefed.torch.observe.gradient_support import RowShape, is_measured_layer, list_long_axes, measure_call
 from moefed.torch.observe.hooks import GradientReceiver, HookSet, select_call, select_nothing
 from moefed.torch.observe.penalties import MIN_FITTED_ELEMENT_COUNT
 from moefed.torch.observe.shared import SharedDeclaration, remove_wrappers
@@ -101,7 +101,7 @@ class TensorTracker:
             layer, nn.RNNBase | nn.RNNCellBase | nn.ParameterList | nn.ParameterDict | nn.Bilinear | nn.Sequential
         ):
             # The other layers of those packages, such as attention, read only activations.
-            meter.axes = list_matrix_axes(meter.location.get_tensor().shape)
+            meter.axes = list_long_axes(meter.location.get_tensor().shape)
         meter.measures_gradient = not is_router
 
     def list_meters(self) -> list[TensorMeter]:
@@ -155,10 +155,12 @@ class TensorTracker:
         inputs, rows, measure = [*arguments, *map(keywords.get, names[len(arguments) :])], declarations[-1], None
         weight = next((meter for meter in meters if meter.needs_support()), None)
         if weight is not None and _is_measurable(inputs[0], reads_any_input=weight.measures_gradient):
-            keys = self._updates.batches.get_batch().record_keys
-            counts = [int(mask.sum()) for key, mask in rows.masks.items() if key == weight.rows_key]
-            counts.append(len(rows.keys if isinstance(keys, str) else keys))
-            shape = RowShape(tuple(filter(None, counts)), self._description.batch_axis != 0)
+            keys = (batch := self._updates.batches.get_batch()).record_keys
+            row_count = len(rows.keys if isinstance(keys, str) else keys)
+            counts = [row_count, *(int(mask.sum()) for key, mask in rows.masks.items() if key == weight.rows_key)]
+            grids = (grid for grid in batch.shapes.values() if len(grid) > 1 and row_count in set(grid[:2]) - {0})
+            row_lengths = {grid[0] * grid[1]: grid[0] * grid[1] // row_count for grid in grids}
+            shape = RowShape(tuple(filter(None, counts)), self._description.batch_axis != 0, row_lengths)
             measure = measure_call(layer, inputs, shape)
         for meter in meters:
             meter.is_layer_called = True
