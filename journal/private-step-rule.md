@@ -25,7 +25,8 @@ not in this repository. Cells are AUC/sensitivity/calibration, or accuracy. Each
 | Equal norms | .66/0/0 | .66/0/0 | .78/0/0 | 72.0 |
 
 The error carries the class weight without the Jacobian's heavy tail, which is why it beats ordinary clipping on text. A quantile of
-patients misses a rare outcome. The rule costs a point on a balanced task.
+patients misses a rare outcome. The rule costs a point on a balanced task. Through a cluster, the weighted table of 8% reached .81/.69/.88
+with the weight and .73/0/0 without it (seed 101, `--set clipping.RETAINED_SHARE=0.0`).
 
 The implementation differs from the simulation in four ways, none of which was measured by itself:
 
@@ -71,7 +72,20 @@ A scratch simulation of nine such models, with the worst of three seeds, chose t
 
 Halving alone repairs the end, and the slow start the peak. The chosen test needs no copy of the previous gradient. Its noise is known,
 so it must also exceed four deviations. The limit never grows again: a rate that could also rise overshot in DP19's trials. The cost is slower
-convergence without noise, as in the first row. STEP_COST
+convergence without noise, as in the first row. Through a cluster with seed 101, the fixed limit gave 85.5 on images and 70.8 on text,
+and this one 85.2 and 70.4. The noise is not seeded, so that difference is within its range. The outcomes were unchanged.
+
+Text therefore averages 70.8, below the aim of 71. No other constant was better in the simulation, with two other seeds:
+
+| Change | Text | Images | Table 1%, weighted |
+|---|---|---|---|
+| None | 71.8 | 85.8 | .73/.60/.84 |
+| `noise_step` 0.005 or 0.01 | 71.3, 71.0 | 85.3, 85.4 | .69/.53/.86, .75/.65/.84 |
+| Own noise of up to 4 steps | 70.9 | 85.6 | .74/.63/.86 |
+| Half of the histograms' budget or less | 71.7 | 85.9 | .72/.44/.74 |
+| C retaining 85% | 71.8 | 85.8 | .73/.55/.80 |
+| Momentum 0.7 | 71.3 | 85.5 | .74/.64/.84 |
+| A rate that falls to 40% | 71.1 | 85.6 | .69/.46/.81 |
 
 ## The scales
 
@@ -96,4 +110,10 @@ in every step, because the inputs of a head grow when the layers below it train.
 Only narrowing layers outside the experts' blocks are heads. By calculation, standardizing a pretrained feed-forward layer would give
 its outputs seven times the noise. The experts' scale applies to all other tensors, so that their proportions stay as they were.
 
-**The experts still add nothing.** EXPERTS
+**The experts still add nothing.** With the scale, they get 3% of a gradient's squared norm. Even without noise they raised one seed
+only from 85.3 to 85.7, so 85% under noise needs better features, not another rate. Updates of rank 16 without the scales reached 54.4.
+A greater scale for the experts, with or without a low rank, was not run to its end.
+
+The experts' scale does not harm a model that trains from scratch: with 76,000 parameters each and ten sites, images reached 82.7 with
+it and 82.3 without (one seed, through a cluster). A Hugging Face classifier with two upcycled layers, eight records a patient and no
+noise rose from 11% to 79% in four steps of the real worker.
