@@ -62,3 +62,21 @@ If the chunk lists leave the ledger, a begin needs only its totals by set. The s
 In every simulated test and seed, each node runs `Ledger::check_invariants` after its entries, which rebuilds the account from the manifests.
 It also asserts that the account covers the retained blobs in its store. The seeds with `--disks` end by comparing all of the store's records
 with the account; their workload, limits and timing are unchanged.
+
+## The cost of an entry
+
+14,848 experts in 59,396 stripes on 12 nodes, after 20 rounds. Every site has a pending submission of 1,004 chunks. This is one run of a development
+build, on a machine whose load was about twice its 32 cores.
+
+    cargo test -p moefed-ledger measure_the_entries -- --ignored --nocapture
+
+| Entry | 600 sites | 6,000 sites |
+|---|---|---|
+| A declaration with ample space | 0.03 ms | 0.03 ms |
+| An admitted begin, mean | 0.20 ms | 0.42 ms |
+| A refused begin | 6 ms | 20 ms |
+| A declaration that no release satisfies | 2.5 ms | 3.5 ms |
+| A declaration that releases versions | 25 ms | 65 ms |
+| A revert, which refuses every pending submission | 31 ms | 236 ms |
+
+The node that receives a begin runs the same check first, so refused begins normally stay out of the log.

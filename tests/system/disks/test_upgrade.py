@@ -1,5 +1,7 @@
 """Full disks during and after an upgrade from the previous release."""
 
+import pytest
+
 from system.harness import BINARY, MIB, ApiCluster, wait_until
 
 EXPERTS = range(16)
@@ -8,7 +10,12 @@ EXPERTS = range(16)
 def create_cluster(previous_binary, disk_mib):
     resources = {"reserved_disk_bytes": 2 * MIB}
     return ApiCluster(
-        expert_count=len(EXPERTS), expert_bytes=MIB // 4, disk_mib=disk_mib, resources=resources, binary=previous_binary
+        site_count=8,
+        expert_count=len(EXPERTS),
+        expert_bytes=MIB // 4,
+        disk_mib=disk_mib,
+        resources=resources,
+        binary=previous_binary,
     )
 
 
@@ -30,6 +37,29 @@ def test_upgraded_cluster_counts_and_releases_the_history_of_the_previous_releas
     wait_until(is_account_exact)
     for _ in range(4):
         cluster.publish_round(EXPERTS, sites=["s0", "s3"])
+    assert cluster.verify_versions() == []
+
+
+@pytest.mark.parametrize("upgraded_count", [1, 2])
+def test_disks_that_fill_during_a_rolling_upgrade_lose_no_acknowledged_submission(previous_binary, upgraded_count):
+    """Sites submit until one is refused. The mixed cluster publishes the round, and the upgraded one continues."""
+    cluster = create_cluster(previous_binary, 36)
+    for _ in range(2):
+        cluster.publish_round(EXPERTS)
+    for node in cluster.nodes[:upgraded_count]:
+        node.kill_process()
+        node.start_process(BINARY)
+        cluster.wait_until_ready()
+    receipts = []
+    while not receipts or "error" not in receipts[-1]:
+        receipts.append(cluster.submit_deltas(cluster.sites[len(receipts)], EXPERTS, timeout=8))
+    assert len(receipts) > 1 and receipts[-1]["error"][0] == 507, receipts
+    assert cluster.execute_action("close_round", round=3)[0] == 200
+    wait_until(lambda: cluster.get_version() == 3)
+    cluster.binary = BINARY
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    cluster.publish_round(EXPERTS, timeout=60)
     assert cluster.verify_versions() == []
 
 

@@ -2,13 +2,14 @@
 
 import json
 import re
+import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 
 import moefed
-from system.harness import BINARY
+from system.harness import BINARY, run_shell
 from system.upgrades.stored_deployment import StoredDeployment, read_tensors, wait_until
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.3.1"]
@@ -300,3 +301,19 @@ def test_backup_by_an_older_operator_is_restored(extract_stage, release, stage):
     assert deployment.export_version(report["version"]) == expected["weights"]
     if release == "0.3.1":
         assert_includes(deployment.run_command("status")["site_privacy"], expected["status"]["site_privacy"])
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_node_opens_on_a_full_disk_and_becomes_ready_once_it_has_space(extract_stage, release):
+    deployment, _ = extract_stage(release, "created")
+    disk = deployment.directory / "nodes/node-2"
+    run_shell(f"mv {disk} {disk}.copy && mkdir {disk} && mount -t tmpfs -o size=600m tmpfs {disk}")
+    run_shell(f"cp -a {disk}.copy/. {disk}")
+    run_shell(f"mount -o remount,size={shutil.disk_usage(disk).used} {disk}")
+    assert shutil.disk_usage(disk).free == 0
+    with deployment:
+        deployment.start_nodes()
+        wait_until(lambda: all(node["is_reachable"] for node in deployment.run_command("status")["nodes"]))
+        run_shell(f"mount -o remount,size=600m {disk}")
+        deployment.wait_until_ready()
+        assert deployment.nodes[2].poll() is None
