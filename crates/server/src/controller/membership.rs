@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use moefed_ledger::planner::Planner;
 use moefed_ledger::{Ledger, NodeRecord, Operation};
 use moefed_platform::process::run_compute;
-use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId, NodeSpec, StripeIndex};
+use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId, NodeSpec, StripeIndex, Version};
 use tokio::time::sleep;
 
 use super::Controller;
@@ -30,12 +30,34 @@ const MAJORITY_REPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 #[derive(PartialEq)]
 struct PlanInput {
     placement_epoch: u64,
-    /// The applied index, while the contents of the disks may cause or prevent a move.
-    storage_revision: Option<u64>,
+    storage_revision: Option<StorageRevision>,
     nodes: Vec<NodeRecord>,
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
     unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
+}
+
+/// Changes when the contents of the disks may cause or permit a move.
+#[derive(PartialEq)]
+enum StorageRevision {
+    /// While a move is in progress or a node is out of service, any entry counts.
+    Entry(u64),
+    /// Otherwise the uploads of a round cause no planning, which would cost the leader time at their peak.
+    History { latest_version: Version, action_count: u64, evictable_count: usize },
+}
+
+fn get_storage_revision(ledger: &Ledger, applied_index: u64, up_node_count: usize) -> Option<StorageRevision> {
+    let is_stable = ledger.iterate_nodes().count() == up_node_count
+        && ledger.iterate_nodes().all(NodeRecord::is_eligible)
+        && ledger.get_placement().stripes.iter().all(|stripe| stripe.replica_move.is_none());
+    ledger.is_storage_limited().then(|| match is_stable {
+        true => StorageRevision::History {
+            latest_version: ledger.get_latest_version(),
+            action_count: ledger.get_action_count(),
+            evictable_count: ledger.iterate_submissions().filter(|(_, record)| record.lacks_lease).count(),
+        },
+        false => StorageRevision::Entry(applied_index),
+    })
 }
 
 pub(super) fn get_replacement_delay(ledger: &Ledger) -> Duration {
@@ -76,7 +98,7 @@ impl Controller {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
             let input = Some(PlanInput {
                 placement_epoch,
-                storage_revision: ledger.is_storage_limited().then_some(applied_index),
+                storage_revision: get_storage_revision(ledger, applied_index, capacities.len()),
                 nodes,
                 capacities: capacities.clone(),
                 replaceable_nodes: replaceable_nodes.clone(),
