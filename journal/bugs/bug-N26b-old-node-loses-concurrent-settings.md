@@ -1,5 +1,7 @@
 # N26b: a node of release 0.1.0 loses one of two concurrent changes of the settings
 
+Release 0.4.0 does not run beside a node of 0.1.0. The rest describes release 0.3.1.
+
 - **Found by:** A model, as the remainder of N26.
 - **Symptom:** During an upgrade, two updates with the same `expected_settings` both succeed if the second reaches a node of 0.1.0. It
   undoes the first.

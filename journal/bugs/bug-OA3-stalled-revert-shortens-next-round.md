@@ -1,4 +1,6 @@
-# OA3: a revert that commits late leaves the next round too little time (open)
+# OA3: a revert that commits late leaves the next round too little time
+
+Fixed in release 0.4.0: see [period-start.md](../period-start.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, as tester. It is another trigger of TA7.
 - **Promise:** CORE-30: after a late publication, sites keep 80% of a period.

@@ -1,4 +1,6 @@
-# OA4: a submission that fits no node makes full nodes exchange stripes, which costs history (open)
+# OA4: a submission that fits no node makes full nodes exchange stripes, which costs history
+
+Fixed in release 0.4.0: see [storage-account.md](../storage-account.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, as tester.
 - **Promise:** OPS-12, CORE-17: nothing is released for a shortage that no release can end.

@@ -1,4 +1,6 @@
-# OC2: a backup from just after the upgrade has the bug of TC11 (open)
+# OC2: a backup from just after the upgrade has the bug of TC11
+
+Fixed in release 0.4.0: see [declared-configuration.md](../declared-configuration.md). The rest describes release 0.3.1.
 
 - **Found by** a model, as tester.
 - **Symptom.** 0.3.1 creates a backup before a round has been merged at feature level 4, and `learning_rate` then rises 100 times.

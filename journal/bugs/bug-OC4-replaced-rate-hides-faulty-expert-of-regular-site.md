@@ -1,4 +1,6 @@
-# OC4: a replaced rate hides an outlier in one expert of a site that missed no round (open)
+# OC4: a replaced rate hides an outlier in one expert of a site that missed no round
+
+Fixed in release 0.4.0 for sites that [declare their configuration](../declared-configuration.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, as tester. It is another trigger of PD1.
 - **Promise:** CORE-28.

@@ -1,4 +1,6 @@
-# OC5: a lowered rate refuses a new site whose experts have uneven deltas (open)
+# OC5: a lowered rate refuses a new site whose experts have uneven deltas
+
+Fixed in release 0.4.0 for sites that [declare their configuration](../declared-configuration.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, as tester. It is a cost of the fix of PD1, and partly reopens YD3.
 - **Promise:** docs/merge.md, rule 7. CORE-09.

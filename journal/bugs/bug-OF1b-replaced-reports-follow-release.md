@@ -1,4 +1,6 @@
-# OF1b: sites replace the reports for which full disks released the best reverted version (open)
+# OF1b: sites replace the reports for which full disks released the best reverted version
+
+Fixed in release 0.4.0: see [storage-account.md](../storage-account.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, while fixing OF1.
 - **Symptom:** All sites report an open version as better than a reverted one, and full disks release the reverted one. The sites then

@@ -1,4 +1,6 @@
-# OK2b: moves from nearly full nodes do not last, and submissions stay refused (open)
+# OK2b: moves from nearly full nodes do not last, and submissions stay refused
+
+Fixed in release 0.4.0: see [storage-account.md](../storage-account.md). The rest describes release 0.3.1.
 
 - **Found by:** A model, as developer, in the simulated test of OK2. It has not been shown on real processes or tried on a release.
 - **Promise:** CORE-13, and docs/runbooks.md: full replicas that refuse submissions give their stripes away.

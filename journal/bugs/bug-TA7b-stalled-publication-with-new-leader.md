@@ -1,5 +1,7 @@
 # TA7b: A stalled publication that a new leader commits shortens the next round
 
+Fixed in release 0.4.0: see [period-start.md](../period-start.md). The rest describes release 0.3.1.
+
 **Found by.** A model, as developer. The remainder of TA7.
 
 **Symptom.** As in TA7, if the leader also changes during the stall. By reading, a second stall during `ExtendDeadline` acts alike.

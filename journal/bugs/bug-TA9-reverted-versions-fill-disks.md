@@ -1,5 +1,7 @@
 # TA9: Reverted versions block full disks permanently
 
+Release 0.4.0 undid this fix: [best versions are never released](../storage-account.md). The rest describes release 0.3.1.
+
 **Found by.** A model, as tester.
 
 **Promise.** CORE-17: a blocked cluster frees space within seconds, keeping pinned versions. docs/study.md says that reverted best versions

@@ -1,4 +1,6 @@
-# TA9b: a reverted version that is not worse than the best stays on full disks (open)
+# TA9b: a reverted version that is not worse than the best stays on full disks
+
+A [stated limit](../inherent-limits.md) since release 0.4.0. The rest describes release 0.3.1.
 
 - **Found by:** A model, while fixing TA9.
 - **Promise:** CORE-17: a blocked cluster frees space within seconds, keeping pinned versions.

@@ -1,5 +1,7 @@
 # TC11: a restore from a backup by 0.3.0 refuses sites after a rise of `learning_rate`
 
+Fixed in release 0.4.0: see [declared-configuration.md](../declared-configuration.md). The rest describes release 0.3.1.
+
 - **Found by:** A model, as tester.
 - **Promise:** docs/study.md: the outlier check expects the deltas to grow with `learning_rate`.
 - **Symptom:** 0.3.0 creates a backup, and the rate then rises 100 times, without refusals. After the restore, which repeats that change,

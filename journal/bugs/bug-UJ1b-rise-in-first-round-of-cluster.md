@@ -1,4 +1,6 @@
-# UJ1b: A rise of the rate in a cluster's empty first round can refuse sites in the second (open)
+# UJ1b: A rise of the rate in a cluster's empty first round can refuse sites in the second
+
+Fixed in release 0.4.0 for sites that [declare their configuration](../declared-configuration.md). The rest describes release 0.3.1.
 
 - **Found by** a model, while fixing VA5.
 - **Symptom.** As in UJ1, if no site has an earlier figure. The first rounds after a restore or an upgrade stay fixed.
