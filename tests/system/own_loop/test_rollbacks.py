@@ -14,9 +14,11 @@ from system.own_loop.study import (
     add_expert_adapters,
     assert_same_weights,
     count_tokens,
+    expect_failure_if,
     record_routing_manually,
     select_trainable,
 )
+from system.own_loop.test_writers import WRITERS
 
 ROUTINGS = ["hooks", "manual", "manual_without_gradients"]
 
@@ -165,3 +167,36 @@ def test_same_adapter_training_is_accepted_again_after_a_revert():
             deltas.append(study.publish_deltas())
             study.cluster.run_command("model", "revert", "--version", 0)
     assert_same_weights(*deltas)
+
+
+@pytest.mark.parametrize(
+    "case", ["custom_optimizer", "manual_momentum", "flat_master_weights", "interpolation_to_anchor"]
+)
+def test_four_patients_after_a_rollback_are_withheld_with_a_writer(case):
+    model, small_cohort = MixtureClassifier(expert_count=2), Cohort(4)
+    with Study(model).open_round(model) as training_round:
+        base = copy_state(model)
+        WRITERS[case](model, Cohort(), training_round, training_round.create_writer)
+        model.load_state_dict(base)
+        WRITERS[case](model, small_cohort, training_round, training_round.create_writer)
+        with expect_failure_if(case != "custom_optimizer", "write after a rollback"):
+            assert training_round.submit().status == "withheld"
+
+
+@pytest.mark.parametrize("has_writer", [False, True])
+@pytest.mark.parametrize("gradient", ["zero", "penalty"])
+def test_step_without_data_after_a_rollback_restores_no_records(has_writer, gradient):
+    model, cohort = MixtureClassifier(), Cohort()
+    with Study(model).open_round(model) as training_round:
+        if has_writer:
+            training_round.create_writer(lambda: None)
+        cohort.train_model(model, training_round, [torch.arange(4)])
+        state = copy_state(model)
+        cohort.train_model(model, training_round)
+        model.load_state_dict(state)
+        model.zero_grad(set_to_none=False)
+        if gradient == "penalty":
+            sum(parameter.square().sum() for parameter in model.parameters()).backward()
+        torch.optim.SGD(model.parameters(), lr=0.001, weight_decay=0.01).step()
+        with expect_failure_if(gradient == "zero", "write after a rollback"):
+            assert training_round.submit().status == "withheld"
