@@ -35,7 +35,7 @@ over 100.
 | `faults` | 6 | 484 | 499 | 464 | 86 to 88% | 455 |
 | `python` | 6 | 535 | 521 | 504 | 78 to 79% | 500 |
 | `training` | 7 | Stopped | Stopped | 615 | 87% | 474 |
-| All Rust tests | 5 | Stopped | Stopped | Stopped | | Over 650 |
+| All Rust tests | 5 | Stopped | Stopped | Stopped | | 650 |
 
 Each idle run used 18,500 to 19,600 CPU seconds, which is 10 minutes of all 32 cores. So the limit is now computation: little more can
 come from scheduling, and a 2-core machine needs hours. The checkout ends with 9.2 GB in `target` and 6.5 GB in `.venv`.
