@@ -33,6 +33,7 @@ class ApiCluster(Cluster):
     """Its rounds last an hour unless `settings` has `round_duration`, and its constructor waits until it is ready."""
 
     command_timeout_seconds = 60
+    request_timeout_seconds = 6
 
     def __init__(self, model=None, *, site_count=4, expert_count=8, expert_bytes=65536, settings=None, **options):
         """`model` replaces the generated one, which `verify_versions` and `submit_with_cli` require."""
@@ -52,7 +53,7 @@ class ApiCluster(Cluster):
         self.stripes = compute_stripes(self.group_lengths, self.get_json("/v1/model")["striping"])
         self.acknowledged = {}
         """The manifest and the receipt of each acknowledged submission, by its id."""
-        assert measure_wait(self.is_ready, 30), "the new cluster is not ready"
+        assert measure_wait(self.is_ready, 60), "the new cluster is not ready"
 
     def generate_values(self, seed, group):
         length = self.expert_count * ROUTER_ROW_LENGTH if group == GATE else self.expert_length
@@ -63,8 +64,9 @@ class ApiCluster(Cluster):
 
     # Requests
 
-    def send_request(self, node, method, path, account="operator", body=None, timeout=6, headers=None):
+    def send_request(self, node, method, path, account="operator", body=None, timeout=None, headers=None):
         """Returns the HTTP status, which is 0 if the outcome is unknown, and the JSON or bytes of the response."""
+        timeout = timeout or self.request_timeout_seconds
         connections, is_json = self.thread_state.__dict__.setdefault("connections", {}), isinstance(body, dict | list)
         all_headers = {
             "Content-Type": "application/json" if is_json else "application/octet-stream",

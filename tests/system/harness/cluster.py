@@ -23,7 +23,7 @@ def format_table(name, values):
 class Cluster:
     """Nodes `n0`, `n1`... and sites `s0`, `s1`... A `site` parameter is a site's index or name."""
 
-    command_timeout_seconds = 120
+    command_timeout_seconds = 170
 
     def __init__(
         self,

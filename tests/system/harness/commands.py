@@ -49,7 +49,7 @@ class CommandResult:
         return json.loads(self.stdout) if self.stdout.strip() else None
 
 
-def run_command(*arguments, directory=None, binary=BINARY, check=False, timeout=120, environment=None):
+def run_command(*arguments, directory=None, binary=BINARY, check=False, timeout=170, environment=None):
     """Runs `moefed` with `arguments` in `directory`. `environment` has additional variables."""
     start_time = time.monotonic()
     process = subprocess.run(

@@ -40,6 +40,8 @@ class Submission:
 class DirectCluster(ApiCluster):
     """A `consortium` cluster with a shared backbone. A `node` parameter is a node's index."""
 
+    command_timeout_seconds = 120
+
     def __init__(self, site_count=8, expert_count=8, expert_row_count=32, settings=None, **options):
         generator = np.random.default_rng(0)
         shapes = {f"experts.{index}.weight": (expert_row_count, 64) for index in range(expert_count)}

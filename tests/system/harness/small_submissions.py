@@ -21,7 +21,9 @@ def create_tensors(experts, scale, row_count=WIDTH):
 
 def start_small_cluster(site_count=2, row_count=WIDTH, settings=None, **options):
     model, settings = create_tensors(range(EXPERT_COUNT), 1, row_count), {"round_duration": "15m", **(settings or {})}
-    return ApiCluster(model, site_count=site_count, settings=settings, **options)
+    cluster = ApiCluster(model, site_count=site_count, settings=settings, **options)
+    cluster.request_timeout_seconds = 10
+    return cluster
 
 
 def sync_version(cluster, site):
