@@ -87,18 +87,17 @@ def test_next_study_has_another_model_and_keeps_the_kits_through_a_restore(clust
     first_receipts = [join_round(cluster, index, DenseMixture(4, 8)) for index in range(3)]
     cluster.run_command("backup", "create", tmp_path / "unfinished")
     cluster.run_command("study", "finish")
-    cluster.run_command("backup", "create", tmp_path / "outdated")
+    cluster.run_command("backup", "create", tmp_path / "before-revocation")
     cluster.run_command("account", "revoke", "site-003")
     cluster.run_command("backup", "create", tmp_path / "last")
     with pytest.raises(moefed.MoefedError, match="already exists"):
         start_study("last")
     with moefed.Site(cluster.get_site_config(1)) as earlier_site:
         empty_nodes()
-        for backup_name, cause in [("unfinished", "was not finished"), ("outdated", "has followed it")]:
-            with pytest.raises(moefed.MoefedError, match=cause):
-                start_study(backup_name)
+        with pytest.raises(moefed.MoefedError, match="was not finished"):
+            start_study("unfinished")
         started_at_ms = time.time_ns() // 10**6
-        first_version = start_study("last")["version"]
+        first_version = start_study("before-revocation")["version"]
         assert started_at_ms <= first_version <= time.time_ns() // 10**6
         with pytest.raises(moefed.StudyFinishedError, match="another study"):
             earlier_site.sync()
@@ -160,7 +159,7 @@ def test_site_within_a_round_gets_a_refusal_and_discards_its_model_without_anoth
     empty_nodes()
     with moefed.Site(kit_path) as site:
         assert [receipt.reason for receipt in site.list_receipts()] == ["study_finished"]
-        assert not (site.state_directory / "layout").exists()
+        assert list(site.state_directory.glob("**/cache-1/*")) == []
 
 
 def test_state_directory_that_names_no_study_keeps_its_spool_and_cache(cluster, empty_nodes, tmp_path):
@@ -168,29 +167,27 @@ def test_state_directory_that_names_no_study_keeps_its_spool_and_cache(cluster, 
     with moefed.Site(cluster.get_site_config(0)) as site:
         snapshot = site.sync()
         site.submit(snapshot.version, snapshot.read_weights([0]), {0: 1})
-    for name in ("study", "origin", "cluster"):
-        (site.state_directory / name).unlink(missing_ok=True)
+    for name in ("position", "origin", "cluster"):
+        (site.state_directory / name).unlink()
     with moefed.Site(cluster.get_site_config(0)) as site:
         assert (site.sync().downloaded_bytes, len(list(site.state_directory.glob("spool/*")))) == (0, 2)
 
 
-@pytest.mark.parametrize("stale_names", [["origin"], ["origin", "next-origin"], ["next-origin"]])
-def test_study_that_an_earlier_release_joined_keeps_its_spool_and_cache(cluster, empty_nodes, tmp_path, stale_names):
+def test_study_that_release_0_3_0_joined_keeps_its_spool_and_cache(cluster, empty_nodes, tmp_path):
     kit_path = cluster.get_site_config(0)
     with moefed.Site(kit_path) as site:
         site.sync()
-        start_next_study(cluster, empty_nodes, tmp_path)
-        with pytest.raises(moefed.StudyFinishedError):
-            site.sync()
-    stale_files = {name: (site.state_directory / name).read_bytes() for name in stale_names}
+    stale_origin = (site.state_directory / "origin").read_bytes()
+    shutil.rmtree(site.state_directory)
+    start_next_study(cluster, empty_nodes, tmp_path)
     with moefed.Site(kit_path) as site:
         snapshot = site.sync()
         arguments = snapshot.version, snapshot.read_weights([0]), {0: 1}
         expected_id = site.submit(*arguments).submission_id
-    # Release 0.3.0 writes `study`, and changes neither `origin` nor `next-origin`.
-    (site.state_directory / "origin").unlink()
-    for name, contents in stale_files.items():
-        (site.state_directory / name).write_bytes(contents)
+    # That release writes the study's first version to `study`, and leaves the `origin` of release 0.3.1.
+    shutil.copy(site.state_directory / "high-water-mark", site.state_directory / "study")
+    (site.state_directory / "origin").write_bytes(stale_origin)
+    (site.state_directory / "position").unlink()
     with moefed.Site(kit_path) as site:
         assert (site.sync().downloaded_bytes, len(list(site.state_directory.glob("spool/*")))) == (0, 2)
         receipt = site.submit(*arguments)
