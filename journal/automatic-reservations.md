@@ -91,3 +91,13 @@ masks: an evaluation uses that of the round that trained the version.
 Earlier advice from token counts alone misled, and was removed. Now a site that reports is judged by its error share. For the others, the
 status warns only if most of an expert's weight comes from sites that use it ten times less than the small site does. That alone
 named an ordinary private clinic in one run, so those sites must also use it for under a quarter of an even share.
+
+## Through a cluster
+
+[docs/rare-experts.md](../docs/rare-experts.md#results) has the table, and `experiments/automatic_reservations/results.jsonl` the runs. They have
+13 sites, not 40, for lack of CPU time, and the private passes are batched. Seed 102's own loop showed the missed clinics above, and was repeated.
+
+- **The private modality misses its targets** of 75% and, with the whole budget, 80%. A clinic spends 15 of 42 units in its first step, and is
+  reserved in the fifth. In simulation a `noise_step` that falls from 0.02 gave the modality +4 points and the classes -3, so it is not shipped.
+- **One own-loop run of the images was not reserved.** The model learned half of the rare task by itself.
+- **The own loop's groups are unreliable.** It measures the routing while the clinic trains its router, which is the likely cause.

@@ -90,9 +90,9 @@ def test_pretrained_models_compute_what_their_sites_compute(tmp_path, name, pres
     torch.manual_seed(0)
     config = getattr(transformers, f"{name}Config")(**LANGUAGE_SETTINGS, **settings)
     model, tokens = transformers.AutoModelForCausalLM.from_config(config).eval(), torch.randint(48, (8, 16))
-    for buffer_name, buffer in model.named_buffers():
-        if buffer_name.endswith("e_score_correction_bias"):
-            buffer.normal_()
+    for tensor_name, tensor in model.state_dict().items():
+        if tensor_name.endswith(("e_score_correction_bias", "expert_bias", "router.gate.weight")):
+            tensor.normal_()
     unmasked_logits = model(tokens).logits
     with publish_version(model, f"--preset={preset}", "--reserve=1,4,10,15=site-000") as cluster:
         cluster.run_command("model", "export", "--output", tmp_path / "model")

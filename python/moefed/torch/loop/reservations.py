@@ -90,6 +90,8 @@ class _Mask:
 class _ReservedRouter(TorchFunctionMode):
     def __init__(self, location: Location, experts: range, loss_factors: tuple[Tensor, Tensor]) -> None:
         self.location, self.experts, self._loss_factors = location, experts, loss_factors
+        self.caller = location.module
+        """The module whose call computes the logits and adds any balancing bias."""
         shape = tuple(location.get_tensor().shape)
         self._shapes = shape, shape[::-1]
         self.target: Tensor | None = None
@@ -126,7 +128,7 @@ class _ReservedRouter(TorchFunctionMode):
         return self._reroute_logits(output, output.detach()) if is_adapted and output is not None else None
 
     def begin_call(self, module: Module, *_: Any) -> None:
-        if module is self.location.module and not self._is_adapted and self._select_rule(module):
+        if module is self.caller and not self._is_adapted and self._select_rule(module):
             self._is_entered = self._is_pending = True
             _compat.push_function_mode(self)
 
@@ -156,7 +158,7 @@ class _ReservedRouter(TorchFunctionMode):
         if function in SUMS and len(arguments) == 2 and not self._is_pending and self._has_scores(arguments[0]):
             arguments = [arguments[0], self._lower_excluded_biases(arguments[1])]
         output = function(*arguments, **(keywords or {}))
-        if not (self._is_pending and function in PRODUCTS):
+        if not (self._is_pending and not self._is_adapted and function in PRODUCTS):
             return output
         indexes = [
             index for index, it in enumerate(arguments) if isinstance(it, Tensor) and tuple(it.shape) in self._shapes
@@ -223,7 +225,12 @@ class ReservedRouting:
             if (is_reserved.any() or not masked_experts.isdisjoint(experts)) and part.name not in self._routers:
                 loss_factors = self._loss_weight, self._loss_scale.factor
                 added = _ReservedRouter(self._binding.locations[part.name], experts, loss_factors)
-                self._hooks.enclose_calls(added.location.module, added.begin_call, added.end_call)
+                if part.name.endswith(".router.gate.weight") and added.caller not in wrappers:
+                    parents = (
+                        other for other in self._binding.model.modules() if added.location.module in other.children()
+                    )
+                    added.caller = next(parents, added.caller)
+                self._hooks.enclose_calls(added.caller, added.begin_call, added.end_call)
                 self._routers[part.name], added.needs_all_gradients = added, self._needs_all_gradients
             if (router := self._routers.get(part.name)) is None:
                 continue
