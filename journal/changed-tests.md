@@ -1,3 +1,67 @@
+# Review of the tests that changed after 0.3.1
+
+A model that wrote none of the changes compared the tests of 565a8f95 with those of 6ab41c7f. No person has. Its only edit restored the
+timeouts in the last table, and it ran one test. Ids are those of `bugs/tests.tsv`.
+
+| Part | How it was read |
+|---|---|
+| `determinism`, `tests/promises`, and the tests of `server`, `ledger` and `client` | The diff of the existing tests, without the new files and the ledger's `rounds.rs` and `study.rs` |
+| The 36 retired cases | 33 docstrings, and a search for the mechanism and for a remaining test |
+| 30 moved cases | Both versions: six random ones each of `nodes`, `rounds`, `restore`, `private_loop` and `own_loop` |
+| 211 moved cases of `disks`, `nodes`, `rounds`, `outliers`, `api` and `sites` | A script compared their numeric literals. 22 of those that differed were compared line by line |
+| All 726 mapped cases | A script checked that each named test exists |
+
+**Not read:** the other moved cases, most helper functions of the sampled ones, the diffs of `python/tests`, `examples` and the `cli`
+crate's tests, and later commits. No old bug was planted again, so nothing shows that a replacement fails on it. That matters most where
+many cases share a test: 217 cases of the own loop map to 109 tests, and 52 cases map to `python/tests`.
+
+The `--disks` and `--restores` simulations keep their seeds, faults and timeouts. **The server's disk tests did not all pass unchanged:**
+seven were edited.
+
+## Less strict, because a rule changed
+
+| Test | Change | Rule, and what checks it now |
+|---|---|---|
+| `server`: `slow_uploads_of_several_sites_cost_no_history`, `upload_whose_first_chunk_is_slow_...` | A round's chunks are released at the begin | The begin admits or releases in one entry. Exactly one round and no version may be released |
+| `server`: `begins_without_uploads_...`, `uploads_that_stop_after_one_chunk_...` | The next site waits 11 s first, and the first test has four begins instead of five | Stalled uploads expire by a lease, and cost history until then. The timeouts fall from 15 s to 2 and 4 s |
+| `server`: `concurrent_uploads_that_fill_the_disks_halfway_...` | Waits 22 s before the close | The same. Until then, abandoned uploads can cost the latest round's audit |
+| `server`: `full_disks_refuse_new_submissions_...` | The first begin after a publication is no longer refused | It releases the retained round |
+| `ledger`: `evaluations.rs`; TA9 | Reverted best versions stay on full disks | Best versions are never released. They must go once `best_metric` is `off` |
+| `--restores`; 17 cases of `restore` | A revert or other action after the backup is not repeated | A restore keeps only token revocations, and lists the other commands |
+| `client`: `stored_state.rs`, `operator_history.rs` | A discarded receipt stays `accepted`, and the history's tests are deleted | Receipts never change. `is_in_model` and `known_accounts.rs` check the new rules |
+| OC4, OC5, UJ1b | The manifest declares its configuration | No test covers these faults for a site that declares none, and they remain there |
+| `own_loop`; C15 | Scripts declare their shared modules. C15 is retired | An undeclared program must be refused, and a declared one withhold. The rows' order is the script's obligation |
+| Two tests of `links.rs`; 13 retired cases | Deleted | Programs before 0.3.1 are unsupported. `tests/system/upgrades` opens the recorded data of each release |
+| 12 retired cases of the private loop | Deleted | It has no ranks, observes no outside pass and does not inspect `sys.exit`. No test covers an orphaned child process with an open `Site` (PB4, PD7, OB12) |
+| PD2 | Retired | An export refuses a directory that is not empty, which `test_exports.py` checks |
+
+## Less strict, without such a rule
+
+| Test | Change |
+|---|---|
+| UD3, VA4, VA4b, RC4b, RC4c, X4c | Retired with the old programs, but they concern stored backups, which must still open. No test was found for `is_finished_at` on a backup by 0.2.0, for `repair_records_without_hash`, or for an ended search in a backup by 0.3.0 |
+| RC5b, QC4, SD1 | Likewise about stored data. The recorded backups and directories are restored and renewed, but without these cases' triggers |
+| `ledger`: `replacement_has_no_deficit_...` | Its replacement checks that history stays while the target with space is down, but no longer while it has no links |
+| `server`: `full_disks_refuse_new_submissions_...` | An admitted upload may get `disk_full` for 5 s, even before anything is released |
+| `server`: `failed_write_releases_no_history_...` | The disks shrink once instead of twice, and to a whole stripe instead of half |
+| `determinism`: `seeds.rs` | Seeds 0 to 39 of `--disks` need not cover all eight events, because eight selected seeds count too |
+| `private_loop/test_counts.py` | One process steps the sites and closes the rounds, instead of concurrent sites in timed rounds |
+| T3, DP15 | 1,024 rows instead of 5,120, and 20 patients instead of 150. Both have stricter assertions |
+| C1 | By its author's account, a unit test of one hospital replaces 300 processes |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| The system tests' harness | It had shortened timeouts: commands from 170 to 120 s and from 120 to 60 s, readiness from 60 to 30 s, and requests from 10 to 6 s. 6ab41c7f restores them. Cases that shared the shorter value now have 170 s for a command or 60 s for the first readiness |
+| The sampled cases of `nodes` and `rounds` | The same workloads, limits and assertions, without the `--control` branches, which CI never ran |
+| `--disks`, `--restores`, `tests/promises` | Also check the storage account, each stored receipt, and that no site is served before `backup confirm` |
+| `determinism`: `PauseBeforeProposal` | Waited for a request that only feature level 1 sent, and now waits for its successor. The fixed seeds therefore draw other schedules |
+| `ledger`: `random_commands.rs` | Has further operations, so its seeds draw other commands. The ledger's invariants are checked after each |
+| OA3, OA4, OF1b, OK2b, TA7b | Expected failures that must now pass |
+| The other expected failures | Strict, except TA3b, C2b and XB6 |
+| P1x | Also fails if a step sends no expert. Like the other tests of `test_counts.py`, it has unseeded noise, and its failure rate was not measured here |
+
 # Review of the tests that changed after 0.2.0
 
 A model that wrote none of the changes read the diff of the existing tests from e9c051b to f87e4b4. No person has. It ran none of
