@@ -33,7 +33,7 @@ Three guesses were wrong, and another model's tests of correctly declared progra
 
 | Guess | Result | Now |
 |---|---|---|
-| Weights that equal a step have that step's counts, and later writes change nothing | An average of four folds, each begun at the base, had a quarter of its tokens. An outer optimizer's step from the base had none | A writer's unknown weights, and a step without a new pass after a return, have the counts of all steps |
+| Weights that equal a step have that step's counts, and later writes change nothing | An average of four folds, each begun at the base, had a quarter of its tokens. An outer optimizer's step from the base had none | A writer's unknown weights have the tokens of all steps. Giving them all records too published four patients' delta, so only a writer's outer step with a non-zero gradient has those |
 | A full set of records needs no more | After a rollback it was no longer full, and first-order meta-learning never sent anything | `add_records` looks for a rollback, and after one only its target counts as full |
 | The detection of penalties can go | FedProx gave an unused head a gradient, and the one clinic that trained it kept a 17th of its delta | It is back, in 30 lines of 125: a gradient in the span of the weights, their signs and their change is no data. Calls cannot decide it, because `x @ head.weight.T` has none either |
 

@@ -22,7 +22,7 @@ def cluster(start_cluster):
 def interrupt_submission(cluster, tmp_path, *, is_committed):
     """Leave the state directory as after a crash between the spool and the receipt."""
 
-    def start_upload(session, submission_input):
+    def start_upload(session, submission_input, handler):
         session.client._native_site.prepare(submission_input)
         shutil.copytree(session.client.state_directory, tmp_path / "state")
         if is_committed:

@@ -84,7 +84,7 @@ def test_other_write_is_refused_until_it_is_undone_unless_the_round_has_a_writer
 
 
 @pytest.mark.parametrize("has_outer_optimizer", [False, True])
-def test_combination_of_trials_has_the_counts_of_all_of_them(guard_model, has_outer_optimizer):
+def test_combination_of_trials_has_the_tokens_of_all_of_them(guard_model, has_outer_optimizer):
     counter, trials = guard_model(model := Network(Network.route)), []
     base = copy.deepcopy(model.state_dict())
     for trial in range(3):
@@ -94,11 +94,13 @@ def test_combination_of_trials_has_the_counts_of_all_of_them(guard_model, has_ou
     if has_outer_optimizer:
         for name, parameter in model.named_parameters():
             parameter.grad = base[name] - average[name]
+        counter.create_writer(list)
         take_step(model)
     else:
         counter.create_writer(lambda: model.load_state_dict(average))
     counter.check_weights()
-    assert (read_record_counts(counter)[1], counter.read_counts()[1]) == (6, 6 * ROW_COUNT)
+    assert counter.read_counts()[1] == 6 * ROW_COUNT
+    assert read_record_counts(counter)[1] == (6 if has_outer_optimizer else 0)
 
 
 def test_closure_may_name_its_records(guard_model):

@@ -14,7 +14,6 @@ from system.own_loop.study import (
     add_expert_adapters,
     assert_same_weights,
     count_tokens,
-    expect_failure_if,
     record_routing_manually,
     select_trainable,
 )
@@ -179,8 +178,7 @@ def test_four_patients_after_a_rollback_are_withheld_with_a_writer(case):
         WRITERS[case](model, Cohort(), training_round, training_round.create_writer)
         model.load_state_dict(base)
         WRITERS[case](model, small_cohort, training_round, training_round.create_writer)
-        with expect_failure_if(case != "custom_optimizer", "write after a rollback"):
-            assert training_round.submit().status == "withheld"
+        assert training_round.submit().status == "withheld"
 
 
 @pytest.mark.parametrize("has_writer", [False, True])
@@ -198,5 +196,4 @@ def test_step_without_data_after_a_rollback_restores_no_records(has_writer, grad
         if gradient == "penalty":
             sum(parameter.square().sum() for parameter in model.parameters()).backward()
         torch.optim.SGD(model.parameters(), lr=0.001, weight_decay=0.01).step()
-        with expect_failure_if(gradient == "zero", "write after a rollback"):
-            assert training_round.submit().status == "withheld"
+        assert training_round.submit().status == "withheld"

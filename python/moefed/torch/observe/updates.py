@@ -226,6 +226,12 @@ class GradientMeter(ABC, Generic[U]):
     def _commit_usage(self, usage: U) -> None:
         self._tracker.log.add_usage(usage, self.indexes)
 
+    def apply_pending_passes(self) -> None:
+        """A task calls it once a writer has changed the weights."""
+        if (usage := self.get_pending_usage()) is not None:
+            self._commit_usage(usage)
+            self._accumulated, self._unapplied = self._create_usage(), self._create_usage()
+
     def get_pending_usage(self) -> U | None:
         """Return the passes that may have been applied without an optimizer."""
         tracker = self._tracker

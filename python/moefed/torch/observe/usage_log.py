@@ -70,11 +70,17 @@ class UsageLog:
             self.stable_total = self._copy_usage(self.total)
 
     def include_undone_steps(self) -> None:
-        """For weights that may combine any of the steps, as an average of trials or an outer optimizer's step does."""
+        """For a writer's outer step, whose gradient was computed from them."""
         if self._has_undone_steps:
             all_steps = Step(None, self._copy_usage(self._all_steps.usage), list(self._all_steps.proofs))
             self._open_step, self._has_undone_steps = Step(all_steps, self.create_usage()), False
             self._sum_steps()
+
+    def include_undone_tokens(self) -> None:
+        """For weights that may or may not combine undone steps, as an average of trials does. They add no record."""
+        undone_counts = self._all_steps.usage.token_counts - self.total.token_counts
+        self.total.token_counts += undone_counts
+        self._open_step.usage.token_counts += undone_counts
 
     def _copy_usage(self, usage: Usage) -> Usage:
         (duplicate := self.create_usage()).add_usage(usage)

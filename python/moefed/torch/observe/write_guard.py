@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from moefed.errors import InvalidInputError
 from moefed.torch.model.adapters import Adapter, list_adapters
 from moefed.torch.model.binding import ModelBinding
-from moefed.torch.model.sharding import is_sharded
+from moefed.torch.model.sharding import get_local_shard, is_sharded
 from moefed.torch.model.weight_sampler import WeightSampler
 from moefed.torch.observe.hooks import copy_to_host
 from moefed.torch.observe.updates import UpdateTracker
@@ -87,8 +87,16 @@ class WriteGuard:
 
     def record_step(self, optimizer: Optimizer) -> None:
         if self.is_active and (self.has_writer or is_trusted(optimizer)):
-            self._submit_sample(partial(self._add_step, self._updates.has_new_pass))
+            self._submit_sample(partial(self._add_step, self._find_outer_gradients(optimizer)))
         self._updates.has_new_pass = False
+
+    def _find_outer_gradients(self, optimizer: Optimizer) -> list[Tensor]:
+        """Return whether each gradient is non-zero, unless a backward pass has run since the last step."""
+        groups = () if self._updates.has_new_pass else optimizer.param_groups
+        gradients = (parameter.grad for group in groups for parameter in group["params"])
+        return [
+            copy_to_host(get_local_shard(grad).any()) for grad in gradients if grad is not None and not grad.is_sparse
+        ]
 
     def _submit_sample(self, task: Callable[[Sample], None]) -> None:
         # After a pass without a backward, FSDP2 leaves gathered parameters in place of the shards.
@@ -122,12 +130,17 @@ class WriteGuard:
         self.has_changed = not _is_rounded(sample.split_values()[0], self._base_values)
         values = self._select_values(sample, admits_adapters)
         key, is_unchanged = _hash_values(values), values.equal(self._values)
+        if not is_unchanged and self.has_writer and not self._updates.optimized_ids:
+            # Without an optimizer of the model's parameters, each of the writer's changes ends a step.
+            for meter in list(self._updates.active_meters):
+                meter.apply_pending_passes()
+            log.finish_step()
         if not is_unchanged and key in self._steps:
             log.return_to_step(self._steps[key])
         elif not is_unchanged and _is_rounded(values, self._values):
             self._steps[key] = self._steps.get(_hash_values(self._values), log.get_last_step())
         elif not is_unchanged and self.has_writer:
-            log.include_undone_steps()
+            log.include_undone_tokens()
         elif not is_unchanged:
             self._is_violated = True
             if may_raise:
@@ -135,10 +148,10 @@ class WriteGuard:
             return
         self._values, self._is_violated = values, False
 
-    def _add_step(self, has_new_pass: bool, sample: Sample) -> None:
+    def _add_step(self, outer_gradients: list[Tensor], sample: Sample) -> None:
         log = self._updates.log
-        if log.has_returned and not has_new_pass:
-            log.include_undone_steps()  # Its gradient can only have been computed from those.
+        if log.has_returned and any(outer_gradients):
+            (log.include_undone_steps if self.has_writer else log.include_undone_tokens)()
         step, self.has_changed = log.finish_step(), True
         if not self._is_violated:
             self._values = self._select_values(sample, admits_adapters=False)
