@@ -63,6 +63,9 @@ In every simulated test and seed, each node runs `Ledger::check_invariants` afte
 It also asserts that the account covers the retained blobs in its store. The seeds with `--disks` end by comparing all of the store's records
 with the account; their workload, limits and timing are unchanged.
 
+1,400 new seeds with `--disks` and 1,000 without options passed. With the pending chunks left out of the account, four of four seeds failed.
+Half of the seeds that pin every version on three nodes block a round, and seeds 0 to 39 have only two such seeds, so the fixed set has eight more.
+
 ## The cost of an entry
 
 14,848 experts in 59,396 stripes on 12 nodes, after 20 rounds. Every site has a pending submission of 1,004 chunks. This is one run of a development
