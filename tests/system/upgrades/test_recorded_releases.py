@@ -205,6 +205,14 @@ def test_backup_is_restored_with_the_later_revocations(extract_stage, release, s
     assert (audit["matches"], audit["submission_ids"]) == (True, [receipt["submission_id"]])
 
 
+@pytest.mark.parametrize("release", PRIVATE_RELEASES)
+@pytest.mark.parametrize(("name", "is_finished"), [("finished", True), ("restored", False)])
+def test_backup_of_an_earlier_study_says_whether_it_was_finished(extract_stage, release, name, is_finished):
+    deployment, _ = extract_stage(release, "next-study")
+    restore_backup(deployment, name)
+    assert (deployment.run_command("status").get("final_version") is not None) == is_finished
+
+
 def train_clinic(deployment, name="clinic"):
     """Takes one private step on the recorded patients, and returns its receipt."""
     from moefed.torch import Site
