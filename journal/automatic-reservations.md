@@ -88,7 +88,7 @@ masks: an evaluation uses that of the round that trained the version.
 
 ## The status
 
-Earlier advice from token counts alone misled, and was removed. Now a site that reports is judged by its error share. For the others, the
+Earlier advice from token counts alone misled, and was removed. Now a site with an ordinary error share is never named. For the others, the
 status warns only if most of an expert's weight comes from sites that use it ten times less than the small site does. That alone
 named an ordinary private clinic in one run, so those sites must also use it for under a quarter of an even share.
 

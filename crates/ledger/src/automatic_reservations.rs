@@ -276,8 +276,8 @@ impl Ledger {
         small_sites.into_iter().filter_map(explain).collect()
     }
 
-    /// Returns whether the cluster receives error shares from `site`.
-    pub fn has_fit_report(&self, site: &str) -> bool {
-        self.site_fits.contains_key(site) && self.needs_fit_report(site)
+    /// Returns whether the reports of `site` show an error share near the large sites'.
+    pub fn has_ordinary_fit(&self, site: &str) -> bool {
+        self.site_fits.get(site).is_some_and(|fit| fit.excess <= MIN_EXCESS) && self.needs_fit_report(site)
     }
 }

@@ -90,7 +90,7 @@ fn find_outweighed_sites(layout: &ModelLayout, records: &[RoundRecord]) -> BTree
     outweighed_sites
 }
 
-/// A site's error share shows whether it is harmed. Only without one do the token counts decide.
+/// Token counts name a site only if its error share is unknown or raised.
 fn describe_small_sites(
     ledger: &Ledger,
     records: &[RoundRecord],
@@ -118,7 +118,7 @@ fn describe_small_sites(
             format_list(sites)
         )
     }));
-    outweighed_sites.retain(|site, _| !ledger.has_fit_report(site) && !ledger.has_reservation(site));
+    outweighed_sites.retain(|site, _| !ledger.has_ordinary_fit(site) && !ledger.has_reservation(site));
     if !outweighed_sites.is_empty() {
         advice.push(format!(
             "Large sites outweigh the small sites {} in experts {}. The small sites depend on those experts, but most \

@@ -98,6 +98,13 @@ fn ordinary_studies_get_no_reservation() {
 }
 
 #[test]
+fn raised_error_share_below_the_limit_is_not_ordinary() {
+    let harness = run_study(16, &[(150, 0.25, 2), (150, 0.15, 1), HOSPITAL, HOSPITAL], 0.7);
+    assert_eq!(list_reservations(&harness), []);
+    assert_eq!(["site-0", "site-1"].map(|site| harness.ledger.has_ordinary_fit(site)), [false, true]);
+}
+
+#[test]
 fn model_with_few_experts_asks_for_no_report() {
     let harness = run_study(6, &ONE_TASK, 0.1);
     assert!(list_reservations(&harness).is_empty() && !harness.ledger.needs_fit_report("site-0"));
