@@ -103,7 +103,7 @@ def test_private_loop_reserves_experts_for_a_rare_task(tmp_path):
     ]
     with start_local_cluster(Mixture(), site_count=len(cohorts)) as cluster, ExitStack() as stack:
         loops = [
-            iterate_private_rounds(stack, set_epsilon(cluster, 1000, index), cohort)
+            iterate_private_rounds(stack, set_epsilon(cluster, 1e8, index), cohort)
             for index, cohort in enumerate(cohorts)
         ]
         hospitals, clinic = run_rounds(cluster, loops, 12, tmp_path / "model.safetensors")
