@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 import moefed.torch
+from python.tests.seeded_noise import seed_noise  # noqa: F401
 from system.harness.local_cluster import set_epsilon, start_private_cluster
 from system.harness.models import ClinicModel, create_patients
 from system.harness.private_steps import compute_loss, skip_release_waits, start_campaign, take_private_step
