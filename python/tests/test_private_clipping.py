@@ -11,6 +11,7 @@ from torch import nn
 from torch.nn import functional
 
 import moefed.torch
+from moefed.torch import _compat
 from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector, find_clip_norm
 from moefed.torch.loop.private.estimates import NoisySum
@@ -114,6 +115,15 @@ def create_cohort(targets):
 
 
 BINARY_LOSS, OUTCOMES = functional.binary_cross_entropy_with_logits, [1] * 2 + [0] * 23
+CLASS_WEIGHTS = torch.tensor([1, 11.5])
+
+
+def compute_weighted_entropy(logit, target):
+    return nn.CrossEntropyLoss(CLASS_WEIGHTS)(functional.pad(logit[:, None], (1, 0)), target.long())
+
+
+def compute_weighted_likelihood(logit, target):
+    return functional.nll_loss(functional.pad(logit[:, None], (1, 0)).log_softmax(1), target.long(), CLASS_WEIGHTS)
 
 
 @pytest.mark.parametrize(
@@ -122,6 +132,8 @@ BINARY_LOSS, OUTCOMES = functional.binary_cross_entropy_with_logits, [1] * 2 + [
         pytest.param(RiskModel, BINARY_LOSS, OUTCOMES, math.log(2 / 23), id="unweighted"),
         pytest.param(RiskModel, partial(BINARY_LOSS, pos_weight=torch.tensor(11.5)), OUTCOMES, 0, id="weighted"),
         pytest.param(LossModel, partial(BINARY_LOSS, pos_weight=torch.tensor(11.5)), OUTCOMES, 0, id="only a loss"),
+        pytest.param(RiskModel, compute_weighted_entropy, OUTCOMES, 0, id="class weights"),
+        pytest.param(LossModel, compute_weighted_likelihood, OUTCOMES, 0, id="class weights within the model"),
         pytest.param(RiskModel, functional.mse_loss, [1] * 20 + [6] * 5, 2, id="skewed regression"),
     ],
 )
@@ -137,6 +149,18 @@ def test_prediction_reaches_the_optimum_of_the_loss(start_cluster, model_type, c
             version = cluster.close_round()
     model.load_state_dict(export_tensors(cluster, version))
     assert model(patients[0][0]).item() == pytest.approx(expected, abs=0.5)
+
+
+@pytest.mark.parametrize("options", [{}, {"label_smoothing": 0.1}, {"ignore_index": 1}])
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_weighted_losses_of_single_patients_add_up_to_that_of_their_batch(options, is_compiled):
+    logits, labels = torch.randn(5, 3), torch.tensor([0, 2, 2, 0, 0])
+    criterion = nn.CrossEntropyLoss(weight := torch.tensor([1, 3, 11.5]), **options)
+    expected = criterion(logits, labels) * weight[labels].sum()
+    with _compat.keep_class_weights():
+        compute_loss = torch.compile(criterion, backend="aot_eager") if is_compiled else criterion
+        torch.testing.assert_close(sum(map(compute_loss, logits[:, None], labels[:, None])), expected)
+    torch.testing.assert_close(criterion(logits, labels) * weight[labels].sum(), expected)
 
 
 def compute_scaled_output(model, factor):

@@ -167,6 +167,31 @@ def avoid_reentrant_checkpoints() -> Iterator[None]:
             del function_class.apply  # The original is inherited.
 
 
+@contextmanager
+def keep_class_weights() -> Iterator[None]:
+    """Make this process's weighted `cross_entropy` and `nll_loss` divide a mean by the number of targets.
+
+    PyTorch divides it by the sum of the targets' weights, which cancels them if all targets have one class.
+    """
+    kernels: Any = torch._C._nn
+    mean_reduction, sum_reduction = 1, 2
+
+    def compute_loss(
+        kernel: Callable[..., Tensor], scores: Tensor, target: Tensor, *options: Any, **keywords: Any
+    ) -> Tensor:
+        if len(options) < 3 or options[0] is None or options[1] != mean_reduction or target.is_floating_point():
+            return kernel(scores, target, *options, **keywords)
+        weight, _, ignore_index, *smoothing = options
+        return kernel(scores, target, weight, sum_reduction, ignore_index, *smoothing) / (target != ignore_index).sum()
+
+    originals = {name: getattr(kernels, name) for name in ("cross_entropy_loss", "nll_loss_nd")}
+    vars(kernels).update({name: partial(compute_loss, kernel) for name, kernel in originals.items()})
+    try:
+        yield
+    finally:
+        vars(kernels).update(originals)
+
+
 def get_default_store() -> Any:
     return torch.distributed.distributed_c10d._get_default_store()
 

@@ -74,6 +74,7 @@ class GradientMeasurement:
         # This may replay an earlier pass, which cannot run within `avoid_reentrant_checkpoints`.
         take_counts = stack.enter_context(counter.count_passes())
         stack.enter_context(_compat.avoid_reentrant_checkpoints())
+        stack.enter_context(_compat.keep_class_weights())
         output_errors = OutputErrors(model.module, stack)
         scale_gradients = self.scaling.bind_parameters(binding, space.parameters)
         stack.enter_context(model.module.register_forward_hook((error_counter := ErrorCounter()).observe_outputs))
