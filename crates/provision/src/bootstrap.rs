@@ -42,7 +42,8 @@ impl LockedDeployment {
         config_path: &Path,
         backup: Option<&BackupDirectory>,
     ) -> Result<Bootstrap> {
-        let record = self.read_record()?;
+        let mut record = self.read_record()?;
+        record.identify_attempted_tokens(backup.map_or(&[], |backup| &backup.get_ledger().accounts));
         let (mut accounts, mut provisioned) = (record.resolve_attempts(), self.list_accounts());
         if let Some(backup) = backup {
             let ledger = backup.get_ledger();

@@ -31,6 +31,9 @@ pub(crate) struct ClusterRecord {
     pub accounts: KnownAccounts,
     /// By a random id, the tokens that a revocation or a rotation without a response was meant to invalidate.
     pub attempted_revocations: BTreeMap<u64, BTreeSet<Hash>>,
+    /// Likewise, the accounts whose tokens were unknown, until the cluster or a backup supplies them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    attempted_names: BTreeMap<u64, String>,
     /// The highest version that a restore or a study is known to have begun with.
     pub known_version: Version,
     /// The `request_id` and `time_ms` of the actions in `authority/history/` that this record includes.
@@ -48,6 +51,15 @@ impl ClusterRecord {
         self.accounts != KnownAccounts::default()
             || self.known_version > Version(0)
             || !self.converted_action_ids.is_empty()
+    }
+
+    /// Gives each attempt on an unknown account the token that this account has in `accounts`.
+    pub fn identify_attempted_tokens(&mut self, accounts: &[Account]) {
+        for (attempt_id, name) in std::mem::take(&mut self.attempted_names) {
+            let token_hash =
+                accounts.iter().find(|account| account.spec.name == name).map(|account| account.spec.token_hash);
+            self.attempted_revocations.entry(attempt_id).or_default().extend(token_hash);
+        }
     }
 
     /// Returns the accounts for a new ledger, in which every attempted revocation holds.
@@ -102,6 +114,7 @@ impl Deployment {
         let names = BTreeSet::from_iter(accounts.iter().map(|account| &account.spec.name));
         let provisioned = self.list_accounts().into_iter().filter(|spec| names.contains(&spec.name)).collect();
         let record = self.update_record(|record| {
+            record.identify_attempted_tokens(&accounts);
             record.accounts.add_missing_accounts(provisioned);
             accounts.iter().cloned().for_each(|account| record.accounts.record_account(account));
             record.accounts.revoke_tokens(revoked_hashes);
@@ -127,6 +140,7 @@ impl Deployment {
         let record_attempt = |record: &mut ClusterRecord| {
             let spec = record.accounts.find_account(name).map(|account| account.spec);
             let token_hash = spec.as_ref().or(self.inventory.accounts.get(name)).map(|spec| spec.token_hash);
+            record.attempted_names.extend(token_hash.is_none().then(|| (attempt_id, name.to_owned())));
             record
                 .attempted_revocations
                 .entry(attempt_id)
@@ -153,6 +167,7 @@ impl Deployment {
         };
         if is_answered {
             self.update_record(|record| {
+                record.attempted_names.remove(&attempt_id);
                 let token_hashes = record.attempted_revocations.remove(&attempt_id).filter(|_| result.is_ok());
                 record.accounts.revoke_tokens(token_hashes.into_iter().flatten());
             })?;

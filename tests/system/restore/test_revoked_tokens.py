@@ -1,10 +1,11 @@
 """No revoked or replaced token works in a restored cluster or in a next study."""
 
 import shutil
+import tomllib
 
 import pytest
 
-from system.harness import BINARY, Cluster
+from system.harness import BINARY, ApiCluster, Cluster
 from system.restore.steps import (
     copy_kit,
     copy_operator_directory,
@@ -196,3 +197,19 @@ def test_other_commands_since_the_backup_are_listed_and_not_repeated(cluster):
     text = cluster.run_command("backup", "confirm", check=True).text
     assert all(command in text for command in commands)
     assert cluster.request_json("actions")["actions"][-1]["action"] == {"action": "confirm_restore"}
+
+
+@pytest.mark.parametrize("command", ["revoke", "rotate-token"])
+def test_revocation_without_a_response_holds_for_an_account_that_only_the_backup_knows(command):
+    cluster = ApiCluster(expert_count=2, expert_bytes=1024)
+    outdated_directory = copy_operator_directory(cluster)
+    cluster.request_json("account", "add", "late")
+    cluster.tokens["late"] = tomllib.loads(cluster.get_kit("late").read_text())["token"]
+    cluster.request_json("backup", "create", "backup")
+    cluster.stop_nodes()
+    cluster.run_command("account", command, "late", "--timeout", "1s", directory=outdated_directory)
+    cluster.wipe_nodes()
+    cluster.run_command("backup", "restore", cluster.directory / "backup", directory=outdated_directory, check=True)
+    cluster.run_command("backup", "confirm", directory=outdated_directory, check=True)
+    statuses = [cluster.request_with_retry("GET", "/v1/round", site, timeout=2)[0] for site in ("late", "s0")]
+    assert statuses == [401, 200]
