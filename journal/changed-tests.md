@@ -1,7 +1,8 @@
 # Review of the tests that changed after 0.3.1
 
 A model that wrote none of the changes compared the tests of 565a8f95 with those of 6ab41c7f. No person has. Its only edit restored the
-timeouts in the last table, and it ran one test. Ids are those of `bugs/tests.tsv`.
+timeouts in the last table, and it ran one test. A second model then restored three disk tests and added `old_backups.rs`, which the
+tables include. Ids are those of `bugs/tests.tsv`.
 
 | Part | How it was read |
 |---|---|
@@ -25,7 +26,7 @@ seven were edited.
 | `server`: `slow_uploads_of_several_sites_cost_no_history`, `upload_whose_first_chunk_is_slow_...` | A round's chunks are released at the begin | The begin admits or releases in one entry. Exactly one round and no version may be released |
 | `server`: `begins_without_uploads_...`, `uploads_that_stop_after_one_chunk_...` | The next site waits 11 s first, and the first test has four begins instead of five | Stalled uploads expire by a lease, and cost history until then. The timeouts fall from 15 s to 2 and 4 s |
 | `server`: `concurrent_uploads_that_fill_the_disks_halfway_...` | Waits 22 s before the close | The same. Until then, abandoned uploads can cost the latest round's audit |
-| `server`: `full_disks_refuse_new_submissions_...` | The first begin after a publication is no longer refused | It releases the retained round |
+| `server`: `full_disks_refuse_new_submissions_...` | The first begin after a publication is no longer refused | It must release the retained round. Only its chunks may get `disk_full`, for 5 s, during the deletion |
 | `ledger`: `evaluations.rs`; TA9 | Reverted best versions stay on full disks | Best versions are never released. They must go once `best_metric` is `off` |
 | `--restores`; 17 cases of `restore` | A revert or other action after the backup is not repeated | A restore keeps only token revocations, and lists the other commands |
 | `client`: `stored_state.rs`, `operator_history.rs` | A discarded receipt stays `accepted`, and the history's tests are deleted | Receipts never change. `is_in_model` and `known_accounts.rs` check the new rules |
@@ -39,11 +40,9 @@ seven were edited.
 
 | Test | Change |
 |---|---|
-| UD3, VA4, VA4b, RC4b, RC4c, X4c | Retired with the old programs, but they concern stored backups, which must still open. No test was found for `is_finished_at` on a backup by 0.2.0, for `repair_records_without_hash`, or for an ended search in a backup by 0.3.0 |
+| UD3, VA4, VA4b, RC4b, RC4c, X4c | They ran old programs. `old_backups.rs` now restores backups whose index is edited to lack what those programs omitted, so it does not read their own bytes. RC4c, an expected failure, has no test |
 | RC5b, QC4, SD1 | Likewise about stored data. The recorded backups and directories are restored and renewed, but without these cases' triggers |
-| `ledger`: `replacement_has_no_deficit_...` | Its replacement checks that history stays while the target with space is down, but no longer while it has no links |
-| `server`: `full_disks_refuse_new_submissions_...` | An admitted upload may get `disk_full` for 5 s, even before anything is released |
-| `server`: `failed_write_releases_no_history_...` | The disks shrink once instead of twice, and to a whole stripe instead of half |
+| `server`: `failed_write_releases_no_history_...` | The original workload is back, but its two reductions of the disks cost two rounds instead of one. Release 0.3.1 released only when a write failed. The ledger releases for an admitted upload as soon as a disk shrinks, and the second reduction takes that space. One reduction must cost exactly one round, and nothing may go after the acknowledgement |
 | `determinism`: `seeds.rs` | Seeds 0 to 39 of `--disks` need not cover all eight events, because eight selected seeds count too |
 | `private_loop/test_counts.py` | One process steps the sites and closes the rounds, instead of concurrent sites in timed rounds |
 | T3, DP15 | 1,024 rows instead of 5,120, and 20 patients instead of 150. Both have stricter assertions |
@@ -54,6 +53,7 @@ seven were edited.
 | Test | Change |
 |---|---|
 | The system tests' harness | It had shortened timeouts: commands from 170 to 120 s and from 120 to 60 s, readiness from 60 to 30 s, and requests from 10 to 6 s. 6ab41c7f restores them. Cases that shared the shorter value now have 170 s for a command or 60 s for the first readiness |
+| `ledger`: `replacement_has_no_deficit_...` | Its case of a target without links had been dropped, and a link fault of 7 s could release history. The planner again waits up to `replace_node_after`, which `replacement_releases_no_history_while_...` checks |
 | The sampled cases of `nodes` and `rounds` | The same workloads, limits and assertions, without the `--control` branches, which CI never ran |
 | `--disks`, `--restores`, `tests/promises` | Also check the storage account, each stored receipt, and that no site is served before `backup confirm` |
 | `determinism`: `PauseBeforeProposal` | Waited for a request that only feature level 1 sent, and now waits for its successor. The fixed seeds therefore draw other schedules |

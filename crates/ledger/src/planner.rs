@@ -42,6 +42,7 @@ pub struct Planner {
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
     unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    recently_unlinked_nodes: BTreeSet<NodeId>,
     budget: StorageBudget,
 }
 
@@ -101,9 +102,18 @@ impl Planner {
     pub fn new(ledger: &Ledger, capacities: BTreeMap<NodeId, Capacity>) -> Option<Self> {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
         let (placement, nodes) = (ledger.placement.clone(), ledger.nodes.clone());
-        let (replaceable_nodes, unreachable_sources) = Default::default();
+        let (replaceable_nodes, unreachable_sources, recently_unlinked_nodes) = Default::default();
         let budget = StorageBudget::new(ledger);
-        Some(Self { layout, placement, nodes, capacities, replaceable_nodes, unreachable_sources, budget })
+        Some(Self {
+            layout,
+            placement,
+            nodes,
+            capacities,
+            replaceable_nodes,
+            unreachable_sources,
+            recently_unlinked_nodes,
+            budget,
+        })
     }
 
     /// `replaceable_nodes` are down. A stripe that has no majority without them replaces one before it has failed.
@@ -114,6 +124,11 @@ impl Planner {
     /// `unreachable_sources` has, for some nodes, the peers from which they cannot fetch.
     pub fn set_unreachable_sources(&mut self, unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>) {
         self.unreachable_sources = unreachable_sources;
+    }
+
+    /// `recently_unlinked_nodes` have broken links, but none for as long as `replace_node_after`.
+    pub fn set_recently_unlinked_nodes(&mut self, recently_unlinked_nodes: BTreeSet<NodeId>) {
+        self.recently_unlinked_nodes = recently_unlinked_nodes;
     }
 
     pub fn plan_moves(&self) -> MovePlan {
@@ -182,16 +197,21 @@ impl Planner {
         })
     }
 
-    /// Returns whether a node that could take the stripe without a release of history is down, but has not failed. A
-    /// blocked stripe does not wait for a replaceable node.
+    /// Returns whether a node that could take the stripe without a release of history may return: it is down but has
+    /// not failed, or has recently lost its links. A blocked stripe waits neither for a replaceable node nor for links.
     fn is_awaiting_target(&self, index: StripeIndex, budget: &StorageBudget) -> bool {
         let stripe = self.placement.get_stripe(index);
         self.nodes.iter().any(|(node, record)| {
-            let is_given_up = self.replaceable_nodes.contains(node) && self.is_blocked(stripe, budget);
+            let may_return = if self.is_up(*node) {
+                self.recently_unlinked_nodes.contains(node)
+                    && self.is_unreachable_from(stripe, *node)
+                    && !self.is_blocked(stripe, budget)
+            } else {
+                !(self.replaceable_nodes.contains(node) && self.is_blocked(stripe, budget))
+            };
             record.is_eligible()
-                && !self.is_up(*node)
+                && may_return
                 && !stripe.is_held_by(*node)
-                && !is_given_up
                 && budget.can_hold_stripe(*node, index, MoveNeed::Required)
         })
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use moefed_ledger::planner::Planner;
 use moefed_ledger::{Command, Ledger, NodeStorage, Operation, Outcome, SubmissionLookup, count_stripe_bytes};
 use moefed_protocol::admin::{ActionRequest, AdminAction, Role};
 use moefed_protocol::*;
@@ -191,6 +192,22 @@ fn history_yields_to_a_replacement_unless_a_node_with_space_may_return_and_never
     limit_free_records(&mut harness, [3], 12);
     harness.settle_placement(&[0]);
     assert_eq!((count_records(&harness, 0), get_history(&harness).0), (0, 4));
+}
+
+#[test]
+fn replacement_releases_no_history_while_a_target_with_space_has_recently_lost_its_links() {
+    for is_link_failure_recent in [true, false] {
+        let mut harness = create_six_nodes();
+        let previous_history = get_history(&harness);
+        limit_free_records(&mut harness, [1, 2, 4, 5], 12);
+        harness.apply(Operation::SetNodeFailed { node: NodeId(0), is_failed: true }).unwrap();
+        let capacities = (1..6).map(|node| (NodeId(node), Default::default())).collect();
+        let mut planner = Planner::new(&harness.ledger, capacities).unwrap();
+        planner.set_unreachable_sources([(NodeId(3), (0..6).map(NodeId).collect())].into());
+        planner.set_recently_unlinked_nodes(is_link_failure_recent.then_some(NodeId(3)).into_iter().collect());
+        harness.apply(Operation::ApplyMovePlan(planner.plan_moves())).unwrap();
+        assert_eq!(get_history(&harness) == previous_history, is_link_failure_recent);
+    }
 }
 
 #[test]

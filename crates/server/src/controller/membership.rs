@@ -35,6 +35,7 @@ struct PlanInput {
     capacities: BTreeMap<NodeId, Capacity>,
     replaceable_nodes: BTreeSet<NodeId>,
     unreachable_sources: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    recently_unlinked_nodes: BTreeSet<NodeId>,
 }
 
 /// Changes when the contents of the disks may cause or permit a move.
@@ -94,6 +95,7 @@ impl Controller {
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
         let (applied_index, replaceable_nodes) = (ledger.get_applied_index(), self.list_replaceable_nodes());
         let unreachable_sources = self.list_unreachable_sources();
+        let recently_unlinked_nodes = self.list_recently_unlinked_nodes(ledger.read(get_replacement_delay));
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
             let input = Some(PlanInput {
@@ -103,6 +105,7 @@ impl Controller {
                 capacities: capacities.clone(),
                 replaceable_nodes: replaceable_nodes.clone(),
                 unreachable_sources: unreachable_sources.clone(),
+                recently_unlinked_nodes: recently_unlinked_nodes.clone(),
             });
             // The planner would take the space of a node without a declaration as unlimited.
             let is_undeclared = |node: &NodeRecord| node.storage.is_none() && capacities.contains_key(&node.spec.id);
@@ -114,6 +117,7 @@ impl Controller {
         let Some(mut planner) = planner else { return Ok(()) };
         planner.set_replaceable_nodes(replaceable_nodes);
         planner.set_unreachable_sources(unreachable_sources);
+        planner.set_recently_unlinked_nodes(recently_unlinked_nodes);
         let plan = run_compute(move || planner.plan_moves()).await;
         if plan.changes.is_empty() {
             *settled_input = input;

@@ -50,6 +50,17 @@ impl Controller {
         }
     }
 
+    /// Returns the nodes that have a broken link, but none that has been broken for `replacement_delay`.
+    pub(super) fn list_recently_unlinked_nodes(&self, replacement_delay: Duration) -> BTreeSet<NodeId> {
+        let is_recent =
+            |count: &u32| *count >= BROKEN_LINK_FAILURE_COUNT && CHECK_INTERVAL * *count < replacement_delay;
+        let health_by_node = self.health.lock();
+        let nodes = health_by_node
+            .iter()
+            .filter(|(_, health)| health.link_failure_counts.values().max().is_some_and(is_recent));
+        nodes.map(|(node, _)| *node).collect()
+    }
+
     /// Returns the peers from which each node can receive no stripe: all of them if its link with this leader is broken,
     /// which the completion of a move requires.
     pub(super) fn list_unreachable_sources(&self) -> BTreeMap<NodeId, BTreeSet<NodeId>> {

@@ -19,6 +19,20 @@ use crate::requests::{RawSubmission, assert_error};
 
 const BACKUP_PATH: &str = "/backup";
 
+/// The fields that every release writes to a backup's index.
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    pub ledger: Backup,
+    pub records: Vec<Extent>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    length: u64,
+    hash: Hash,
+}
+
 /// The backup must survive a power loss of the operator's machine as soon as it is complete.
 pub async fn create_backup(cluster: &TestCluster) -> (Arc<SimulatedDisk>, BackupDirectory) {
     let disk = cluster.simulation.create_disk();
@@ -170,17 +184,6 @@ fn restore_refuses_a_running_cluster_a_low_version_and_damaged_weights() {
 
 #[test]
 fn index_that_disagrees_with_its_files_is_refused() {
-    #[derive(Serialize, Deserialize)]
-    struct Index {
-        ledger: Backup,
-        records: Vec<Extent>,
-    }
-    #[derive(Serialize, Deserialize)]
-    struct Extent {
-        offset: u64,
-        length: u64,
-        hash: Hash,
-    }
     run_with_cluster(ClusterOptions::default(), async |cluster| {
         cluster.run_round().await;
         let ((disk, _), path) = (create_backup(&cluster).await, Path::new(BACKUP_PATH).join("index"));

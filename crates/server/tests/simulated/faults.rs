@@ -198,7 +198,12 @@ fn full_disks_refuse_new_submissions_at_their_begin_yet_publish_and_free_space()
                     assert!(error.code == ErrorCode::DiskFull && error.retry_after_ms.is_some(), "{error:?}");
                     return receipts;
                 }
-                upload_chunks_with_retries(&submission, &node).await;
+                // Only this begin releases history, which the nodes must delete before they have space for the chunks.
+                if base_version == 1 && receipts.is_empty() {
+                    let audit_error = cluster.admin.audit(Version(1)).await.unwrap_err();
+                    assert_eq!(audit_error.get_api_code(), Some(ErrorCode::Released));
+                    upload_chunks_with_retries(&submission, &node).await;
+                }
                 receipts.push(submission.submit(&node).await.unwrap());
             }
         };

@@ -516,20 +516,26 @@ fn stalled_write_beside_a_full_node_releases_no_history() {
 
 #[test]
 fn failed_write_releases_no_history_after_its_submission_is_acknowledged() {
-    let mut options = create_options();
-    options.settings.retained_rounds = 50;
-    run_with_cluster(options, async |cluster| {
-        for _ in 0..3 {
-            publish_round(&cluster, &ALL_EXPERTS).await;
-        }
-        limit_chunk_bytes(&cluster, MODEL_BYTES + 2 * STRIPE_BYTES).await;
-        let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 1, 3, &ALL_EXPERTS));
-        submission.begin(&node).await.unwrap();
-        set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + STRIPE_BYTES);
-        upload_chunks_with_retries(&submission, &node).await;
-        submission.commit(&node).await.unwrap();
-        assert!(cluster.admin.audit(Version(1)).await.is_err());
-        sleep(Duration::from_secs(6)).await;
-        assert!(cluster.admin.audit(Version(2)).await.unwrap().matches);
-    });
+    for reduction_count in [1, 2] {
+        let mut options = create_options();
+        options.settings.retained_rounds = 50;
+        run_with_cluster(options, async |cluster| {
+            for _ in 0..3 {
+                publish_round(&cluster, &ALL_EXPERTS).await;
+            }
+            limit_chunk_bytes(&cluster, MODEL_BYTES + 2 * STRIPE_BYTES).await;
+            let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 1, 3, &ALL_EXPERTS));
+            submission.begin(&node).await.unwrap();
+            // Each reduction takes the space of the admitted upload, for which the ledger releases one round.
+            for _ in 0..reduction_count {
+                set_free_bytes(&cluster, 0..3, RESERVED_BYTES + MODEL_BYTES + STRIPE_BYTES / 2);
+                sleep(Duration::from_secs(3)).await;
+            }
+            upload_chunks_with_retries(&submission, &node).await;
+            submission.commit(&node).await.unwrap();
+            assert!(cluster.admin.audit(Version(reduction_count)).await.is_err());
+            sleep(Duration::from_secs(6)).await;
+            assert!(cluster.admin.audit(Version(reduction_count + 1)).await.unwrap().matches);
+        });
+    }
 }

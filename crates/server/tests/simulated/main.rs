@@ -25,6 +25,7 @@ mod links;
 mod log_index;
 mod membership;
 mod monitoring;
+mod old_backups;
 mod outliers;
 mod overload;
 mod receipts;
