@@ -42,6 +42,9 @@ come from scheduling, and a 2-core machine needs hours. The checkout ends with 9
 
 The Rust tests were the last to end, so they became two stages with 9 cores, and `promises` now follows `examples`.
 
+With that layout, one whole run on a fresh clone took 13 minutes 6 seconds, beside some other work: 386 s of preparation and 400 s of tests.
+Four tests failed in it. The preparation is the serial chain of the workspace's crates, of which `moefed-server` takes two minutes.
+
 ## Wrong guesses
 
 - The process cases were thought to be nearly idle, at 900 CPU seconds. They use about 2,500, and keep 6 cores 87% busy. No timed test

@@ -117,3 +117,11 @@ A greater scale for the experts, with or without a low rank, was not run to its 
 The experts' scale does not harm a model that trains from scratch: with 76,000 parameters each and ten sites, images reached 82.7 with
 it and 82.3 without (one seed, through a cluster). A Hugging Face classifier with two upcycled layers, eight records a patient and no
 noise rose from 11% to 79% in four steps of the real worker.
+
+## Class weights that cancel
+
+A model that tested the rule as a user found that `nn.CrossEntropyLoss(weight=...)` still never predicted an outcome of 8%. PyTorch divides a
+weighted mean by the sum of the targets' weights, and for one patient that cancels the weight. The worker now divides by the number of
+targets, so the patients' losses add up to a multiple of their batch's. At one site, after 16 rounds on synthetic data, the sensitivity rose from 0.01 to
+0.43 (one run each; plain PyTorch has 0.70). Replacing the two kernels in the worker costs nothing for other operations, whereas a
+`TorchFunctionMode` would intercept each one.

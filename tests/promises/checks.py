@@ -371,7 +371,7 @@ def check_access_control(analysis):
 def check_data_minimization(analysis):
     """P7: a manifest has only the documented fields, and no node stores a token or a deltas file's metadata."""
     for event in analysis.select_events("manifest", status=200):
-        if event["output"].keys() - {"unused_tensors", "privacy"} != MANIFEST_KEYS:
+        if event["output"].keys() - {"unused_tensors", "privacy", "training_config_hash"} != MANIFEST_KEYS:
             yield f"undocumented manifest fields in {event}"
     for event in analysis.select_events("scan"):
         yield from (f"{path} contains the secret of {name}" for path, name in event["matches"])

@@ -80,7 +80,10 @@ def run_site(directory, name, seed, used_record_count, is_finishing):
     generator, history, model = random.Random(seed), History(directory / "history.jsonl"), MarkerModel()
     optimizer = torch.optim.SGD(model.parameters(), LEARNING_RATE)
     policy = moefed.torch.UploadPolicy(margin_seconds=0.1, assumed_uplink_mbps=1000)
-    with moefed.torch.Site(directory / f"sites/{name}.toml", model, policy, working_set=range(EXPERT_COUNT)) as site:
+    # One record trains each element of this vector, so the floors would otherwise withhold all of them.
+    description = moefed.torch.ModelDescription(position_tables=["gate.marker"])
+    kit_path = directory / f"sites/{name}.toml"
+    with moefed.torch.Site(kit_path, model, policy, description=description, working_set=range(EXPERT_COUNT)) as site:
         for training_round in site.iterate_rounds():
             report_metrics(history, name, training_round)
             is_last = is_finishing.value or used_record_count.value > 0.8 * RECORDS_PER_SITE

@@ -24,6 +24,13 @@ pub struct ClientOptions {
     pub max_single_pass_bytes: u64,
 }
 
+impl ClientOptions {
+    /// In bytes per second.
+    pub(crate) fn get_max_uplink_rate(&self) -> f64 {
+        self.max_uplink_mbps.map_or(f64::INFINITY, |mbps| mbps * 125e3)
+    }
+}
+
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {

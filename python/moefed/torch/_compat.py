@@ -182,7 +182,7 @@ def keep_class_weights() -> Iterator[None]:
         if len(options) < 3 or options[0] is None or options[1] != mean_reduction or target.is_floating_point():
             return kernel(scores, target, *options, **keywords)
         weight, _, ignore_index, *smoothing = options
-        return kernel(scores, target, weight, sum_reduction, ignore_index, *smoothing) / (target != ignore_index).sum()
+        return kernel(scores, target, weight, sum_reduction, ignore_index, *smoothing) / target.ne(ignore_index).sum()
 
     originals = {name: getattr(kernels, name) for name in ("cross_entropy_loss", "nll_loss_nd")}
     vars(kernels).update({name: partial(compute_loss, kernel) for name, kernel in originals.items()})

@@ -70,8 +70,8 @@ impl Review {
         let commands =
             self.commands.iter().map(|logged| format!("\n  {}  {}", format_time(logged.time_ms), logged.command));
         sections.push(format!(
-            "{} commands of this directory followed the backup of {}. Only their added accounts, suspensions, \
-             revocations and rotations are restored.{}",
+            "{} commands of this directory followed the backup of {}. Only their revocations and rotations are restored, \
+             and the added accounts and suspensions that got a response.{}",
             self.commands.len(),
             format_time(self.backup_created_at_ms),
             String::from_iter(commands)

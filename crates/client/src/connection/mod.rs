@@ -122,6 +122,8 @@ impl Connection {
         // Each client starts at another address, and at the same one in every run.
         let [low, high, ..] = Hash::compute(token.0.as_bytes()).0;
         let endpoints = Endpoints::new(config, u16::from_le_bytes([low, high]).into(), options.max_direct_nodes)?;
+        let mut uplink = LinkEstimate::new(Direction::Upload, Instant::now());
+        uplink.limit_initial_rate(options.get_max_uplink_rate());
         Ok(Arc::new(Self {
             options,
             cluster_id: cluster_id.into(),
@@ -138,7 +140,7 @@ impl Connection {
             is_congested: AtomicBool::new(false),
             endpoints: Mutex::new(endpoints),
             early_hedge_permits: Arc::new(Semaphore::new(early_hedge::PERMIT_COUNT)),
-            uplink: Mutex::new(LinkEstimate::new(Direction::Upload, Instant::now())),
+            uplink: Mutex::new(uplink),
             downlink: Mutex::new(LinkEstimate::new(Direction::Download, Instant::now())),
         }))
     }
@@ -214,7 +216,7 @@ impl Connection {
     /// Returns by how much an upload of `byte_count` that starts now misses its deadline at the planner's rate,
     /// less the time for which the cluster has stalled this site in the round.
     pub fn estimate_lateness(&self, base_version: Version, byte_count: u64) -> Duration {
-        let max_rate = self.options.max_uplink_mbps.map_or(f64::INFINITY, |mbps| mbps * 125e3);
+        let max_rate = self.options.get_max_uplink_rate();
         let rate = self.get_link_rates().uplink_bytes_per_second.map_or(max_rate, |rate| rate.min(max_rate)).max(1.0);
         let upload_duration = Duration::from_secs_f64(byte_count as f64 / rate / RATE_TOLERANCE);
         let end = Instant::now() + upload_duration + self.endpoints.lock().get_round_trip();

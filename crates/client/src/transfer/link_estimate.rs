@@ -66,6 +66,11 @@ impl LinkEstimate {
         }
     }
 
+    /// Sizes the first window for a link that is known to carry at most `max_rate`.
+    pub fn limit_initial_rate(&mut self, max_rate: f64) {
+        self.previous_peak = self.previous_peak.min(max_rate);
+    }
+
     pub fn restore_history(&mut self, history: RateHistory) {
         self.previous_peak = history.get_rate_range().map_or(self.previous_peak, |range| *range.start());
         self.history = history;
