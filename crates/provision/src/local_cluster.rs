@@ -18,8 +18,14 @@ use crate::{Deployment, Description, LockedDeployment, NodeProcess, PortReservat
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Maps the address that a node listens on to the one that others connect to, such as a relay's.
-pub type AddressMapper = Arc<dyn Fn(SocketAddr) -> io::Result<SocketAddr> + Send + Sync>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListenerKind {
+    Api,
+    Peer,
+}
+
+/// Maps a node's index and an address that it listens on to the one that others connect to, such as a relay's.
+pub type AddressMapper = Arc<dyn Fn(usize, ListenerKind, SocketAddr) -> io::Result<SocketAddr> + Send + Sync>;
 
 /// An existing `data_directory` keeps its own nodes, sites and settings.
 #[derive(Clone)]
@@ -197,6 +203,10 @@ impl LocalCluster {
     }
 }
 
+pub fn format_node_name(index: usize) -> String {
+    format!("node-{index}")
+}
+
 pub fn format_site_name(index: usize) -> String {
     format!("site-{index:03}")
 }
@@ -220,18 +230,17 @@ fn reserve_ports(directory: &Path) -> Result<Vec<PortReservation>> {
 }
 
 fn provision(options: &LocalClusterOptions) -> Result<Vec<PortReservation>> {
-    let advertise =
-        |port: &PortReservation| options.advertise.as_ref().map_or(Ok(port.address), |map| map(port.address));
     let mut ports = Vec::new();
     let mut nodes = Vec::new();
     for index in 0..options.node_count {
         let (api_port, peer_port) = (PortReservation::reserve_any()?, PortReservation::reserve_any()?);
+        let advertise = |kind, address| options.advertise.as_ref().map_or(Ok(address), |map| map(index, kind, address));
         nodes.push(NodeDescription {
             capacity: None,
-            name: format!("node-{index}"),
+            name: format_node_name(index),
             zone: index.checked_rem(options.zone_count).map(|zone_index| format!("zone-{zone_index}")),
-            api_address: advertise(&api_port)?.into(),
-            peer_address: advertise(&peer_port)?.into(),
+            api_address: advertise(ListenerKind::Api, api_port.address)?.into(),
+            peer_address: advertise(ListenerKind::Peer, peer_port.address)?.into(),
             api_listen_address: Some(api_port.address),
             peer_listen_address: Some(peer_port.address),
             data_directory: None,

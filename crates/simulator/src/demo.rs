@@ -41,6 +41,7 @@ pub fn create_workload(round_count: usize, round_seconds: f64) -> anyhow::Result
     round.faults.push(Fault {
         after_acks: Some(SITE_COUNT / 2),
         after_close_seconds: None,
+        delay_seconds: None,
         action: FaultAction::Kill,
         target: FaultTarget::ShardLeader(experts.max_by_key(count_users).unwrap_or_default()),
         duration_seconds: round_seconds / 2.0,

@@ -23,6 +23,7 @@ use crate::share::Share;
 use crate::site::{SiteGroup, SiteOptions};
 use crate::synthetic::{SyntheticGenerator, build_layout};
 use crate::workload::{FaultAction, Workload};
+use crate::zones::{RemoteNodes, list_zone_names};
 
 /// The interval at which the cluster is polled while a close, a fault or the start depends on the answer.
 const SHORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,7 +43,9 @@ impl DistributedRun {
     pub fn open(workload: Workload, directory: &Path, timeout: Duration) -> anyhow::Result<Self> {
         let deployment = Deployment::open(directory)?;
         let (cluster_id, nodes) = (deployment.get_cluster_id().to_owned(), deployment.list_nodes());
-        workload.validate_node_count(nodes.len()).map_err(|error| InputError(error.to_string()))?;
+        let validation = workload.validate_node_count(nodes.len());
+        let validation = validation.and_then(|()| workload.validate_zone_count(list_zone_names(&nodes).len()));
+        validation.map_err(|error| InputError(error.to_string()))?;
         ensure!(
             !workload.uses_action(FaultAction::Isolate),
             InputError("isolate works on one machine only; partition the network itself instead".into())
@@ -85,7 +88,8 @@ impl DistributedRun {
     ) -> anyhow::Result<()> {
         let history = self.create_history(history_path)?;
         let get_config_path = |site| get_site_config_path(&self.directory, &format_site_name(site));
-        let sites = SiteGroup::start(&self.workload, share, options, get_config_path).await?;
+        let sites =
+            SiteGroup::start(&self.workload, share, options, get_config_path, |_| RemoteNodes::default()).await?;
         announce_ready()?;
         self.wait_for_start().await;
         let result = sites.run(|event| history.append(event)).await;
@@ -139,9 +143,15 @@ impl DistributedRun {
 
     async fn follow_run(&self, nodes: &[SupervisedNode<'_>], history: &HistoryWriter) -> anyhow::Result<Infallible> {
         let (admin, workload, progress) = (&self.admin, &self.workload, &ProgressTracker::new(&self.workload));
-        let node_names = self.nodes.iter().map(|node| node.name.clone()).collect();
-        let injector =
-            FaultInjector { admin, nodes, node_names, relays: None, progress, history, timeout: self.timeout };
+        let injector = FaultInjector {
+            admin,
+            nodes,
+            node_specs: &self.nodes,
+            relays: None,
+            progress,
+            history,
+            timeout: self.timeout,
+        };
         let inject_faults = async {
             let has_faults = |round: Version| workload.iterate_faults().any(|(fault_round, _)| fault_round == round);
             let get_interval = |round| if has_faults(round) { SHORT_POLL_INTERVAL } else { LONG_POLL_INTERVAL };

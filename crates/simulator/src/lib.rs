@@ -19,5 +19,6 @@ pub mod site;
 pub mod synthetic;
 pub mod verification;
 pub mod workload;
+pub mod zones;
 
 pub use nodes::usage::{Usage, read_usage};

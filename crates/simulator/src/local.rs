@@ -7,16 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use moefed_client::Admin;
 use moefed_protocol::limits::REPLICA_COUNT;
-use moefed_protocol::{Encoding, Settings};
+use moefed_protocol::{Encoding, NodeSpec, Settings};
 use moefed_provision::deployment::get_node_directory;
-use moefed_provision::local_cluster::AddressMapper;
-use moefed_provision::{Deployment, InputError, LocalCluster, LocalClusterOptions};
+use moefed_provision::local_cluster::format_node_name;
+use moefed_provision::{Deployment, InputError, LocalCluster, LocalClusterOptions, NodeProcess};
 use tempfile::TempDir;
 
 use crate::demo::run_demo_tasks;
-use crate::history::{History, HistoryWriter};
+use crate::history::{Event, History, HistoryWriter};
 use crate::nodes::{FaultInjector, Relays, SupervisedNode, load_node_config, sample_nodes};
 use crate::observer::{IDLE_ROUND_DURATION, Observer};
 use crate::progress::ProgressTracker;
@@ -26,11 +25,13 @@ use crate::site::{SiteGroup, SiteOptions};
 use crate::synthetic::{SyntheticGenerator, build_layout};
 use crate::verification::Recomputation;
 use crate::workload::{FaultAction, Workload};
+use crate::zones::Zones;
 
 #[derive(Clone, Debug)]
 pub struct LocalOptions {
     pub sites: SiteOptions,
     pub node_count: usize,
+    pub zones: Zones,
     /// Must be empty or absent, and is kept. Without it a temporary directory is used.
     pub data_directory: Option<PathBuf>,
     /// The sites' state goes into a temporary directory within it, instead of the data directory.
@@ -47,7 +48,7 @@ pub struct LocalSimulation {
     options: LocalOptions,
     directory: PathBuf,
     cluster: LocalCluster,
-    relays: Option<Arc<Relays>>,
+    relays: Arc<Relays>,
     /// Declared last, so that they are deleted after the nodes have been killed.
     _temporary_directories: Vec<TempDir>,
 }
@@ -55,7 +56,9 @@ pub struct LocalSimulation {
 impl LocalSimulation {
     /// Starts the nodes and imports the workload's synthetic model.
     pub async fn start(workload: Workload, options: LocalOptions) -> anyhow::Result<Self> {
-        workload.validate_node_count(options.node_count).map_err(|error| InputError(error.to_string()))?;
+        let validation = workload.validate_node_count(options.node_count);
+        let validation = validation.and_then(|()| workload.validate_zone_count(options.zones.count));
+        validation.map_err(|error| InputError(error.to_string()))?;
         let mut temporary_directories = Vec::new();
         let mut create_temporary_directory = |parent: &Path| {
             let directory = fs::create_dir_all(parent).and_then(|()| TempDir::with_prefix_in("moefed-", parent));
@@ -69,13 +72,17 @@ impl LocalSimulation {
             None => create_temporary_directory(&std::env::temp_dir())?,
         };
         warn_if_disk_is_small(&directory, &workload, &options)?;
-        let relays = workload.uses_action(FaultAction::Isolate).then(|| Arc::new(Relays::default()));
+        let get_pid_path = |index| NodeProcess::get_pid_path(&get_node_directory(&directory, &format_node_name(index)));
+        let pid_paths = (0..options.node_count).map(get_pid_path).collect();
+        let relays = Arc::new(Relays::new(options.zones, workload.uses_action(FaultAction::Isolate), pid_paths));
+        let mapping_relays = relays.clone();
         let cluster_options = LocalClusterOptions {
             node_count: options.node_count,
             site_count: workload.sites.len(),
+            zone_count: options.zones.count,
             site_data_directory: options.site_data_directory.as_deref().map(create_temporary_directory).transpose()?,
             settings: Settings { round_duration: IDLE_ROUND_DURATION, ..options.settings.clone() },
-            advertise: relays.clone().map(|relays| Arc::new(move |address| relays.add_relay(address)) as AddressMapper),
+            advertise: Some(Arc::new(move |index, kind, address| mapping_relays.map_address(index, kind, address))),
             timeout: options.sites.timeout,
             ..LocalClusterOptions::new(&options.sites.binary, &directory)
         };
@@ -91,10 +98,14 @@ impl LocalSimulation {
     /// Runs the workload, stops the nodes and verifies the history. A run that fails midway gives a violation.
     pub async fn run(self) -> anyhow::Result<(History, Report)> {
         let history_path = self.directory.join("history.jsonl");
-        let cluster_id = Deployment::open(&self.directory)?.get_cluster_id().to_owned();
-        let history = HistoryWriter::create(&history_path, &cluster_id, &self.workload)?;
+        let deployment = Deployment::open(&self.directory)?;
+        let node_specs = deployment.list_nodes();
+        let history = HistoryWriter::create(&history_path, deployment.get_cluster_id(), &self.workload)?;
+        let list_remote_nodes = |site| self.options.zones.list_remote_nodes(site, &node_specs);
         let get_config_path = |site| self.cluster.get_site_config_path(site);
-        let sites = SiteGroup::start(&self.workload, Share::WHOLE, &self.options.sites, get_config_path).await?;
+        let sites =
+            SiteGroup::start(&self.workload, Share::WHOLE, &self.options.sites, get_config_path, list_remote_nodes)
+                .await?;
         let admin = self.cluster.connect_admin()?;
         let observer = Observer {
             admin: &admin,
@@ -106,7 +117,7 @@ impl LocalSimulation {
         };
         observer.start_rounds().await?;
         let result = tokio::select! {
-            result = self.run_rounds(&admin, &observer, sites) => result,
+            result = self.run_rounds(&observer, &node_specs, sites) => result,
             description = self.cluster.wait_for_node_exit(), if !self.options.is_demo => Err(anyhow!(description)),
             Err(error) = run_demo_tasks(&self.cluster, &self.workload), if self.options.is_demo => Err(error),
         };
@@ -121,16 +132,20 @@ impl LocalSimulation {
         tokio::task::spawn_blocking(verify_history).await?
     }
 
-    async fn run_rounds(&self, admin: &Admin, observer: &Observer<'_>, sites: SiteGroup) -> anyhow::Result<()> {
-        let Observer { history, progress, timeout, .. } = *observer;
-        let node_names = self.cluster.list_node_names();
-        let nodes = node_names.iter().map(|name| {
+    async fn run_rounds(
+        &self,
+        observer: &Observer<'_>,
+        node_specs: &[NodeSpec],
+        sites: SiteGroup,
+    ) -> anyhow::Result<()> {
+        let Observer { admin, history, progress, timeout, .. } = *observer;
+        let nodes = node_specs.iter().map(|NodeSpec { name, .. }| {
             let config = load_node_config(&get_node_directory(&self.directory, name))?;
             Ok(SupervisedNode::new(name, config, self.cluster.get_node(name)?))
         });
         let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
-        let relays = self.relays.as_deref();
-        let injector = FaultInjector { admin, nodes: &nodes, node_names, relays, progress, history, timeout };
+        let (relays, initial_bytes) = (Some(&*self.relays), self.relays.get_cross_zone_bytes());
+        let injector = FaultInjector { admin, nodes: &nodes, node_specs, relays, progress, history, timeout };
         let (last_version, ..) = tokio::try_join!(
             observer.observe_rounds(),
             injector.inject_faults(&self.workload),
@@ -140,6 +155,9 @@ impl LocalSimulation {
                 history.append(event)
             }),
         )?;
+        if self.options.zones.count > 1 {
+            history.append(&Event::CrossZonePeerBytes(self.relays.get_cross_zone_bytes() - initial_bytes))?;
+        }
         observer.export_version(last_version).await
     }
 }

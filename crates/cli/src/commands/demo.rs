@@ -56,6 +56,7 @@ impl DemoCommand {
         let options = LocalOptions {
             sites: create_site_options(Default::default(), context)?,
             node_count: NODE_COUNT,
+            zones: Default::default(),
             data_directory: None,
             site_data_directory: None,
             settings: Settings::default(),

@@ -1,6 +1,7 @@
 //! `moefed simulate` and `moefed demo`. No assertion depends on which round a submission lands in, unless the round is
 //! closed early and has no deadline in reach.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
@@ -124,6 +125,29 @@ fn every_site_fault_and_node_fault_keeps_the_promises() {
     assert!(history.matches(r#""site":2},{"replied""#).count() >= 12, "each dropped receipt must arrive again");
     let rechecked_report = Moefed::new("simulate check").with_option("--", data_directory.join("history.jsonl"));
     assert!(rechecked_report.expect_text(0).contains("all 6 versions equal their recomputation"));
+}
+
+#[test]
+fn zones_add_their_round_trip_and_survive_the_loss_of_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_fault = |action, target, delay_seconds| json!({"after_acks": 1, "delay_seconds": delay_seconds, "action": action, "target": target, "duration_seconds": 0.5});
+    let faults = [
+        vec![],
+        vec![create_fault("kill", "zone:1", 0.0)],
+        vec![create_fault("terminate", "node:0", 0.0), create_fault("pause", "node:3", 0.1)],
+    ];
+    let submissions = Vec::from_iter((0..3).map(|site| create_submission(site, json!({}))));
+    let rounds = faults.map(|faults| json!({"submissions": submissions, "faults": faults}));
+    let workload = write_workload(directory.path(), 3600.0, rounds.into());
+    Moefed::new("simulate --nodes 6").with_option("--workload", &workload).expect_json(2);
+    let command = Moefed::new("simulate --close-early --nodes 6 --zones 3 --zone-rtt-ms 70");
+    let report = command.with_option("--workload", &workload).expect_json(0);
+    assert_eq!(list_round_values(&report, "accepted"), [3; 3]);
+    let faulted_nodes = report["faults"].as_array().unwrap().iter().map(|fault| fault["node"].as_str().unwrap());
+    assert_eq!(BTreeSet::from_iter(faulted_nodes), ["node-0", "node-1", "node-3", "node-4"].into());
+    // A commit needs a majority of the voters, and a chunk a replica in another zone.
+    assert!(report["overhead_breakdown_seconds"]["commit"]["p50"].as_f64().unwrap() > 0.07);
+    assert!(report["cross_zone_bytes"]["per_uploaded_byte"].as_f64().unwrap() > 1.0);
 }
 
 #[test]

@@ -4,7 +4,9 @@
 //! serialized at the link's rate, and is delivered half a round trip later. An idle link earns no credit, so the bytes
 //! delivered never exceed the rate. Departure times are computed, not slept, so a late timer costs no throughput.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -41,15 +43,23 @@ pub struct Link {
     pub(super) shape: LinkShape,
     uplink: LinkQueue,
     downlink: LinkQueue,
+    /// Added to the shape's round trip.
+    extra_round_trips: BTreeMap<SocketAddr, Duration>,
     counters: Arc<ByteCounters>,
 }
 
 impl Link {
     pub fn new(shape: LinkShape) -> Arc<Link> {
+        Self::with_extra_round_trips(shape, BTreeMap::new())
+    }
+
+    /// The destinations in `extra_round_trips` are that much farther than `shape` says.
+    pub fn with_extra_round_trips(shape: LinkShape, extra_round_trips: BTreeMap<SocketAddr, Duration>) -> Arc<Link> {
         Arc::new(Link {
             shape,
-            uplink: LinkQueue::new(shape.uplink_mbps, shape.round_trip / 2),
-            downlink: LinkQueue::new(shape.downlink_mbps, shape.round_trip / 2),
+            uplink: LinkQueue::new(shape.uplink_mbps),
+            downlink: LinkQueue::new(shape.downlink_mbps),
+            extra_round_trips,
             counters: Arc::default(),
         })
     }
@@ -65,19 +75,21 @@ impl Link {
     }
 
     /// Routes a newly connected `stream` through the link, after the round trip of its TCP handshake.
-    pub(super) async fn attach_stream(self: &Arc<Self>, stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
+    pub async fn attach_stream(self: &Arc<Self>, stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
         if self.shape.downlink_mbps.is_some() {
             socket2::SockRef::from(&stream).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         }
+        let extra_round_trip = self.extra_round_trips.get(&stream.peer_addr()?).copied().unwrap_or_default();
+        let round_trip = self.shape.round_trip + extra_round_trip;
         let socket = Socket::new(stream, self.counters.clone())?;
-        if self.shape == LinkShape::default() {
+        if (LinkShape { round_trip, ..self.shape }) == LinkShape::default() {
             return Ok(Box::new(socket));
         }
-        sleep(self.shape.round_trip).await;
-        Ok(Box::new(self.shape_stream(socket)))
+        sleep(round_trip).await;
+        Ok(Box::new(self.shape_stream(socket, round_trip / 2)))
     }
 
-    fn shape_stream(self: &Arc<Self>, remote: impl ByteStream + 'static) -> impl ByteStream + 'static {
+    fn shape_stream(self: &Arc<Self>, remote: impl ByteStream + 'static, delay: Duration) -> impl ByteStream + 'static {
         let (application, local) = tokio::io::duplex(MAX_PACKET_BYTES);
         let link = self.clone();
         tokio::spawn(async move {
@@ -86,8 +98,8 @@ impl Link {
             // When either side closes, both streams are dropped, which is how the other side learns of it.
             tokio::select! {
                 biased;
-                _ = link.downlink.relay_packets(remote_reader, local_writer) => {}
-                _ = link.uplink.relay_packets(local_reader, remote_writer) => {}
+                _ = link.downlink.relay_packets(remote_reader, local_writer, delay) => {}
+                _ = link.uplink.relay_packets(local_reader, remote_writer, delay) => {}
             }
         });
         application
@@ -98,20 +110,19 @@ impl Link {
 struct LinkQueue {
     bytes_per_second: f64,
     packet_bytes: usize,
-    delay: Duration,
     last_departure: Mutex<Instant>,
 }
 
 impl LinkQueue {
-    fn new(mbps: Option<f64>, delay: Duration) -> Self {
+    fn new(mbps: Option<f64>) -> Self {
         // The lower bound keeps serialization times finite.
         let bytes_per_second = mbps.map_or(f64::INFINITY, |mbps| (mbps * 1e6 / 8.0).max(1.0));
         let packet_bytes = (bytes_per_second * PACKET_DURATION.as_secs_f64()) as usize;
         let packet_bytes = packet_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES);
-        Self { bytes_per_second, packet_bytes, delay, last_departure: Mutex::new(Instant::now()) }
+        Self { bytes_per_second, packet_bytes, last_departure: Mutex::new(Instant::now()) }
     }
 
-    /// Waits for capacity in the queue, adds `byte_count` bytes to it and returns their delivery time.
+    /// Waits for capacity in the queue, adds `byte_count` bytes to it and returns their departure time.
     async fn enqueue_packet(&self, byte_count: usize) -> Instant {
         let mut last_departure = self.last_departure.lock().await;
         let now = Instant::now();
@@ -120,7 +131,7 @@ impl LinkQueue {
         }
         let serialization_time = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
         *last_departure = now.max(*last_departure) + serialization_time;
-        *last_departure + self.delay
+        *last_departure
     }
 
     /// Copies `source` to `destination` until `source` has ended and its last packet is delivered.
@@ -128,12 +139,13 @@ impl LinkQueue {
         &self,
         mut source: impl AsyncRead + Unpin,
         mut destination: impl AsyncWrite + Unpin,
+        delay: Duration,
     ) -> io::Result<()> {
         let (sender, mut receiver) = mpsc::channel(MAX_IN_FLIGHT_PACKET_COUNT);
         let enqueue_packets = async move {
             let mut buffer = Vec::with_capacity(self.packet_bytes);
             while let (Ok(1..), Ok(slot)) = (source.read_buf(&mut buffer).await, sender.reserve().await) {
-                slot.send((self.enqueue_packet(buffer.len()).await, buffer.clone()));
+                slot.send((self.enqueue_packet(buffer.len()).await + delay, buffer.clone()));
                 buffer.clear();
             }
             Ok(())
@@ -162,7 +174,7 @@ mod tests {
 
     fn connect_through(link: &Arc<Link>) -> (Box<dyn ByteStream>, Box<dyn ByteStream>) {
         let (near, far) = tokio::io::duplex(1 << 20);
-        (Box::new(link.shape_stream(near)), Box::new(far))
+        (Box::new(link.shape_stream(near, SHAPE.round_trip / 2)), Box::new(far))
     }
 
     /// Returns the seconds until `byte_count` bytes have arrived intact.

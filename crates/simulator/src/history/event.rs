@@ -31,6 +31,8 @@ pub enum Event {
     },
     Fault(InjectedFault),
     NodeSample(NodeSample),
+    /// The socket bytes between nodes of different zones during the rounds.
+    CrossZonePeerBytes(u64),
     /// The run stopped before it completed.
     Aborted {
         message: String,
@@ -74,6 +76,8 @@ pub enum SiteEvent {
     Transferred {
         sent_bytes: u64,
         received_bytes: u64,
+        #[serde(default)]
+        payloads: PayloadBytes,
     },
     /// The process is about to send itself SIGKILL.
     Crashed {
@@ -82,6 +86,15 @@ pub enum SiteEvent {
     Failed {
         message: String,
     },
+}
+
+/// The bodies of all attempts, including the repeated and the cancelled ones. Remote nodes are those of other zones.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PayloadBytes {
+    pub chunk_bytes: u64,
+    pub remote_chunk_bytes: u64,
+    pub weights_bytes: u64,
+    pub remote_weights_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

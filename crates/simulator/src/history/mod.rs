@@ -53,6 +53,8 @@ pub struct History {
     pub exports: Vec<(Version, Hash)>,
     pub faults: Vec<InjectedFault>,
     pub node_samples: Vec<NodeSample>,
+    /// Present if the run had several zones on one machine.
+    pub cross_zone_peer_bytes: Option<u64>,
     pub abort_messages: Vec<String>,
 }
 
@@ -93,6 +95,7 @@ impl History {
             exports: Vec::new(),
             faults: Vec::new(),
             node_samples: Vec::new(),
+            cross_zone_peer_bytes: None,
             abort_messages: Vec::new(),
         };
         events.into_iter().try_for_each(|event| history.add_event(event))?;
@@ -121,6 +124,7 @@ impl History {
             Event::Exported { version, weights_digest } => self.exports.push((version, weights_digest)),
             Event::Fault(fault) => self.faults.push(fault),
             Event::NodeSample(sample) => self.node_samples.push(sample),
+            Event::CrossZonePeerBytes(byte_count) => self.cross_zone_peer_bytes = Some(byte_count),
             Event::Aborted { message } => self.abort_messages.push(message),
         }
         Ok(())

@@ -9,15 +9,17 @@ use std::{fs, io};
 use anyhow::{Context, bail};
 use futures::future::try_join_all;
 use moefed_client::Admin;
-use moefed_protocol::Version;
 use moefed_protocol::status::ClusterStatus;
+use moefed_protocol::{NodeSpec, Version};
 use tokio::time::sleep;
 use walkdir::WalkDir;
 
+use super::relay::NodeFault;
 use super::{Relays, SupervisedNode};
 use crate::history::{Event, HistoryWriter, InjectedFault, get_unix_seconds};
 use crate::progress::ProgressTracker;
 use crate::workload::{Fault, FaultAction, FaultTarget, Workload};
+use crate::zones::list_zone_names;
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -25,9 +27,9 @@ pub(crate) struct FaultInjector<'a> {
     pub admin: &'a Admin,
     /// The nodes on this machine. A fault on another node is left to that node's supervisor.
     pub nodes: &'a [SupervisedNode<'a>],
-    /// The names of all of the cluster's nodes, which `node:<index>` indexes.
-    pub node_names: Vec<String>,
-    /// Required for `isolate`.
+    /// All of the cluster's nodes, which `node:<index>` indexes.
+    pub node_specs: &'a [NodeSpec],
+    /// Absent in a run on several machines, which refuses `isolate`.
     pub relays: Option<&'a Relays>,
     pub progress: &'a ProgressTracker,
     pub history: &'a HistoryWriter,
@@ -79,9 +81,12 @@ impl<'a> FaultInjector<'a> {
         }
         self.progress.wait_until(|progress| progress.version.get_next() >= round).await;
         // With several supervisors, one could see the new leader that another's fault caused, and hit that one too.
-        let is_only_supervisor = self.nodes.len() == self.node_names.len();
+        let is_only_supervisor = self.nodes.len() == self.node_specs.len();
         let early_targets = if is_only_supervisor { None } else { Some(self.resolve_target(fault.target).await?) };
         self.wait_for_trigger(round, &fault).await?;
+        if let Some(seconds) = fault.delay_seconds {
+            sleep(Duration::from_secs_f64(seconds)).await;
+        }
         let _data_loss_guard = if fault.action.loses_data() { Some(data_loss_lock.lock().await) } else { None };
         let targets = match early_targets {
             Some(targets) => targets,
@@ -124,7 +129,14 @@ impl<'a> FaultInjector<'a> {
     async fn resolve_target(&self, target: FaultTarget) -> anyhow::Result<Vec<&'a SupervisedNode<'a>>> {
         let name = match target {
             FaultTarget::All => return Ok(self.nodes.iter().collect()),
-            FaultTarget::Node(index) => self.node_names[index].clone(),
+            FaultTarget::Node(index) => self.node_specs[index].name.clone(),
+            FaultTarget::Zone(index) => {
+                let zone = list_zone_names(self.node_specs)[index];
+                let is_in_zone = |node: &&SupervisedNode| {
+                    self.node_specs.iter().any(|spec| spec.name == node.name && spec.zone.as_deref() == Some(zone))
+                };
+                return Ok(self.nodes.iter().filter(is_in_zone).collect());
+            }
             FaultTarget::ControlLeader => {
                 self.poll_status("a ledger leader", |status| status.ledger_leader.clone()).await?
             }
@@ -154,24 +166,29 @@ impl<'a> FaultInjector<'a> {
     async fn apply_fault(&self, scheduled: &ScheduledFault, node: &SupervisedNode<'_>) -> anyhow::Result<()> {
         let ScheduledFault { round, index, fault: Fault { action, duration_seconds, .. } } = *scheduled;
         let node_guard = node.fault_lock.lock().await;
-        let get_relays = || self.relays.context("isolate needs a cluster that the simulator started");
+        let set_relay_fault = |fault| {
+            let node_index = self.node_specs.iter().position(|spec| spec.name == node.name);
+            self.relays.zip(node_index).map(|(relays, node_index)| relays.set_fault(node_index, fault))
+        };
+        let time = get_unix_seconds();
         match action {
             FaultAction::Pause => node.process.pause()?,
             FaultAction::Isolate => {
-                get_relays()?.isolate_node(node.process.get_pid().context("the node is down")?, &node.config)
+                set_relay_fault(Some(NodeFault::Isolated)).context("isolate needs a cluster on one machine")?
             }
-            FaultAction::Kill | FaultAction::Wipe | FaultAction::Rollback => node.kill()?,
+            FaultAction::Terminate => {
+                node.shut_down().await?;
+                set_relay_fault(Some(NodeFault::Stopped));
+            }
+            FaultAction::Kill | FaultAction::Wipe | FaultAction::Rollback => {
+                set_relay_fault(Some(NodeFault::Stopped));
+                node.kill()?;
+            }
         }
         let downtime = sleep(Duration::from_secs_f64(duration_seconds));
         eprintln!("round {round}: {action} {} for {duration_seconds:.2} s", node.name);
         let name = node.name.clone();
-        self.history.append(&Event::Fault(InjectedFault {
-            round,
-            index,
-            action,
-            node: name,
-            time: get_unix_seconds(),
-        }))?;
+        self.history.append(&Event::Fault(InjectedFault { round, index, action, node: name, time }))?;
         if action.loses_data() {
             remove_directory(&node.config.data_directory).await?;
             match action {
@@ -184,9 +201,12 @@ impl<'a> FaultInjector<'a> {
         downtime.await;
         match action {
             FaultAction::Pause => node.process.resume()?,
-            FaultAction::Isolate => get_relays()?.reconnect_node(node.config.node_id),
-            FaultAction::Kill | FaultAction::Wipe | FaultAction::Rollback => node.process.start()?,
+            FaultAction::Isolate => {}
+            FaultAction::Kill | FaultAction::Terminate | FaultAction::Wipe | FaultAction::Rollback => {
+                node.process.start()?
+            }
         }
+        set_relay_fault(None);
         drop(node_guard);
         if action.loses_data() {
             let find_ready = |status: &ClusterStatus| {

@@ -2,6 +2,7 @@
 //!
 //! Faults use signals, the data directory and TCP relays only. They need no privileges and no support in the node.
 
+mod connection_owners;
 mod faults;
 mod relay;
 pub(crate) mod usage;
@@ -50,6 +51,11 @@ impl<'a> SupervisedNode<'a> {
     fn kill(&self) -> anyhow::Result<()> {
         self.meter.lock().update_usage(self.process.get_pid());
         self.process.kill()
+    }
+
+    async fn shut_down(&self) -> anyhow::Result<()> {
+        self.meter.lock().update_usage(self.process.get_pid());
+        self.process.shut_down().await
     }
 
     async fn take_sample(&self, version: Version) -> anyhow::Result<NodeSample> {

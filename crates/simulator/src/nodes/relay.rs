@@ -1,138 +1,149 @@
-//! TCP relays in front of every listener, which let the simulator partition a node without privileges.
+//! TCP relays in front of the nodes' listeners, which partition a node and delay traffic between zones without privileges.
 //!
 //! While a node is isolated, no byte passes to it or from it, and no connection is closed, as when packets are lost.
-//! The relays cost CPU and latency, so they exist only for workloads that use `isolate`.
+//! While it is stopped, its relays refuse connections. The relays cost CPU and latency, so a listener has one only if the
+//! run needs it. A site delays its own traffic to other zones.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io};
 
-use moefed_protocol::NodeId;
-use moefed_protocol::config::NodeConfig;
+use moefed_platform::{Link, LinkShape};
+use moefed_provision::PortReservation;
+use moefed_provision::local_cluster::ListenerKind;
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::copy_bidirectional_with_sizes;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::connection_owners::ConnectionOwners;
+use crate::zones::Zones;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-struct IsolatedNode {
-    pid: u32,
-    config: NodeConfig,
-    /// The process's connections, and when their listing began. All relays share it, because a listing takes long and
-    /// suspends each connection that waits for it.
-    connections: Mutex<Option<(Instant, BTreeSet<PortPair>)>>,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NodeFault {
+    Isolated,
+    Stopped,
 }
 
-type IsolatedNodes = BTreeMap<NodeId, Arc<IsolatedNode>>;
+/// By node index.
+type NodeFaults = BTreeMap<usize, NodeFault>;
 
-/// A connection's local and remote port.
-type PortPair = (u16, u16);
+struct Network {
+    zones: Zones,
+    /// Carries every connection between nodes of different zones.
+    zone_link: Arc<Link>,
+    owners: ConnectionOwners,
+    faults: watch::Sender<NodeFaults>,
+}
 
 #[derive(Clone, Copy)]
-struct Route {
-    source: SocketAddr,
-    relay: SocketAddr,
-    destination: SocketAddr,
-    accepted_at: Instant,
-}
-
-impl IsolatedNode {
-    fn is_endpoint_of(&self, route: Route) -> bool {
-        let is_peer_route = self.config.nodes.iter().any(|node| node.peer_address == route.relay.to_string());
-        [self.config.api_listen_address, self.config.peer_listen_address].contains(&route.destination)
-            || (is_peer_route && self.is_source_of(route))
-    }
-
-    fn is_source_of(&self, route: Route) -> bool {
-        let mut connections = self.connections.lock();
-        connections.take_if(|(listed_at, _)| *listed_at <= route.accepted_at);
-        let (_, port_pairs) =
-            connections.get_or_insert_with(|| (Instant::now(), list_connections(self.pid).unwrap_or_default()));
-        port_pairs.contains(&(route.source.port(), route.relay.port()))
-    }
-}
-
-/// Returns the TCP connections of process `pid`. It fails if the process has ended.
-fn list_connections(pid: u32) -> io::Result<BTreeSet<PortPair>> {
-    let links = fs::read_dir(format!("/proc/{pid}/fd"))?.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-    let links: BTreeSet<String> = links.map(|link| link.to_string_lossy().into_owned()).collect();
-    let parse_port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
-    // The columns are documented in proc_net(5): 1 and 2 are the addresses, and 9 is the inode.
-    let parse_line = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, local, remote, _, _, _, _, _, _, inode, ..] if links.contains(&format!("socket:[{inode}]")) => {
-            parse_port(local).zip(parse_port(remote))
-        }
-        _ => None,
-    };
-    Ok(fs::read_to_string(format!("/proc/{pid}/net/tcp"))?.lines().filter_map(parse_line).collect())
+struct Destination {
+    node_index: usize,
+    kind: ListenerKind,
+    address: SocketAddr,
 }
 
 /// Dropping it closes the relays and their connections.
-#[derive(Default)]
 pub(crate) struct Relays {
-    isolated_nodes: watch::Sender<IsolatedNodes>,
+    network: Arc<Network>,
+    supports_isolation: bool,
     listeners: Mutex<JoinSet<io::Result<()>>>,
 }
 
 impl Relays {
-    /// Starts a relay to `destination`, and returns its address.
-    pub fn add_relay(&self, destination: SocketAddr) -> io::Result<SocketAddr> {
-        let socket = tokio::net::TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let listener = socket.listen(4096)?;
-        let address = listener.local_addr()?;
-        self.listeners.lock().spawn(accept_connections(listener, destination, self.isolated_nodes.subscribe()));
-        Ok(address)
+    /// `pid_paths` has the file with each node's process id.
+    pub fn new(zones: Zones, supports_isolation: bool, pid_paths: Vec<PathBuf>) -> Self {
+        let zone_link = Link::new(LinkShape { round_trip: zones.round_trip, ..LinkShape::default() });
+        let network =
+            Network { zones, zone_link, owners: ConnectionOwners::new(pid_paths), faults: Default::default() };
+        Self { network: Arc::new(network), supports_isolation, listeners: Mutex::default() }
     }
 
-    pub fn isolate_node(&self, pid: u32, config: &NodeConfig) {
-        let node = Arc::new(IsolatedNode { pid, config: config.clone(), connections: Mutex::default() });
-        self.isolated_nodes.send_modify(|nodes| drop(nodes.insert(config.node_id, node)));
+    /// Returns the address that others connect to instead of `address`, and starts its relay if the run needs one.
+    pub fn map_address(&self, node_index: usize, kind: ListenerKind, address: SocketAddr) -> io::Result<SocketAddr> {
+        if !(self.supports_isolation || (kind == ListenerKind::Peer && self.network.zones.count > 1)) {
+            return Ok(address);
+        }
+        let port = PortReservation::reserve_any()?;
+        let (relay_address, destination) = (port.address, Destination { node_index, kind, address });
+        self.listeners.lock().spawn(self.network.clone().run_relay(port, destination));
+        Ok(relay_address)
     }
 
-    pub fn reconnect_node(&self, node_id: NodeId) {
-        self.isolated_nodes.send_modify(|nodes| drop(nodes.remove(&node_id)));
+    /// Returns the socket bytes between nodes of different zones so far.
+    pub fn get_cross_zone_bytes(&self) -> u64 {
+        self.network.zone_link.get_sent_bytes() + self.network.zone_link.get_received_bytes()
     }
-}
 
-async fn accept_connections(
-    listener: TcpListener,
-    destination: SocketAddr,
-    isolated_nodes: watch::Receiver<IsolatedNodes>,
-) -> io::Result<()> {
-    let mut connections = JoinSet::new();
-    loop {
-        let (stream, source) = listener.accept().await?;
-        let route = Route { source, relay: listener.local_addr()?, destination, accepted_at: Instant::now() };
-        connections.spawn(relay_connection(stream, route, isolated_nodes.clone()));
-        while connections.try_join_next().is_some() {}
+    pub(super) fn set_fault(&self, node_index: usize, fault: Option<NodeFault>) {
+        self.network.faults.send_modify(|faults| match fault {
+            Some(fault) => _ = faults.insert(node_index, fault),
+            None => _ = faults.remove(&node_index),
+        });
     }
 }
 
-async fn relay_connection(
-    mut inbound: TcpStream,
-    route: Route,
-    mut isolated_nodes: watch::Receiver<IsolatedNodes>,
-) -> io::Result<()> {
-    let mut transfer = std::pin::pin!(async {
-        let mut outbound = TcpStream::connect(route.destination).await?;
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+impl Network {
+    async fn run_relay(self: Arc<Self>, port: PortReservation, destination: Destination) -> io::Result<()> {
+        let (mut connections, mut faults) = (JoinSet::new(), self.faults.subscribe());
+        let is_stopped = |faults: &NodeFaults| faults.get(&destination.node_index) == Some(&NodeFault::Stopped);
+        loop {
+            faults.wait_for(|faults| !is_stopped(faults)).await.map_err(io::Error::other)?;
+            let listener = bind_listener(port.address)?;
+            loop {
+                let (stream, _) = tokio::select! {
+                    biased;
+                    _ = faults.wait_for(is_stopped) => break,
+                    result = listener.accept() => result?,
+                };
+                connections.spawn(self.clone().relay_connection(stream, destination));
+                while connections.try_join_next().is_some() {}
+            }
+        }
+    }
+
+    async fn relay_connection(self: Arc<Self>, mut inbound: TcpStream, destination: Destination) -> io::Result<()> {
         inbound.set_nodelay(true)?;
-        outbound.set_nodelay(true)?;
-        tokio::io::copy_bidirectional_with_sizes(&mut inbound, &mut outbound, BUFFER_BYTES, BUFFER_BYTES)
-            .await
-            .map(drop)
-    });
-    loop {
-        let nodes = isolated_nodes.borrow_and_update().clone();
-        let is_blocked = !nodes.is_empty()
-            && tokio::task::spawn_blocking(move || nodes.values().any(|node| node.is_endpoint_of(route))).await?;
-        tokio::select! {
-            biased;
-            result = isolated_nodes.changed() => result.map_err(io::Error::other)?,
-            result = &mut transfer, if !is_blocked => return result,
+        let source_index = match destination.kind {
+            ListenerKind::Api => None,
+            ListenerKind::Peer => {
+                let (network, accepted_at) = (self.clone(), Instant::now());
+                let ports = (inbound.peer_addr()?.port(), inbound.local_addr()?.port());
+                let owner = spawn_blocking(move || network.owners.find_owner(ports, accepted_at)).await?;
+                Some(owner.ok_or_else(|| io::Error::other("the connection's node has closed it"))?)
+            }
+        };
+        let mut transfer = std::pin::pin!(async {
+            let mut outbound = TcpStream::connect(destination.address).await?;
+            outbound.set_nodelay(true)?;
+            if source_index.is_some_and(|index| self.zones.are_different(index, destination.node_index)) {
+                let mut outbound = self.zone_link.attach_stream(outbound).await?;
+                return copy_bidirectional_with_sizes(&mut inbound, &mut outbound, BUFFER_BYTES, BUFFER_BYTES).await;
+            }
+            copy_bidirectional_with_sizes(&mut inbound, &mut outbound, BUFFER_BYTES, BUFFER_BYTES).await
+        });
+        let mut faults = self.faults.subscribe();
+        loop {
+            let mut node_indexes = source_index.into_iter().chain([destination.node_index]);
+            let is_blocked = node_indexes.any(|index| faults.borrow().get(&index) == Some(&NodeFault::Isolated));
+            tokio::select! {
+                biased;
+                result = faults.changed() => result.map_err(io::Error::other)?,
+                result = &mut transfer, if !is_blocked => return result.map(drop),
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The figures of a run, derived from its history. docs/simulation.md defines each one.
 
+mod payloads;
 mod text;
 mod timing;
 
@@ -10,6 +11,7 @@ use serde::Serialize;
 
 use crate::history::{History, InjectedFault, NodeSample, Publication, SiteEvent};
 use crate::verification::{ExpectedVersions, Recomputation, Violation, find_violations};
+use payloads::PayloadReport;
 use timing::{RoundTiming, SubmissionTiming};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -107,6 +109,8 @@ pub struct Report {
     pub upload_bits_per_parameter: f64,
     /// Encoded weights per downloaded parameter, excluding each site's first sync, in which it holds nothing.
     pub download_bits_per_parameter: f64,
+    #[serde(flatten)]
+    pub payloads: PayloadReport,
     pub node_load_max_over_mean: f64,
     pub server_cpu_seconds: f64,
     pub server_cpu_seconds_per_gb: f64,
@@ -138,7 +142,7 @@ impl Report {
                     SiteEvent::Decided(_) => {
                         delta_bytes += workload.model.get_submission_bytes(submission.plan.tokens.0.len())
                     }
-                    SiteEvent::Transferred { sent_bytes, received_bytes } => {
+                    SiteEvent::Transferred { sent_bytes, received_bytes, .. } => {
                         uploaded_bytes += sent_bytes;
                         downloaded_bytes += received_bytes;
                     }
@@ -176,6 +180,7 @@ impl Report {
             downloaded_bytes,
             upload_bits_per_parameter: divide_or_zero(32.0 * uploaded_bytes as f64, delta_bytes as f64),
             download_bits_per_parameter: compute_download_bits_per_parameter(history),
+            payloads: PayloadReport::compute(history),
             node_load_max_over_mean: rounds.iter().map(|round| round.node_load_max_over_mean).fold(0.0, f64::max),
             server_cpu_seconds,
             server_cpu_seconds_per_gb: divide_or_zero(server_cpu_seconds, delta_bytes as f64 / 1e9),

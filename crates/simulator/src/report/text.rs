@@ -96,6 +96,16 @@ impl Display for Report {
         }
         writeln!(formatter, "Faults:  {} on nodes, {} site crashes", self.faults_injected, self.site_crashes)?;
         writeln!(formatter, "Traffic: {}", self.format_traffic())?;
+        let [upload_percent, download_percent] =
+            [self.payloads.repeated_upload_fraction, self.payloads.repeated_download_fraction].map(|it| 100.0 * it);
+        writeln!(formatter, "Repeats: {upload_percent:.2}% of the uploads, {download_percent:.2}% of the downloads")?;
+        if let Some(bytes) = self.payloads.cross_zone_bytes {
+            writeln!(
+                formatter,
+                "Zones:   {:.2} bytes crossed for each uploaded byte ({:.2} from sites), {:.2} for each downloaded byte",
+                bytes.per_uploaded_byte, bytes.from_sites_per_uploaded_byte, bytes.per_downloaded_byte
+            )?;
+        }
         writeln!(
             formatter,
             "Nodes:   {} sampled; {:.1} CPU s ({:.2} per GB of deltas); peak RSS {}; load max/mean {:.3}",

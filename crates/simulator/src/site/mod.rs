@@ -25,6 +25,7 @@ pub use supervisor::SiteOptions;
 
 use crate::history::{Event, SiteEvent, SubmissionKey};
 use crate::workload::{ModelShape, SiteLink, WorkloadSubmission};
+use crate::zones::RemoteNodes;
 
 #[derive(Serialize, Deserialize)]
 struct SitePlan {
@@ -33,6 +34,7 @@ struct SitePlan {
     model: ModelShape,
     round_seconds: f64,
     link: SiteLink,
+    remote_nodes: RemoteNodes,
     encoding: Encoding,
     weights_format: WeightsFormat,
     timeout: Duration,

@@ -21,6 +21,7 @@ use super::{SitePlan, SitePlanner, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
 use crate::synthetic::SyntheticGenerator;
 use crate::workload::WorkloadSubmission;
+use crate::zones::RemoteNodes;
 
 /// Bounds the threads of a site, so that hundreds of sites fit one machine.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -99,14 +100,17 @@ impl<'a> SimulatedSite<'a> {
         let mut config = load_site_config(&plan.config_path)?;
         // The deltas are synthetic.
         config.privacy = PrivacyMode::Public.into();
-        let link = Link::new(LinkShape {
+        let shape = LinkShape {
             uplink_mbps: plan.link.uplink_mbps,
             downlink_mbps: plan.link.downlink_mbps,
             round_trip: Duration::from_secs_f64(plan.link.rtt_ms / 1000.0),
-        });
+        };
+        let RemoteNodes { api_addresses, extra_round_trip } = &plan.remote_nodes;
+        let extra_round_trips = api_addresses.iter().map(|address| anyhow::Ok((address.parse()?, *extra_round_trip)));
+        let link = Link::with_extra_round_trips(shape, extra_round_trips.collect::<Result<_, _>>()?);
         let ca_file = config.connection.ca_file.clone();
         let https = HttpsTransport::new(HttpsOptions { ca_file, link: Some(link.clone()), ..HttpsOptions::default() })?;
-        let transport = Arc::new(RecordingTransport::new(https, link));
+        let transport = Arc::new(RecordingTransport::new(https, link, api_addresses.clone()));
         let observer = Arc::new(TimingObserver::default());
         let options =
             ClientOptions { timeout: plan.timeout, observer: Some(observer.clone()), ..ClientOptions::default() };

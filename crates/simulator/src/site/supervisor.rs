@@ -21,6 +21,7 @@ use super::SitePlan;
 use crate::history::{Event, SiteEvent};
 use crate::share::Share;
 use crate::workload::Workload;
+use crate::zones::RemoteNodes;
 
 #[derive(Clone, Debug)]
 pub struct SiteOptions {
@@ -87,6 +88,7 @@ impl SiteGroup {
         share: Share,
         options: &SiteOptions,
         get_config_path: impl Fn(usize) -> PathBuf,
+        list_remote_nodes: impl Fn(usize) -> RemoteNodes,
     ) -> anyhow::Result<Self> {
         let launcher = Launcher { binary: options.binary.clone(), children: Mutex::default() };
         let mut submissions = vec![Vec::new(); workload.sites.len()];
@@ -101,6 +103,7 @@ impl SiteGroup {
                 model: workload.model,
                 round_seconds: workload.round_seconds,
                 link: workload.sites[site],
+                remote_nodes: list_remote_nodes(site),
                 encoding: options.encoding,
                 weights_format: options.weights_format,
                 timeout: options.timeout,

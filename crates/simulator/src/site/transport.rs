@@ -1,13 +1,14 @@
 //! Sits between the client and its sockets. It records what crosses them, whatever the client claims, and injects the
 //! site's scripted faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use bytes::Bytes;
 use http::{Method, Request, Response};
-use moefed_platform::{HttpsTransport, Link, Transport, TransportError};
+use moefed_platform::{HttpsTransport, Link, TransferProgress, Transport, TransportError};
 use moefed_protocol::StripeIndex;
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::weights_batch::{FurtherStripe, split_stripes};
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::emit_event;
-use crate::history::{SiteEvent, SubmissionKey};
+use crate::history::{PayloadBytes, SiteEvent, SubmissionKey};
 
 enum RequestKind {
     Weights(Vec<StripeIndex>),
@@ -74,13 +75,39 @@ pub(super) struct RecordingTransport {
     link: Arc<Link>,
     /// The link's sent and received bytes at the last `Transferred` event.
     reported_bytes: Mutex<(u64, u64)>,
+    /// Since that event.
+    payloads: Mutex<PayloadBytes>,
+    /// Those of the nodes outside the site's zone.
+    remote_addresses: BTreeSet<String>,
     pub exchange: Mutex<Exchange>,
+}
+
+/// Counts the payload of an attempt when it ends or is cancelled.
+struct PayloadCounter<'a> {
+    payloads: &'a Mutex<PayloadBytes>,
+    progress: TransferProgress,
+    is_upload: bool,
+    is_remote: bool,
+}
+
+impl Drop for PayloadCounter<'_> {
+    fn drop(&mut self) {
+        let payloads = &mut *self.payloads.lock();
+        let (counter, total_bytes, remote_bytes) = match self.is_upload {
+            true => (&self.progress.sent_bytes, &mut payloads.chunk_bytes, &mut payloads.remote_chunk_bytes),
+            false => (&self.progress.received_bytes, &mut payloads.weights_bytes, &mut payloads.remote_weights_bytes),
+        };
+        let byte_count = counter.load(Ordering::Relaxed);
+        *total_bytes += byte_count;
+        *remote_bytes += if self.is_remote { byte_count } else { 0 };
+    }
 }
 
 impl RecordingTransport {
     /// `https` must send through `link`.
-    pub fn new(https: HttpsTransport, link: Arc<Link>) -> Self {
-        Self { https, link, reported_bytes: Mutex::default(), exchange: Mutex::default() }
+    pub fn new(https: HttpsTransport, link: Arc<Link>, remote_addresses: BTreeSet<String>) -> Self {
+        let (reported_bytes, payloads, exchange) = Default::default();
+        Self { https, link, reported_bytes, payloads, remote_addresses, exchange }
     }
 
     pub fn emit_transferred_bytes(&self, key: SubmissionKey) {
@@ -88,7 +115,11 @@ impl RecordingTransport {
         let reported = std::mem::replace(&mut *self.reported_bytes.lock(), totals);
         emit_event(
             key,
-            SiteEvent::Transferred { sent_bytes: totals.0 - reported.0, received_bytes: totals.1 - reported.1 },
+            SiteEvent::Transferred {
+                sent_bytes: totals.0 - reported.0,
+                received_bytes: totals.1 - reported.1,
+                payloads: std::mem::take(&mut self.payloads.lock()),
+            },
         );
     }
 
@@ -136,7 +167,14 @@ impl Transport for RecordingTransport {
             _ => {}
         }
         let request_bytes = request.body().len() as u64;
+        let counter = matches!(kind, RequestKind::Chunk | RequestKind::Weights(_)).then(|| PayloadCounter {
+            payloads: &self.payloads,
+            progress: request.extensions().get().cloned().unwrap_or_default(),
+            is_upload: matches!(kind, RequestKind::Chunk),
+            is_remote: request.uri().authority().is_some_and(|it| self.remote_addresses.contains(it.as_str())),
+        });
         let response = self.https.send(request).await?;
+        drop(counter);
         if response.status().is_success() {
             self.inspect_response(kind, request_bytes, response.body())?;
         }

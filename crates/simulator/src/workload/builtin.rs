@@ -272,6 +272,7 @@ impl Generator {
         round.faults.push(Fault {
             after_acks,
             after_close_seconds,
+            delay_seconds: None,
             action: FaultAction::Kill,
             target,
             duration_seconds,
@@ -303,6 +304,13 @@ impl Generator {
         let after_acks = (random.draw_fraction() < 0.6).then(|| random.draw_integer(0..=self.sites.len()));
         let after_close_seconds = after_acks.is_none().then(|| random.draw_seconds(0.0..0.05));
         let duration_seconds = random.draw_seconds(0.0..2.0 * self.round_seconds);
-        round.faults.push(Fault { after_acks, after_close_seconds, action, target, duration_seconds });
+        round.faults.push(Fault {
+            after_acks,
+            after_close_seconds,
+            delay_seconds: None,
+            action,
+            target,
+            duration_seconds,
+        });
     }
 }

@@ -104,6 +104,9 @@ pub struct Fault {
     pub after_acks: Option<usize>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_close_seconds: Option<f64>,
+    /// From the trigger to the fault.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_seconds: Option<f64>,
     pub action: FaultAction,
     pub target: FaultTarget,
     pub duration_seconds: f64,
@@ -113,6 +116,8 @@ pub struct Fault {
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
     Kill,
+    /// SIGTERM. The duration begins when the process has ended.
+    Terminate,
     Pause,
     Isolate,
     /// The node returns with an empty data directory.
@@ -141,6 +146,8 @@ pub enum FaultTarget {
     /// The ledger's leader.
     ControlLeader,
     Node(usize),
+    /// Every node of the zone.
+    Zone(usize),
     All,
 }
 
@@ -151,13 +158,16 @@ impl TryFrom<String> for FaultTarget {
         let target = match text.split_once(':') {
             Some(("shard_leader", expert)) => ExpertIndex::from_str(expert).ok().map(Self::ShardLeader),
             Some(("node", index)) => index.parse().ok().map(Self::Node),
+            Some(("zone", index)) => index.parse().ok().map(Self::Zone),
             None if text == "control_leader" => Some(Self::ControlLeader),
             None if text == "all" => Some(Self::All),
             _ => None,
         };
         target.ok_or_else(|| {
             let text = quote_excerpt(&text);
-            format!("target is {text}, expected shard_leader:<expert>, control_leader, node:<index> or all")
+            format!(
+                "target is {text}, expected shard_leader:<expert>, control_leader, node:<index>, zone:<index> or all"
+            )
         })
     }
 }
@@ -168,6 +178,7 @@ impl fmt::Display for FaultTarget {
             Self::ShardLeader(expert) => write!(formatter, "shard_leader:{expert}"),
             Self::ControlLeader => formatter.write_str("control_leader"),
             Self::Node(index) => write!(formatter, "node:{index}"),
+            Self::Zone(index) => write!(formatter, "zone:{index}"),
             Self::All => formatter.write_str("all"),
         }
     }

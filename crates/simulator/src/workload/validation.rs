@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use moefed_protocol::ModelLayout;
 
 use super::{Fault, FaultTarget, ModelShape, SiteLink, WORKLOAD_FORMAT, Workload, WorkloadRound, WorkloadSubmission};
@@ -50,6 +50,17 @@ impl Workload {
         Ok(())
     }
 
+    /// Checks that every `zone:<index>` target exists in a cluster of `zone_count` zones.
+    pub fn validate_zone_count(&self, zone_count: usize) -> anyhow::Result<()> {
+        let is_missing = |target| matches!(target, FaultTarget::Zone(index) if index >= zone_count);
+        match self.iterate_faults().find(|(_, fault)| is_missing(fault.target)) {
+            Some((round, Fault { target, .. })) => {
+                bail!("a fault of round {round} targets {target}, but the cluster has {zone_count} zones")
+            }
+            None => Ok(()),
+        }
+    }
+
     fn validate_round(&self, round: &WorkloadRound, layout: &ModelLayout) -> anyhow::Result<()> {
         ensure!(!round.submissions.is_empty(), "submissions is empty, and an empty round never closes");
         let mut sites = BTreeSet::new();
@@ -85,13 +96,14 @@ impl Workload {
             "expected exactly one of after_acks and after_close_seconds"
         );
         check_range("after_close_seconds", fault.after_close_seconds.unwrap_or(0.0), 0.0..=MAX_SECONDS)?;
+        check_range("delay_seconds", fault.delay_seconds.unwrap_or(0.0), 0.0..=MAX_SECONDS)?;
         check_range("duration_seconds", fault.duration_seconds, 0.0..=MAX_SECONDS)?;
         if let FaultTarget::ShardLeader(expert) = fault.target {
             check_range("the expert of target", expert.0, 0..=self.model.expert_count - 1)?;
         }
         ensure!(
-            !(fault.action.loses_data() && fault.target == FaultTarget::All),
-            "wipe and rollback cannot target all nodes: the cluster survives data loss on a minority only"
+            !(fault.action.loses_data() && matches!(fault.target, FaultTarget::All | FaultTarget::Zone(_))),
+            "wipe and rollback cannot target all nodes or a zone: the cluster survives data loss on a minority only"
         );
         Ok(())
     }

@@ -134,7 +134,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
         SiteEvent::Synced(sync),
         SiteEvent::Prepared(prepared),
         SiteEvent::Replied(receipt.clone()),
-        SiteEvent::Transferred { sent_bytes: 2_100_000, received_bytes: 1_050_000 },
+        SiteEvent::Transferred { sent_bytes: 2_100_000, received_bytes: 1_050_000, payloads: Default::default() },
         SiteEvent::Decided(decision),
     ];
     (events, receipt)

@@ -15,6 +15,7 @@ use moefed_protocol::{Encoding, Settings};
 use moefed_simulator::local::{LocalOptions, LocalSimulation};
 use moefed_simulator::report::Report;
 use moefed_simulator::site::SiteOptions;
+use moefed_simulator::zones::Zones;
 
 use super::block_on;
 use crate::context::{Context, print_line};
@@ -44,6 +45,12 @@ pub struct SimulateCommand {
     /// The number of nodes
     #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1000))]
     nodes: usize,
+    /// Put node i and site i in zone i modulo COUNT [default: no zones]
+    #[arg(long, value_name = "COUNT", value_parser = RangedU64ValueParser::<usize>::new().range(1..=1000))]
+    zones: Option<usize>,
+    /// The round-trip time that is added between zones, for nodes and for sites [default: 0]
+    #[arg(long, value_name = "MS", requires = "zones", value_parser = clap::value_parser!(u64).range(..=10_000))]
+    zone_rtt_ms: Option<u64>,
     /// A new directory for the cluster, its logs and history.jsonl, which is kept [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -84,9 +91,16 @@ impl SimulateCommand {
         let settings = Settings { retained_rounds: self.retained_rounds, ..Settings::default() };
         settings.validate().map_err(|error| create_error(ExitStatus::BadInput, error))?;
         check_report_path(self.report.as_deref())?;
+        let round_trip = Duration::from_millis(self.zone_rtt_ms.unwrap_or(0));
+        let zones = Zones { count: self.zones.unwrap_or(0), round_trip };
+        if zones.count > self.nodes {
+            let message = format!("--zones is {}, expected at most --nodes, which is {}", zones.count, self.nodes);
+            return Err(create_error(ExitStatus::BadInput, message));
+        }
         let options = LocalOptions {
             sites: create_site_options(self.workload.encodings, context)?,
             node_count: self.nodes,
+            zones,
             data_directory: self.data_dir,
             site_data_directory: self.site_data_dir,
             settings,
