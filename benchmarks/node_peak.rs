@@ -26,7 +26,6 @@ use moefed_platform::https::{Link, LinkShape};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Transport, load_config};
 use moefed_protocol::api::{ClusterInfo, SubmissionState, VersionManifest};
 use moefed_protocol::config::{NodeResources, SiteConfig};
-use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::{
     ChunkInfo, Encoding, ExpertIndex, Group, Hash, Manifest, ModelLayout, StripeIndex, TokenCounts, Version,
 };
@@ -121,7 +120,7 @@ impl ChunkPool {
             let [base, mut shared, mut deltas] = [(); 3].map(|()| vec![0.0; parts.parameter_count]);
             generator.fill_shared_update(Version(1), stripe, &mut shared);
             generator.fill_delta(Version(1), variant, stripe, &base, &shared, &mut deltas);
-            let data = moefed_codec::encode_slices(&deltas, None, Encoding::Quantized, &parts.slices, MAX_ABS_DELTA);
+            let data = moefed_codec::encode_slices(&deltas, None, &parts.slices, Encoding::Quantized.into());
             moefed_codec::decode_delta(&data, None, &mut deltas).expect("an encoding decodes");
             PooledChunk { hash: Hash::compute(&data), data: data.into(), deltas }
         };

@@ -34,6 +34,27 @@ pub use simd::InstructionSet;
 
 use frame::Method;
 
+/// The size of quantized deltas that consist mostly of their declared noise, as a fraction of their f32 size.
+pub const NOISY_DELTA_FRACTION: f64 = 1.7 / 32.0;
+
+/// What the chunks of one submission depend on, besides their deltas.
+#[derive(Clone, Copy, Debug)]
+pub struct DeltaOptions {
+    pub encoding: Encoding,
+    /// `Quantized` never rounds a magnitude up to it.
+    pub max_abs_delta: f32,
+    /// The manifest's `delta_deviation`, if the deltas are a noisy release. `Quantized` then rounds them more coarsely.
+    pub noise_deviation: Option<f32>,
+    /// Limits the methods. The decoded values do not depend on it.
+    pub feature_level: FeatureLevel,
+}
+
+impl From<Encoding> for DeltaOptions {
+    fn from(encoding: Encoding) -> Self {
+        Self { encoding, max_abs_delta: MAX_ABS_DELTA, noise_deviation: None, feature_level: FeatureLevel::LATEST }
+    }
+}
+
 /// Encodes one stripe of deltas. `base` holds the weights that the deltas were trained from.
 ///
 /// `Lossless` and `Raw` preserve every bit pattern. `Bf16` and `Int8` encode a stripe losslessly if it has a value that
@@ -42,20 +63,14 @@ use frame::Method;
 ///
 /// # Panics
 /// If `base` and `deltas` differ in length.
-pub fn encode_delta(deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
-    InstructionSet::detect().encode_delta(deltas, base, encoding)
+pub fn encode_delta(deltas: &[f32], base: Option<&[f32]>, options: impl Into<DeltaOptions>) -> Vec<u8> {
+    InstructionSet::detect().encode_delta(deltas, base, options)
 }
 
 /// Like [`encode_delta`], for a stripe that consists of `slices`. No encoding rounds a statistic. `Quantized` does not
-/// round a router either, and never rounds a magnitude up to `max_abs_delta`.
-pub fn encode_slices(
-    deltas: &[f32],
-    base: Option<&[f32]>,
-    encoding: Encoding,
-    slices: &[Slice],
-    max_abs_delta: f32,
-) -> Vec<u8> {
-    InstructionSet::detect().encode_slices(deltas, base, encoding, slices, max_abs_delta)
+/// round a router either.
+pub fn encode_slices(deltas: &[f32], base: Option<&[f32]>, slices: &[Slice], options: DeltaOptions) -> Vec<u8> {
+    InstructionSet::detect().encode_slices(deltas, base, slices, options)
 }
 
 /// Decodes a chunk into `output`, whose length is the stripe's parameter count. `base` is read only if
@@ -112,7 +127,7 @@ pub const fn get_max_encoded_bytes(parameter_count: usize) -> usize {
 /// The functions of this crate on a chosen instruction set, for tests and benchmarks.
 impl InstructionSet {
     /// See [`encode_delta`].
-    pub fn encode_delta(self, deltas: &[f32], base: Option<&[f32]>, encoding: Encoding) -> Vec<u8> {
+    pub fn encode_delta(self, deltas: &[f32], base: Option<&[f32]>, options: impl Into<DeltaOptions>) -> Vec<u8> {
         let slice = Slice {
             tensor_index: 0,
             tensor_offset: 0,
@@ -120,24 +135,17 @@ impl InstructionSet {
             router_row: None,
             statistic: None,
         };
-        self.encode_slices(deltas, base, encoding, &[slice], MAX_ABS_DELTA)
+        self.encode_slices(deltas, base, &[slice], options.into())
     }
 
-    fn encode_slices(
-        self,
-        deltas: &[f32],
-        base: Option<&[f32]>,
-        encoding: Encoding,
-        slices: &[Slice],
-        max_abs_delta: f32,
-    ) -> Vec<u8> {
+    fn encode_slices(self, deltas: &[f32], base: Option<&[f32]>, slices: &[Slice], options: DeltaOptions) -> Vec<u8> {
         let list_ranges = |is_selected: fn(&Slice) -> bool| -> Vec<_> {
             slices.iter().filter(|slice| is_selected(slice)).map(|slice| slice.stripe_range.clone()).collect()
         };
         // A variance that shrinks is far smaller than the rounding error of its delta.
         let exact_ranges = &list_ranges(|slice| slice.statistic.is_some());
         let encode_lossless = || frame::encode_smallest(self, deltas, base, &[Method::TrailingZeros, Method::BaseUlp]);
-        match encoding {
+        match options.encoding {
             Encoding::Raw => frame::encode_smallest(self, deltas, None, &[]),
             Encoding::Bf16 if lossy::can_round(deltas, exact_ranges) => {
                 let rounded = round_to_bf16_except(deltas, exact_ranges);
@@ -145,8 +153,7 @@ impl InstructionSet {
             }
             Encoding::Int8 if lossy::can_round(deltas, exact_ranges) => frame::encode_int8(self, deltas, exact_ranges),
             Encoding::Quantized => {
-                let levels =
-                    quantizer::quantize_deltas(self, deltas, &list_ranges(quantizer::is_quantizable), max_abs_delta);
+                let levels = quantizer::quantize_deltas(self, deltas, &list_ranges(quantizer::is_quantizable), options);
                 frame::encode_levels(self, &levels, deltas, None).unwrap_or_else(encode_lossless)
             }
             _ => encode_lossless(),

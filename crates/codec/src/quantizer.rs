@@ -18,11 +18,15 @@ use crate::levels::{
 };
 use crate::lossy::{get_max_magnitude, round_to_bf16};
 use crate::simd::{LANE_COUNT, Simd, dispatch};
-use crate::{InstructionSet, frame};
+use crate::{DeltaOptions, InstructionSet, frame};
 
 const MAX_BLOCK_LENGTH: usize = 8192;
 /// The mean magnitude of a delta's level. It bounds the entropy of any distribution at 3.5 bits.
 const MEAN_DELTA_LEVEL: f64 = 2.0;
+/// The same for a noisy delta. Its rounding error then has a fifth of the noise's variance.
+const MEAN_NOISY_DELTA_LEVEL: f64 = 0.5;
+/// Noise dithers an interval of up to this many deviations, so that a small signal is not rounded to zero in every round.
+const MAX_INTERVAL_PER_DEVIATION: f64 = 3.0;
 const MAX_DELTA_LEVEL: f64 = 32_766.0;
 /// The resolution of the merge.
 const MIN_DELTA_STEP: f64 = 1.0 / (1u64 << 40) as f64;
@@ -79,24 +83,31 @@ pub fn quantize_deltas(
     instruction_set: InstructionSet,
     deltas: &[f32],
     tensor_ranges: &[Range<usize>],
-    max_abs_delta: f32,
+    options: DeltaOptions,
 ) -> Levels {
     let mut levels = Levels { blocks: Vec::new(), words: Vec::with_capacity(deltas.len()) };
     for range in tensor_ranges.iter().flat_map(iterate_blocks) {
-        dispatch!(instruction_set, |_simd| { quantize_block(deltas, range.clone(), max_abs_delta, &mut levels) });
+        dispatch!(instruction_set, |_simd| { quantize_block(deltas, range.clone(), options, &mut levels) });
     }
     levels
 }
 
+/// Returns the width of the deltas that share a level.
+fn select_interval(mean_magnitude: f64, noise_deviation: Option<f32>) -> f64 {
+    let dithered_interval = MAX_INTERVAL_PER_DEVIATION * f64::from(noise_deviation.unwrap_or(0.0));
+    dithered_interval.min(mean_magnitude / MEAN_NOISY_DELTA_LEVEL).max(mean_magnitude / MEAN_DELTA_LEVEL)
+}
+
 #[inline(always)]
-fn quantize_block(deltas: &[f32], range: Range<usize>, max_abs_delta: f32, levels: &mut Levels) {
-    let deltas = &deltas[range.clone()];
+fn quantize_block(deltas: &[f32], range: Range<usize>, options: DeltaOptions, levels: &mut Levels) {
+    let (deltas, max_abs_delta) = (&deltas[range.clone()], options.max_abs_delta);
     let max_magnitude = get_max_magnitude(deltas);
     if max_magnitude.is_nan() || max_magnitude >= max_abs_delta {
         return;
     }
     let min_interval = MIN_DELTA_STEP.max(f64::from(max_magnitude) / MAX_DELTA_LEVEL);
-    let scale = (compute_mean(deltas, f32::abs) / MEAN_DELTA_LEVEL).max(min_interval).recip() as f32;
+    let scale =
+        select_interval(compute_mean(deltas, f32::abs), options.noise_deviation).max(min_interval).recip() as f32;
     let max_level = round_to_level(max_magnitude * scale);
     let mut step = 0.0;
     if max_level > 0 {

@@ -6,7 +6,10 @@ mod synthetic;
 
 use bytemuck::cast_slice;
 use layouts::{create_layout, create_tokens};
-use moefed_codec::{CodecError, InstructionSet, WeightQuantizer, check_method, encode_slices, parse_levels};
+use moefed_codec::{
+    CodecError, DeltaOptions, InstructionSet, NOISY_DELTA_FRACTION, WeightQuantizer, check_method, encode_slices,
+    parse_levels,
+};
 use moefed_fuzzing::run_mutants;
 use moefed_merge::{DeltaLimits, Deltas, StripeSum, SumChange, combine_magnitudes, validate_chunk};
 use moefed_protocol::api::Precision;
@@ -100,6 +103,34 @@ fn deltas_of_any_distribution_keep_their_length_and_zeros_in_under_3_7_bits() {
     assert!(encode_deltas(&vec![1e-13; STRIPE_LENGTH]).len() < 50);
 }
 
+fn encode_noisy_deltas(deltas: &[f32], deviation: f32, feature_level: FeatureLevel) -> Vec<u8> {
+    let options = DeltaOptions { noise_deviation: Some(deviation), feature_level, ..Encoding::Quantized.into() };
+    run_on_each_instruction_set(|instruction_set| instruction_set.encode_delta(deltas, None, options))
+}
+
+#[test]
+fn noisy_deltas_take_at_most_1_7_bits_keep_their_signal_and_grow_by_a_tenth() {
+    const LENGTH: usize = 1 << 19;
+    let (noise, direction) = (generate_normal(0, LENGTH, 0.005), generate_normal(1, LENGTH, 0.005));
+    for signal_ratio in [0.2, 1.0] {
+        let deltas = combine_values(&noise, &direction, |noise, direction| noise + signal_ratio * direction);
+        let encoded = encode_noisy_deltas(&deltas, 0.005, FeatureLevel::V4);
+        assert!(encoded.len() as f64 <= NOISY_DELTA_FRACTION * 4.0 * LENGTH as f64, "{} bytes", encoded.len());
+        let decoded = decode_values(&encoded, None, LENGTH).unwrap();
+        let signal_gain = compute_dot(&decoded, &direction) / compute_dot(&deltas, &direction);
+        let rms_ratio = (compute_dot(&decoded, &decoded) / compute_dot(&deltas, &deltas)).sqrt();
+        assert!((signal_gain - 1.0).abs() < 0.01 && rms_ratio < 1.11, "gain {signal_gain}, RMS ratio {rms_ratio}");
+    }
+}
+
+#[test]
+fn deltas_far_above_their_declared_noise_are_rounded_like_those_without_noise() {
+    let deltas = generate_normal(0, STRIPE_LENGTH, 0.005);
+    for deviation in [0.0, 0.0005] {
+        assert!(encode_noisy_deltas(&deltas, deviation, FeatureLevel::LATEST) == encode_deltas(&deltas));
+    }
+}
+
 #[test]
 fn encodings_have_the_recorded_bytes_and_require_feature_level_2() {
     let Training { base, trained, deltas } = generate_training(0, STRIPE_LENGTH);
@@ -133,11 +164,17 @@ fn routers_statistics_and_invalid_deltas_stay_exact_and_no_delta_is_rounded_up_t
     (slices[4].router_row, slices[4].statistic) = (None, Some(Statistic::Signed));
     let shared_range = slices[2].stripe_range.clone();
     let mut rounded_count = 0;
-    for limit in (70..90).map(|hundredths| hundredths as f32 * 1e-5) {
+    let limits = (70..90).map(|hundredths| hundredths as f32 * 1e-5);
+    for (limit, noise_deviation) in limits.flat_map(|limit| [(limit, None), (limit, Some(4e-4))]) {
         let mut deltas = generate_normal(0, length, 4e-4);
         deltas.iter_mut().for_each(|delta| *delta = delta.clamp(-limit.next_down(), limit.next_down()));
         (deltas[10], deltas[9000]) = (f32::NAN, limit);
-        let encoded = encode_slices(&deltas, None, Encoding::Quantized, &slices, limit);
+        let encoded = encode_slices(
+            &deltas,
+            None,
+            &slices,
+            DeltaOptions { max_abs_delta: limit, noise_deviation, ..Encoding::Quantized.into() },
+        );
         for (index, decoded) in decode_values(&encoded, None, length).unwrap().into_iter().enumerate() {
             let is_rounded = decoded.to_bits() != deltas[index].to_bits();
             assert!(
@@ -225,10 +262,7 @@ fn mutants_with_a_valid_checksum_are_refused_or_sum_like_their_values() {
         let (stripe, mut spec) = (layout.get_stripe(GATE_STRIPE), layout.get_spec().clone());
         let deltas = generate_normal(0, stripe.parameter_count, 0.01);
         spec.statistics.extend(has_statistic.then(|| "gate.shared".into()));
-        (
-            ModelLayout::try_from(spec).unwrap(),
-            encode_slices(&deltas, None, Encoding::Quantized, &stripe.slices, 1024.0),
-        )
+        (ModelLayout::try_from(spec).unwrap(), encode_slices(&deltas, None, &stripe.slices, Encoding::Quantized.into()))
     };
     let mut cases = Vec::from([(20, false), (20, true), (900, false)].map(create_case));
     // Another client's block may span several tensors.

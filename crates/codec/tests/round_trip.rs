@@ -237,7 +237,7 @@ fn exact_ranges_keep_their_values_and_the_stripe_stays_small() {
     let plain_lengths = encodings.map(|encoding| moefed_codec::encode_delta(&deltas, None, encoding).len());
     deltas[100] = 2034.567;
     for (encoding, plain_length) in encodings.into_iter().zip(plain_lengths) {
-        let encoded = moefed_codec::encode_slices(&deltas, None, encoding, &slices, 1024.0);
+        let encoded = moefed_codec::encode_slices(&deltas, None, &slices, encoding.into());
         let mut decoded = vec![0.0; STRIPE_LENGTH];
         moefed_codec::decode_delta(&encoded, None, &mut decoded).unwrap();
         exact_ranges.iter().for_each(|range| assert_eq!(decoded[range.clone()], deltas[range.clone()]));

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use moefed_codec::DeltaOptions;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
 use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex, TensorRole, TensorSet};
@@ -17,8 +18,7 @@ use crate::{ClientError, Result};
 pub(super) struct StripeEncoder {
     pub layout: Arc<ModelLayout>,
     pub cache: Arc<WeightsCache>,
-    /// Only quantization depends on it.
-    pub max_abs_delta: f32,
+    pub options: DeltaOptions,
     pub input: SubmissionInput,
 }
 
@@ -82,7 +82,7 @@ impl StripeEncoder {
     fn encode_deltas(&self, stripe: StripeIndex, deltas: &[f32], base: Option<&[f32]>) -> Vec<u8> {
         // Every router row stays exact, because the `gate_weighting` of the round that merges them is not yet known.
         let slices = &self.layout.get_stripe(stripe).slices;
-        moefed_codec::encode_slices(deltas, base, self.input.encoding, slices, self.max_abs_delta)
+        moefed_codec::encode_slices(deltas, base, slices, self.options)
     }
 
     /// Returns `None` if the encoding has no use for the base, or the cache lacks it. A site that synced a rounded copy

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
+use moefed_codec::DeltaOptions;
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
 use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration};
 use moefed_protocol::{
@@ -155,7 +156,7 @@ impl Submitter {
             self.connection.start_connecting(&stripes);
         }
         let delta_bytes: u64 = stripes.iter().map(|stripe| layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
-        let encoder = Arc::new(self.create_encoder(layout, input.clone()).await?);
+        let encoder = Arc::new(self.create_encoder(layout, input.clone(), noise.as_ref()).await?);
         let _prepare_guard = self.prepare_lock.lock().await;
         let mut previous = None;
         if let Some(key) = self.find_input_key(&encoder, &stripes).await? {
@@ -180,16 +181,23 @@ impl Submitter {
     }
 
     /// A node that lacks an encoding would refuse its chunks, so the cluster's feature level is read first.
-    async fn create_encoder(&self, layout: Arc<ModelLayout>, mut input: SubmissionInput) -> Result<StripeEncoder> {
-        let mut max_abs_delta = Settings::default().max_abs_delta;
+    async fn create_encoder(
+        &self,
+        layout: Arc<ModelLayout>,
+        mut input: SubmissionInput,
+        noise: Option<&DeclaredNoise>,
+    ) -> Result<StripeEncoder> {
+        let (mut max_abs_delta, mut feature_level) = (Settings::default().max_abs_delta, FeatureLevel::V1);
         if input.encoding == Encoding::Quantized {
             let limits = self.rounds.get_encoding_limits(FeatureLevel::V2).await?;
             if !check_quantization_support(limits.feature_level) {
                 input.encoding = Encoding::Lossless;
             }
-            max_abs_delta = limits.max_abs_delta;
+            (max_abs_delta, feature_level) = (limits.max_abs_delta, limits.feature_level);
         }
-        Ok(StripeEncoder { layout, cache: self.cache.clone(), max_abs_delta, input })
+        let noise_deviation = noise.map(|noise| noise.delta_deviation);
+        let options = DeltaOptions { encoding: input.encoding, max_abs_delta, noise_deviation, feature_level };
+        Ok(StripeEncoder { layout, cache: self.cache.clone(), options, input })
     }
 
     /// Must complete before any of the draft's deltas or counts is sent. Early chunks precede the `submission_id`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use moefed_platform::simulation::{Simulation, run_simulation};
 use moefed_protocol::admin::{AccountSpec, AccountState, ActionRequest, AdminAction, Genesis, Role};
 use moefed_protocol::backup::Restore;
-use moefed_protocol::{Hash, Version};
+use moefed_protocol::{Encoding, Hash, Version};
 use moefed_test_cluster::{CLUSTER_ID, ClusterOptions, SITE_COUNT, TestCluster, create_source};
 use serde_json::{Value, json};
 
@@ -112,7 +112,7 @@ fn mutated_manifests_and_chunks_are_refused_or_stay_pending() {
                 let body = mutate_json(simulation, json!(submission.manifest));
                 node.call(&submission.manifest.site, "POST /v1/submissions", body).await
             } else {
-                let encoding =
+                let encoding: Encoding =
                     ["raw", "lossless", "bf16", "int8", "quantized"][simulation.choose_index(5)].parse().unwrap();
                 let deltas = moefed_test_cluster::create_values(1, Default::default(), 256);
                 let mut chunk = moefed_codec::encode_delta(&deltas, Some(&deltas), encoding);

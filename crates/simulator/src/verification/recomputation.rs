@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use moefed_codec::WeightQuantizer;
+use moefed_codec::{DeltaOptions, WeightQuantizer};
 use moefed_protocol::api::{Precision, Roundings, WeightsFormat};
 use moefed_protocol::layout::Slice;
 use moefed_protocol::{Encoding, GateWeighting, Group, Hash, MergePolicy, StripeIndex, TokenCounts, Version};
@@ -240,7 +240,8 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
 /// defect in it is detected.
 fn quantize_delta(delta: &mut [f32], encoding: Encoding, slices: &[Slice], max_abs_delta: f32) {
     if !matches!(encoding, Encoding::Lossless | Encoding::Raw) {
-        let encoded = moefed_codec::encode_slices(delta, None, encoding, slices, max_abs_delta);
+        let encoded =
+            moefed_codec::encode_slices(delta, None, slices, DeltaOptions { max_abs_delta, ..encoding.into() });
         moefed_codec::decode_delta(&encoded, None, delta).expect("the codec decodes its own output");
     }
 }
