@@ -116,7 +116,7 @@ struct ChunkPool {
 impl ChunkPool {
     fn generate(layout: ModelLayout) -> Self {
         let generate_chunk = |stripe, variant| {
-            let (generator, parts) = (SyntheticGenerator { seed: 1 }, layout.get_stripe(stripe));
+            let (generator, parts) = (SyntheticGenerator::new(1, false), layout.get_stripe(stripe));
             let [base, mut shared, mut deltas] = [(); 3].map(|()| vec![0.0; parts.parameter_count]);
             generator.fill_shared_update(Version(1), stripe, &mut shared);
             generator.fill_delta(Version(1), variant, stripe, &base, &shared, &mut deltas);

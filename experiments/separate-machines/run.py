@@ -3,10 +3,11 @@
 python experiments/separate-machines/run.py --host a1 --observer o --nodes a1 a2 a3 --sites b1 b2 \
     --output-directory results --runs meridale:1:target/release/moefed
 
-The observer's output directory gets each run's histories, link rates and report; summarize.py prints them.
+The observer writes each run's histories, link rates and report, for summarize.py and timeline.py.
 """
 
 import argparse
+import gzip
 import json
 import subprocess
 import tempfile
@@ -17,6 +18,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from exchange import LINK_TEST_SECONDS, Exchange
+from sampler import sample_machine
 from scenarios import SCENARIOS
 
 REPAIR_TIMEOUT_SECONDS = 600
@@ -46,12 +48,16 @@ class Run:
     def start_role(self, arguments):
         command = [self.binary, "simulate", *arguments.split(), "--deployment", ".", "--workload", "workload.json"]
         command += ["--history", self.history_path]
-        with subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE) as process:
+        with (
+            sample_machine(self.directory) as samples,
+            subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE) as process,
+        ):
             try:
                 yield process
             finally:
                 process.terminate()
                 process.wait()
+                self.provide_file("samples", json.dumps(samples).encode())
                 self.provide_file("history", self.history_path.read_bytes())
 
     def provision_cluster(self):
@@ -66,10 +72,12 @@ class Run:
         lines = ["format = 1", 'sites_file = "sites.csv"']
         if scenario.has_public_address:
             lines.append(f'public_address = "{self.nodes[0]}:{port + 1}"')
-        lines += ["[settings]", "retained_rounds = 1", 'replace_node_after = "30s"']
+        lines += ["[settings]", "retained_rounds = 1", *scenario.settings]
         for index, host in enumerate(self.nodes):
             lines += ["[[nodes]]", f'name = "node-{index}"']
             lines += [f'api_address = "{host}:{port + 1}"', f'peer_address = "{host}:{port + 2}"']
+            if scenario.zone_count:
+                lines.append(f'zone = "zone-{index * scenario.zone_count // len(self.nodes)}"')
         (self.directory / "cluster.toml").write_text("\n".join(lines))
         self.run_command("cluster provision --description cluster.toml")
         self.provide_file("deployment", subprocess.check_output(["tar", "cz", "."], cwd=self.directory))
@@ -130,13 +138,16 @@ class Run:
         self.provide_file("created")
         self.exchange.wait_for_files(self.options.sites, f"{self.name}/ready")
         with self.start_role("observe --close-early" if self.scenario.closes_early else "observe") as process:
-            if process.wait() == 0 and self.scenario.loses_machine:
+            if process.wait() == 0 and self.scenario.records_repair:
                 self.record_repair()
         self.provide_file("finished")
         for host, history in zip(hosts, self.exchange.wait_for_files(hosts, f"{self.name}/history"), strict=True):
             (self.output_directory / f"{host}.jsonl").write_bytes(history)
         for host, log in zip(self.nodes, self.exchange.wait_for_files(self.nodes, f"{self.name}/log"), strict=True):
             (self.output_directory / f"{host}.log").write_bytes(log)
+        samples = [json.loads(text) for text in self.exchange.wait_for_files(hosts, f"{self.name}/samples")]
+        machines = {"nodes": samples[: len(self.nodes)], "site machines": samples[len(self.nodes) :]}
+        (self.output_directory / "samples.json.gz").write_bytes(gzip.compress(json.dumps(machines).encode()))
         self.collect_links(hosts, "after")
 
     def check_run(self):

@@ -7,6 +7,8 @@ from functools import partial
 
 QUANTIZED = "--encoding quantized --weights-format quantized"
 FULL_SIZE = "--workload deadline-burst --expert-bytes 40000000 --rounds 2"
+PRIVATE = "--workload meridale --private --rounds 2"
+REGIONS = {"zone_count": 3, "settings": ()}
 REAL_LINKS = "--workload meridale --experts 16 --expert-bytes 40000000 --rounds 1 --unthrottled --no-training"
 
 
@@ -23,14 +25,27 @@ def add_leader_faults(workload):
         plan["faults"] = [{"after_acks": 250, "action": action, "target": target, "duration_seconds": 5}]
 
 
-def add_hot_experts_and_node_loss(workload):
-    """300 sites use the five most popular experts, in exchange for others. Round 2 loses a node permanently."""
+def add_hot_experts(workload):
+    """300 sites use the five most popular experts, in exchange for others."""
     for plan in workload["rounds"]:
         hot_experts = list_popular_experts(plan)[:5]
         for submission in plan["submissions"][:300]:
             experts = dict.fromkeys([*hot_experts, *submission["tokens"]])
             submission["tokens"] = dict(zip(experts, sorted(submission["tokens"].values(), reverse=True), strict=False))
+
+
+def add_hot_experts_and_node_loss(workload):
+    add_hot_experts(workload)
     add_node_loss(workload)
+
+
+def add_hot_experts_and_warm_up(workload):
+    """Round 1, which has the first download, has no training and closes early."""
+    add_hot_experts(workload)
+    workload["rounds"][0]["close_early"] = True
+    for submission in workload["rounds"][0]["submissions"]:
+        del submission["finish_before_close_seconds"]
+        submission["train_seconds"] = 0
 
 
 def add_node_loss(workload):
@@ -55,7 +70,12 @@ class Scenario:
     max_node_count: int | None = None
     closes_early: bool = False
     loses_machine: bool = False
-    """The paused node's ports go silent, which needs root. The run ends when its stripes are repaired."""
+    """The paused node's ports go silent, which needs root."""
+    records_repair: bool = False
+    """The run ends when the lost node's stripes are repaired."""
+    zone_count: int = 0
+    """Consecutive nodes share a zone."""
+    settings: tuple[str, ...] = ('replace_node_after = "30s"',)
     has_public_address: bool = False
     """Sites reach the first node only, as they would a load balancer."""
 
@@ -70,12 +90,23 @@ SCENARIOS = {
         "--workload meridale --sites 4000 --experts 1024 --expert-bytes 50000 --round-duration 22.5s"
     ),
     "five-nodes": Scenario(
-        "--workload deadline-burst --expert-bytes 8000000", QUANTIZED, add_node_loss, 5, loses_machine=True
+        "--workload deadline-burst --expert-bytes 8000000",
+        QUANTIZED,
+        add_node_loss,
+        5,
+        loses_machine=True,
+        records_repair=True,
     ),
     "five-nodes-small": Scenario(
-        "--workload deadline-burst --rounds 4", QUANTIZED, add_node_loss, 5, loses_machine=True
+        "--workload deadline-burst --rounds 4", QUANTIZED, add_node_loss, 5, loses_machine=True, records_repair=True
     ),
-    "full-size": Scenario(FULL_SIZE, edit_workload=add_hot_experts_and_node_loss, loses_machine=True),
+    "full-size": Scenario(
+        FULL_SIZE, edit_workload=add_hot_experts_and_node_loss, loses_machine=True, records_repair=True
+    ),
+    "private-full-size": Scenario(f"{PRIVATE} --expert-bytes 40000000", "", add_hot_experts_and_warm_up, **REGIONS),
+    "private-rehearsal": Scenario(
+        f"{PRIVATE} --sites 8 --experts 16 --round-duration 8s", "", add_hot_experts_and_warm_up, **REGIONS
+    ),
     "long-burst-five-nodes": Scenario("--workload deadline-burst --rounds 10", max_node_count=5),
     "long-leader-faults": Scenario("--workload deadline-burst --rounds 10", edit_workload=add_leader_faults),
     "long-token-routing": Scenario("--workload token-routing --rounds 10"),

@@ -21,7 +21,7 @@ use crate::observer::{IDLE_ROUND_DURATION, Observer, has_run_started};
 use crate::progress::ProgressTracker;
 use crate::share::Share;
 use crate::site::{SiteGroup, SiteOptions};
-use crate::synthetic::{SyntheticGenerator, build_layout};
+use crate::synthetic::build_layout;
 use crate::workload::{FaultAction, Workload};
 use crate::zones::{RemoteNodes, list_zone_names};
 
@@ -68,7 +68,7 @@ impl DistributedRun {
             accounts: deployment.list_accounts(),
             settings: Settings { round_duration: IDLE_ROUND_DURATION, ..deployment.get_description().settings.clone() },
         };
-        Ok(self.admin.create_cluster(spec, Arc::new(SyntheticGenerator { seed: self.workload.seed })).await?)
+        Ok(self.admin.create_cluster(spec, Arc::new(self.workload.create_generator())).await?)
     }
 
     /// Waits for the observer for any length of time. Until the cluster has been created, every request fails.

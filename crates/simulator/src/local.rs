@@ -22,7 +22,7 @@ use crate::progress::ProgressTracker;
 use crate::report::Report;
 use crate::share::Share;
 use crate::site::{SiteGroup, SiteOptions};
-use crate::synthetic::{SyntheticGenerator, build_layout};
+use crate::synthetic::build_layout;
 use crate::verification::Recomputation;
 use crate::workload::{FaultAction, Workload};
 use crate::zones::Zones;
@@ -86,7 +86,7 @@ impl LocalSimulation {
             timeout: options.sites.timeout,
             ..LocalClusterOptions::new(&options.sites.binary, &directory)
         };
-        let model = Arc::new(SyntheticGenerator { seed: workload.seed });
+        let model = Arc::new(workload.create_generator());
         let cluster = LocalCluster::start(cluster_options, build_layout(&workload.model)?, model).await?;
         Ok(Self { workload, options, directory, cluster, relays, _temporary_directories: temporary_directories })
     }

@@ -127,10 +127,14 @@ impl Observer<'_> {
 
     /// A round after the workload's last holds deferred submissions only, and always closes early.
     async fn close_rounds(&self) -> anyhow::Result<Infallible> {
-        let mut round = if self.closes_early { Version(0) } else { self.workload.get_last_round() };
+        let mut round = Version(0);
         loop {
             let previous_round = round;
             round = round.get_next();
+            let plan = self.workload.rounds.get(previous_round.0 as usize);
+            if !self.closes_early && plan.is_some_and(|plan| !plan.close_early) {
+                continue;
+            }
             let is_open = self.progress.wait_for_value(|progress| {
                 let is_closable = progress.version >= previous_round
                     && progress.is_decided_through(round)

@@ -6,12 +6,15 @@
 //! delta   = f32(trained - base)
 //! ```
 //!
+//! In a private workload, `own` is the site's noise and has the factor 0.006 instead.
+//!
 //! Each value is a function of (seed, round, site, stripe, position) and of its base, so any stripe of any site's delta
 //! can be regenerated alone. Only integer and correctly rounded float operations are used, and Rust never fuses them,
 //! so every CPU produces the same bits.
 
 use moefed_client::StripeSource;
 use moefed_protocol::layout::{LayoutError, Striping};
+use moefed_protocol::privacy::DeclaredNoise;
 use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TensorInfo, TensorRole, Version};
 use multiversion::multiversion;
 
@@ -23,6 +26,14 @@ const INITIAL_DEVIATION: f32 = 0.02;
 const SHARED_DEVIATION: f32 = 2.297_825e-4;
 /// 0.0004 * sqrt(0.67).
 const OWN_DEVIATION: f32 = 3.274_141e-4;
+/// The private loop's default rate gives this much noise to an expert of 10 million parameters, with momentum.
+pub const NOISE_DEVIATION: f32 = 0.006;
+
+/// Only `delta_deviation` affects the traffic.
+pub fn declare_noise() -> DeclaredNoise {
+    let (gradient_deviation, delta_deviation) = (NOISE_DEVIATION, NOISE_DEVIATION);
+    DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon: 1.0, remaining_steps: 1, ..Default::default() }
+}
 
 /// Returns one tensor per expert, and a gate of which up to three quarters are the router and the rest is shared.
 pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {
@@ -44,10 +55,15 @@ pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {
 
 #[derive(Clone, Copy, Debug)]
 pub struct SyntheticGenerator {
-    pub seed: u64,
+    seed: u64,
+    own_deviation: f32,
 }
 
 impl SyntheticGenerator {
+    pub fn new(seed: u64, is_private: bool) -> Self {
+        Self { seed, own_deviation: if is_private { NOISE_DEVIATION } else { OWN_DEVIATION } }
+    }
+
     pub fn fill_initial_weights(self, stripe: StripeIndex, output: &mut [f32]) {
         fill_normal(derive_key(&[self.seed, 0, stripe.0.into()]), INITIAL_DEVIATION, output);
     }
@@ -68,7 +84,7 @@ impl SyntheticGenerator {
         output: &mut [f32],
     ) {
         assert!(base.len() == output.len() && shared.len() == output.len());
-        fill_normal(derive_key(&[self.seed, 2, round.0, site as u64, stripe.0.into()]), OWN_DEVIATION, output);
+        fill_normal(derive_key(&[self.seed, 2, round.0, site as u64, stripe.0.into()]), self.own_deviation, output);
         for ((value, base), shared) in output.iter_mut().zip(base).zip(shared) {
             *value = (base + (shared + *value)) - base;
         }
@@ -154,7 +170,7 @@ mod tests {
 
     #[test]
     fn deltas_of_two_sites_have_the_specified_deviation_and_correlation() {
-        let (generator, stripe, round) = (SyntheticGenerator { seed: 3 }, StripeIndex(5), Version(1));
+        let (generator, stripe, round) = (SyntheticGenerator::new(3, false), StripeIndex(5), Version(1));
         let [mut base, mut shared, mut first, mut second] = [(); 4].map(|()| vec![0.0; LENGTH]);
         generator.fill_initial_weights(stripe, &mut base);
         generator.fill_shared_update(round, stripe, &mut shared);

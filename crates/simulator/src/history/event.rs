@@ -2,7 +2,7 @@
 //!
 //! Events contain hashes and never weights, so a submission takes about 2 KB at any model size.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use moefed_protocol::api::Roundings;
@@ -79,6 +79,9 @@ pub enum SiteEvent {
         #[serde(default)]
         payloads: PayloadBytes,
     },
+    /// For each kind of request since the previous such event, how many took each duration. The keys are milliseconds,
+    /// rounded up to two significant digits.
+    Requested(BTreeMap<String, BTreeMap<u64, u32>>),
     /// The process is about to send itself SIGKILL.
     Crashed {
         loses_state: bool,
@@ -131,7 +134,7 @@ pub struct PrepareRecord {
     pub encoded_bytes: u64,
 }
 
-/// The first four durations are consecutive, and span the client's whole submit call.
+/// The first four durations span the client's whole submit call. A private site waits between the first two.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision {
     pub receipt: Receipt,
@@ -142,9 +145,12 @@ pub struct Decision {
     /// How long the site's main thread waited for a processor during the call.
     #[serde(default)]
     pub cpu_wait_seconds: f64,
-    /// How much earlier the call began because of the cluster's schedule.
+    /// How much earlier the call began because of the cluster's schedule. For a private site, the time from its
+    /// acknowledgement to the deadline, which its release time reserved.
     #[serde(default)]
     pub schedule_advance_seconds: f64,
+    #[serde(default)]
+    pub decided_at: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

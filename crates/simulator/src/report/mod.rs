@@ -65,6 +65,9 @@ pub struct RoundReport {
     pub wall_seconds: f64,
     pub close_to_publish_seconds: f64,
     pub p99_overhead_seconds: f64,
+    pub site_seconds: Percentiles,
+    /// The submissions that fit the round but were not accepted into it.
+    pub late_count: usize,
     pub deadline_extension_seconds: f64,
     /// The part of `close_to_publish_seconds` for which the close waited.
     pub close_delay_seconds: f64,
@@ -248,6 +251,8 @@ fn create_round_report(publication: &Publication, timing: &RoundTiming, timings:
         wall_seconds: timing.wall_seconds,
         close_to_publish_seconds: timing.close_to_publish_seconds,
         p99_overhead_seconds: compute_percentiles(SubmissionTiming::get_overhead_seconds).p99,
+        site_seconds: compute_percentiles(SubmissionTiming::get_site_seconds),
+        late_count: timings.iter().filter(|timing| timing.is_on_time == Some(false)).count(),
         deadline_extension_seconds: publication.record.deadline_extension_ms as f64 / 1000.0,
         close_delay_seconds: record
             .closed_at_ms

@@ -31,6 +31,7 @@ use crate::zones::RemoteNodes;
 struct SitePlan {
     config_path: PathBuf,
     seed: u64,
+    is_private: bool,
     model: ModelShape,
     round_seconds: f64,
     link: SiteLink,

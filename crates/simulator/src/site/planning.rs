@@ -67,6 +67,15 @@ impl SitePlanner {
         PlanRecord { experts: plan.experts.into_iter().collect(), offered_expert_count: plan.offered_expert_count }
     }
 
+    /// Returns how long before the deadline the private loop uploads. It gives the planner no measured time of
+    /// preparation, which would depend on the patients, and leaves a short window some time for the passes.
+    pub(super) fn plan_release(&self, tokens: &TokenCounts, window_seconds: f64) -> std::time::Duration {
+        let planner = Planner { preparation_seconds_per_byte: None, margin_seconds: 2.0, ..self.planner.clone() };
+        let demand = UploadDemand { priorities: widen_counts(tokens), window_seconds, ..UploadDemand::default() };
+        let plan = planner.plan_upload(&self.round, &demand);
+        std::time::Duration::from_secs_f64(plan.reserved_seconds.min((window_seconds + plan.link_seconds) / 2.0))
+    }
+
     /// `lead_seconds` is when the workload ends the training. Like the PyTorch loop, a site with a fixed training time
     /// trains less if its sync was slow.
     pub(super) fn plan_upload_start(

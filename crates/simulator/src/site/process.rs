@@ -19,7 +19,7 @@ use super::training::{TrainingInput, generate_deltas};
 use super::transport::{Exchange, PendingCrash, RecordingTransport};
 use super::{SitePlan, SitePlanner, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
-use crate::synthetic::SyntheticGenerator;
+use crate::synthetic::{SyntheticGenerator, declare_noise};
 use crate::workload::WorkloadSubmission;
 use crate::zones::RemoteNodes;
 
@@ -172,7 +172,7 @@ impl<'a> SimulatedSite<'a> {
         let generation_started_at = Instant::now();
         let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
         let delta_bytes = stripes.iter().map(|stripe| self.layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
-        let (generator, encoding) = (SyntheticGenerator { seed: self.plan.seed }, self.plan.encoding);
+        let (generator, encoding) = (SyntheticGenerator::new(self.plan.seed, self.plan.is_private), self.plan.encoding);
         let state_directory = &self.state_directory;
         let input = TrainingInput {
             generator,
@@ -191,12 +191,29 @@ impl<'a> SimulatedSite<'a> {
         let upload_bytes = deltas.estimated_encoded_bytes;
         self.planner.lock().planner.encoded_fractions = vec![(encoding, upload_bytes as f64 / delta_bytes as f64)];
         let (training_end, advance) = plan_training(upload_bytes);
+        if self.plan.is_private {
+            let deltas = Arc::new(deltas);
+            let input = SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas };
+            let release_at = match submission.finish_before_close_seconds {
+                Some(0.0..) => self.get_deadline(base_version).map(|deadline| {
+                    let window_seconds = deadline.saturating_duration_since(training_started_at).as_secs_f64();
+                    deadline - self.planner.lock().plan_release(&submission.tokens, window_seconds)
+                }),
+                _ => None,
+            };
+            self.client.maintain_spool().await?;
+            let upload_at = Some(release_at.unwrap_or(training_end));
+            let decision = self.submit_deltas(key, &submission, input, delta_bytes, upload_at).await?;
+            let deadline = release_at.and(self.get_deadline(base_version));
+            let unused_reserve = deadline.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()));
+            return Ok(Decision { schedule_advance_seconds: unused_reserve.as_secs_f64(), ..decision });
+        }
         // A real site does this beside its training, so a slow answer must not prolong that.
         tokio::time::timeout_at(training_end.into(), self.client.maintain_spool()).await.unwrap_or(Ok(()))?;
         tokio::time::sleep_until(training_end.into()).await;
         let input =
             SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas: Arc::new(deltas) };
-        let decision = self.submit_deltas(key, &submission, input, delta_bytes).await?;
+        let decision = self.submit_deltas(key, &submission, input, delta_bytes, None).await?;
         Ok(Decision { schedule_advance_seconds: advance.as_secs_f64(), ..decision })
     }
 
@@ -221,6 +238,10 @@ impl<'a> SimulatedSite<'a> {
         };
         let format = self.plan.weights_format;
         let outcome = self.client.sync_selection(min_version, Some(&experts), format, select_experts).await?;
+        if self.plan.is_private {
+            let all_experts = (0..self.plan.model.expert_count).map(moefed_protocol::ExpertIndex).collect();
+            self.client.fetch_experts(outcome.version, &all_experts).await?;
+        }
         let mut submission = submission.clone();
         if let Some(record) = record {
             submission.tokens = self.planner.lock().record_round(&submission.tokens, &record.experts);
@@ -229,9 +250,12 @@ impl<'a> SimulatedSite<'a> {
             }
         }
         let downloads = std::mem::take(&mut self.transport.exchange.lock().downloaded_bytes);
+        let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
+        let mut roundings = self.client.list_synced_roundings();
+        roundings.retain(|stripe, _| stripes.binary_search(stripe).is_ok());
         let sync = SyncRecord {
             version: outcome.version,
-            roundings: self.client.list_synced_roundings(),
+            roundings,
             downloaded_bytes: downloads.values().sum(),
             downloaded_stripes: downloads.into_keys().collect(),
             requested_at,
@@ -295,6 +319,7 @@ impl<'a> SimulatedSite<'a> {
         submission: &WorkloadSubmission,
         input: SubmissionInput,
         delta_bytes: u64,
+        release_at: Option<Instant>,
     ) -> anyhow::Result<Decision> {
         let (base_version, requested_encoding) = (input.base_version, input.encoding);
         let deltas = input.deltas.clone();
@@ -303,13 +328,14 @@ impl<'a> SimulatedSite<'a> {
             (exchange.upload_started_at, exchange.commit_sent_at) = (None, None);
         }
         *self.observer.prepared_at.lock() = None;
-        let (started_at, initial_cpu_wait_seconds) = (Instant::now(), read_cpu_wait_seconds());
-        let prepared = match submission.crash {
+        let (mut started_at, initial_cpu_wait_seconds) = (Instant::now(), read_cpu_wait_seconds());
+        let prepared = match submission.crash.is_some() {
+            _ if self.plan.is_private => self.client.prepare_synthetic_step(input, declare_noise()).await?,
             // The restarted process has no deltas, so the crash must find a complete spool at any link rate.
-            Some(_) => self.client.prepare(input).await?,
-            None => self.client.prepare_and_start_upload(input).await?,
+            true => self.client.prepare(input).await?,
+            false => self.client.prepare_and_start_upload(input).await?,
         };
-        let prepared_at = self.observer.prepared_at.lock().unwrap_or_else(Instant::now);
+        let mut prepared_at = self.observer.prepared_at.lock().unwrap_or_else(Instant::now);
         // Releasing a gigabyte on this thread would stop the link.
         tokio::task::spawn_blocking(move || drop(deltas));
         let encoding = self.observer.encoding.lock().unwrap_or(requested_encoding);
@@ -320,6 +346,11 @@ impl<'a> SimulatedSite<'a> {
             remaining_bytes: encoded_bytes.min((f64::from(crash.after_deltas) * encoded_expert_bytes) as u64),
             loses_state: crash.lose_state,
         });
+        if let Some(release_at) = release_at {
+            let wait_duration = release_at.saturating_duration_since(prepared_at);
+            tokio::time::sleep_until(release_at.into()).await;
+            (started_at, prepared_at) = (started_at + wait_duration, prepared_at + wait_duration);
+        }
         let receipt = self.client.upload_and_commit(prepared).await?;
         let cpu_wait_seconds = read_cpu_wait_seconds() - initial_cpu_wait_seconds;
         Ok(Decision { cpu_wait_seconds, ..self.create_decision(receipt, started_at, prepared_at) })
@@ -340,6 +371,7 @@ impl<'a> SimulatedSite<'a> {
             commit_seconds: (decided_at - commit_sent_at).as_secs_f64(),
             cpu_wait_seconds: 0.0,
             schedule_advance_seconds: 0.0,
+            decided_at: get_unix_seconds(),
         }
     }
 }

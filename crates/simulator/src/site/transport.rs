@@ -26,6 +26,23 @@ enum RequestKind {
     Other,
 }
 
+impl RequestKind {
+    /// Other requests include long polls, whose duration means nothing.
+    fn get_timed_name(&self) -> Option<&'static str> {
+        match self {
+            Self::Weights(_) => Some("weights"),
+            Self::Begin => Some("begin"),
+            Self::Chunk => Some("chunk"),
+            Self::Commit => Some("commit"),
+            Self::Other => None,
+        }
+    }
+}
+
+fn round_up_to_two_digits(value: u64) -> u64 {
+    value.next_multiple_of(10u64.pow(value.max(10).ilog10() - 1))
+}
+
 fn list_stripes(first_stripe: &str, query: &str) -> Option<Vec<StripeIndex>> {
     let lists = query.split('&').filter_map(|parameter| parameter.strip_prefix("further_stripes="));
     let further_stripes =
@@ -79,6 +96,7 @@ pub(super) struct RecordingTransport {
     payloads: Mutex<PayloadBytes>,
     /// Those of the nodes outside the site's zone.
     remote_addresses: BTreeSet<String>,
+    request_durations: Mutex<BTreeMap<String, BTreeMap<u64, u32>>>,
     pub exchange: Mutex<Exchange>,
 }
 
@@ -106,8 +124,8 @@ impl Drop for PayloadCounter<'_> {
 impl RecordingTransport {
     /// `https` must send through `link`.
     pub fn new(https: HttpsTransport, link: Arc<Link>, remote_addresses: BTreeSet<String>) -> Self {
-        let (reported_bytes, payloads, exchange) = Default::default();
-        Self { https, link, reported_bytes, payloads, remote_addresses, exchange }
+        let (reported_bytes, payloads, request_durations, exchange) = Default::default();
+        Self { https, link, reported_bytes, payloads, remote_addresses, request_durations, exchange }
     }
 
     pub fn emit_transferred_bytes(&self, key: SubmissionKey) {
@@ -121,6 +139,7 @@ impl RecordingTransport {
                 payloads: std::mem::take(&mut self.payloads.lock()),
             },
         );
+        emit_event(key, SiteEvent::Requested(std::mem::take(&mut self.request_durations.lock())));
     }
 
     fn advance_crash(&self, exchange: &mut Exchange, confirmed_bytes: u64) {
@@ -166,7 +185,7 @@ impl Transport for RecordingTransport {
             RequestKind::Commit => _ = self.exchange.lock().commit_sent_at.get_or_insert_with(Instant::now),
             _ => {}
         }
-        let request_bytes = request.body().len() as u64;
+        let (request_bytes, sent_at) = (request.body().len() as u64, Instant::now());
         let counter = matches!(kind, RequestKind::Chunk | RequestKind::Weights(_)).then(|| PayloadCounter {
             payloads: &self.payloads,
             progress: request.extensions().get().cloned().unwrap_or_default(),
@@ -175,6 +194,10 @@ impl Transport for RecordingTransport {
         });
         let response = self.https.send(request).await?;
         drop(counter);
+        if let Some(name) = kind.get_timed_name() {
+            let duration_ms = round_up_to_two_digits(sent_at.elapsed().as_millis() as u64);
+            *self.request_durations.lock().entry(name.into()).or_default().entry(duration_ms).or_default() += 1;
+        }
         if response.status().is_success() {
             self.inspect_response(kind, request_bytes, response.body())?;
         }

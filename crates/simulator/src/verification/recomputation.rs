@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{History, SiteEvent, SubmissionKey, SyncRecord};
 use crate::share::Share;
-use crate::synthetic::SyntheticGenerator;
+use crate::synthetic::NOISE_DEVIATION;
 
 const RECOMPUTATION_FORMAT: u32 = 2;
 const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
@@ -180,8 +180,9 @@ impl ExpectedVersions {
 
 /// Returns the hash in each version, and those of the rounded copies.
 fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> (Vec<Hash>, BTreeMap<CopyKey, Hash>) {
-    let generator = SyntheticGenerator { seed: history.start.workload.seed };
+    let generator = history.start.workload.create_generator();
     let (description, max_abs_delta) = (history.layout.get_stripe(stripe), history.start.settings.max_abs_delta);
+    let noise_deviation = history.start.workload.private.then_some(NOISE_DEVIATION);
     let uses_stripe = |contribution: &&Contribution| match description.group {
         Group::Expert(expert) => contribution.tokens.0.contains_key(&expert),
         _ => true,
@@ -222,7 +223,11 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
                 for slice in description.slices.iter().filter(|slice| is_unused(slice)) {
                     delta[slice.stripe_range.clone()].fill(0.0);
                 }
-                quantize_delta(&mut delta, contribution.encoding, &description.slices, max_abs_delta);
+                quantize_delta(
+                    &mut delta,
+                    &description.slices,
+                    DeltaOptions { max_abs_delta, noise_deviation, ..contribution.encoding.into() },
+                );
                 sum.add(&delta, |slice| match is_unused(slice) {
                     true => 0,
                     false => get_weight(description.group, slice, &contribution.tokens, inputs.policy),
@@ -238,10 +243,9 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
 
 /// A lossy encoding's merge is defined over the decoded values. A lossless one is not passed through the codec, so a
 /// defect in it is detected.
-fn quantize_delta(delta: &mut [f32], encoding: Encoding, slices: &[Slice], max_abs_delta: f32) {
-    if !matches!(encoding, Encoding::Lossless | Encoding::Raw) {
-        let encoded =
-            moefed_codec::encode_slices(delta, None, slices, DeltaOptions { max_abs_delta, ..encoding.into() });
+fn quantize_delta(delta: &mut [f32], slices: &[Slice], options: DeltaOptions) {
+    if !matches!(options.encoding, Encoding::Lossless | Encoding::Raw) {
+        let encoded = moefed_codec::encode_slices(delta, None, slices, options);
         moefed_codec::decode_delta(&encoded, None, delta).expect("the codec decodes its own output");
     }
 }

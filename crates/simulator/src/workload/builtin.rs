@@ -57,6 +57,7 @@ impl BuiltinWorkload {
             seed: options.seed,
             model: generator.model,
             round_seconds: generator.round_seconds,
+            private: false,
             sites: vec![HOSPITAL_LINK; options.site_count],
             rounds,
         };
@@ -174,7 +175,7 @@ impl Generator {
             };
             self.create_submission(site, &experts)
         });
-        let mut round = WorkloadRound { submissions: submissions.collect(), faults: Vec::new() };
+        let mut round = WorkloadRound { submissions: submissions.collect(), faults: Vec::new(), close_early: false };
         match workload {
             BuiltinWorkload::Meridale | BuiltinWorkload::HotExperts | BuiltinWorkload::TokenRouting => {}
             BuiltinWorkload::DeadlineBurst => self.align_with_deadline(&mut round),

@@ -18,6 +18,7 @@ use anyhow::{Context, ensure};
 use moefed_protocol::{ExpertIndex, Hash, TokenCounts, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
+use crate::synthetic::SyntheticGenerator;
 pub use builtin::{BuiltinOptions, BuiltinWorkload, CLINIC_COUNT};
 
 pub const WORKLOAD_FORMAT: u32 = 1;
@@ -32,6 +33,9 @@ pub struct Workload {
     pub seed: u64,
     pub model: ModelShape,
     pub round_seconds: f64,
+    /// The sites send noisy deltas, download every expert, and upload at the private loop's release time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
     pub sites: Vec<SiteLink>,
     pub rounds: Vec<WorkloadRound>,
 }
@@ -59,6 +63,9 @@ pub struct WorkloadRound {
     pub submissions: Vec<WorkloadSubmission>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
+    /// Closes the round once all its submissions are decided.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub close_early: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -275,6 +282,20 @@ impl Workload {
     /// Removes every link's rate limits and round-trip time.
     pub fn remove_throttling(&mut self) {
         self.sites.fill(SiteLink::default());
+    }
+
+    pub fn create_generator(&self) -> SyntheticGenerator {
+        SyntheticGenerator::new(self.seed, self.private)
+    }
+
+    /// Makes every site private. Those that the workload does not make late train until their release time.
+    pub fn enable_privacy(&mut self) {
+        self.private = true;
+        let margin_seconds = self.model.get_on_time_margin_seconds();
+        for submission in self.rounds.iter_mut().flat_map(|round| &mut round.submissions) {
+            submission.train_seconds = None;
+            submission.finish_before_close_seconds.get_or_insert(margin_seconds);
+        }
     }
 
     pub fn remove_training_time(&mut self) {

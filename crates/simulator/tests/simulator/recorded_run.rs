@@ -8,7 +8,7 @@ use moefed_protocol::{Encoding, Group, Hash, MergePolicy, Receipt, Settings, Sub
 use moefed_simulator::history::*;
 use moefed_simulator::report::Report;
 use moefed_simulator::share::Share;
-use moefed_simulator::synthetic::{SyntheticGenerator, build_layout};
+use moefed_simulator::synthetic::build_layout;
 use moefed_simulator::verification::Recomputation;
 use moefed_simulator::workload::Workload;
 
@@ -38,7 +38,7 @@ pub fn create_key(round: u64, site: usize) -> SubmissionKey {
 /// to commit. Every version is seen 0.25 s after its deadline.
 pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, Group) -> usize) -> Vec<Event> {
     let workload = create_workload();
-    let (layout, generator) = (build_layout(&workload.model).unwrap(), SyntheticGenerator { seed: workload.seed });
+    let (layout, generator) = (build_layout(&workload.model).unwrap(), workload.create_generator());
     let create_stripe = |stripe| vec![0.0f32; layout.get_stripe(stripe).parameter_count];
     let hash_weights = |weights: &Vec<f32>| Hash::compute(bytemuck::cast_slice(weights));
     let mut weights: Vec<Vec<f32>> = layout.iterate_stripes().map(create_stripe).collect();
@@ -127,6 +127,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
         commit_seconds: 0.4,
         cpu_wait_seconds: 0.0,
         schedule_advance_seconds: 0.0,
+        decided_at: 0.0,
     };
     let prepared =
         PrepareRecord { submission_id, base_version, encoding: Encoding::Lossless, encoded_bytes: 2_000_000 };

@@ -26,6 +26,9 @@ pub struct WorkloadOptions {
     /// Submit as soon as the deltas are generated
     #[arg(long)]
     no_training: bool,
+    /// Send the default privacy mode's traffic: noisy deltas, its encodings, its downloads and its release time
+    #[arg(long, conflicts_with_all = ["encoding", "weights_format"])]
+    private: bool,
     #[command(flatten)]
     shape: ShapeOptions,
     #[command(flatten)]
@@ -89,6 +92,9 @@ impl WorkloadOptions {
                 workload
             }
         };
+        if self.private {
+            workload.enable_privacy();
+        }
         if self.unthrottled {
             workload.remove_throttling();
         }
