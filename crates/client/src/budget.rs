@@ -8,6 +8,9 @@
 //! - The cluster's schedule changes when an upload starts, and only its byte budget changes what is sent.
 //! - `delta_bytes` are f32 sizes, and include the gate.
 
+mod background;
+mod release;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,9 @@ use moefed_protocol::schedule::UploadSchedule;
 use moefed_protocol::{Encoding, ExpertIndex, FeatureLevel};
 use serde::{Deserialize, Serialize};
 
+pub use self::background::BackgroundPlan;
+pub use self::release::{ReleaseDemand, ReleasePlan};
+
 /// 20 Mbps and 100 Mbps, until a transfer has measured the link.
 pub(crate) const ASSUMED_UPLINK_BYTES_PER_SECOND: f64 = 2.5e6;
 pub(crate) const ASSUMED_DOWNLINK_BYTES_PER_SECOND: f64 = 12.5e6;
@@ -23,6 +29,11 @@ pub(crate) const ASSUMED_DOWNLINK_BYTES_PER_SECOND: f64 = 12.5e6;
 const ASSUMED_PREPARATION_BYTES_PER_SECOND: f64 = 100e6;
 /// A transfer without a fixed encoding is quantized if it would take longer. See journal/quantization-quality.md.
 const MAX_LOSSLESS_ROUND_SHARE: f64 = 0.1;
+/// Beyond this share of a round, 8 s of 15 minutes, a private site neither transfers noise losslessly nor waits for
+/// experts that it will not send.
+const MAX_PRIVATE_ROUND_SHARE: f64 = 8.0 / 900.0;
+/// A download of this length takes about as long as its round trips.
+const MIN_BLOCKING_SECONDS: f64 = 0.25;
 /// No default budget shortens a transfer below this time, in which latency matters more than size.
 const MIN_BUDGET_SECONDS: f64 = 1.0;
 /// Allows for a link that is slower than when it was measured, and for deltas that compress less.
@@ -98,11 +109,6 @@ impl RoundTerms {
         FeatureLevel::negotiate_level(self.feature_level) >= FeatureLevel::V2
     }
 
-    /// Returns whether a lossless transfer exceeds its share of the round or `max_seconds`.
-    fn is_lossless_too_slow(&self, lossless_seconds: f64, max_seconds: f64) -> bool {
-        lossless_seconds > max_seconds.min(MAX_LOSSLESS_ROUND_SHARE * self.duration_seconds).max(MIN_BUDGET_SECONDS)
-    }
-
     /// Sorts the reserved experts first, and then by descending `priorities`.
     pub fn rank_experts(&self, priorities: &ExpertTokens) -> Vec<ExpertIndex> {
         let mut entries = Vec::from_iter(priorities);
@@ -115,7 +121,11 @@ impl RoundTerms {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Planner {
+    /// The deltas are private steps, whose experts follow from the noisy counts of earlier rounds.
+    pub is_private: bool,
     pub gate_bytes: u64,
+    /// The part of `gate_bytes` that no encoding rounds.
+    pub router_bytes: u64,
     /// By expert index.
     pub expert_bytes: Vec<u64>,
     pub max_experts: Option<usize>,
@@ -205,6 +215,12 @@ impl Planner {
         let assumed_rate = ASSUMED_DOWNLINK_BYTES_PER_SECOND.max(self.get_uplink_rate());
         let rate = self.link_rates.downlink_bytes_per_second.unwrap_or(assumed_rate);
         rate.min(self.link_limits.downlink_bytes_per_second.unwrap_or(rate))
+    }
+
+    /// Returns whether a lossless transfer exceeds its share of the round or `max_seconds`.
+    fn is_lossless_too_slow(&self, round: &RoundTerms, lossless_seconds: f64, max_seconds: f64) -> bool {
+        let share = if self.is_private { MAX_PRIVATE_ROUND_SHARE } else { MAX_LOSSLESS_ROUND_SHARE };
+        lossless_seconds > max_seconds.min(share * round.duration_seconds).max(MIN_BUDGET_SECONDS)
     }
 
     fn get_encoded_fraction(&self, encoding: Encoding) -> f64 {
@@ -302,7 +318,11 @@ impl Planner {
         let lossless_bytes = (delta_bytes * self.get_encoded_fraction(Encoding::Lossless)) as u64;
         let is_lossless = self.encoding.is_none()
             && round.schedule.max_upload_bytes.is_none_or(|max_bytes| lossless_bytes <= max_bytes)
-            && !round.is_lossless_too_slow(self.estimate_link_seconds(delta_bytes, Encoding::Lossless), max_seconds);
+            && !self.is_lossless_too_slow(
+                round,
+                self.estimate_link_seconds(delta_bytes, Encoding::Lossless),
+                max_seconds,
+            );
         if is_lossless { Encoding::Lossless } else { self.get_smallest_encoding(round) }
     }
 
@@ -350,12 +370,13 @@ impl Planner {
     /// `experts` includes unchanged ones, because a return to `F32` downloads every rounded expert again.
     pub fn select_weights_format(&self, round: &RoundTerms, experts: &[ExpertIndex]) -> WeightsFormat {
         let lossless_bytes = self.count_delta_bytes(experts) * get_typical_weights_fraction(WeightsFormat::F32, true);
-        let is_too_slow = round.is_lossless_too_slow(lossless_bytes / self.get_downlink_rate(), f64::INFINITY);
+        let is_too_slow = self.is_lossless_too_slow(round, lossless_bytes / self.get_downlink_rate(), f64::INFINITY);
         if is_too_slow && round.supports_quantization() { WeightsFormat::Quantized } else { WeightsFormat::F32 }
     }
 
     /// Selects every expert if all fit. Otherwise one with a priority of 0 is skipped, unless it is reserved or all have
-    /// that priority. Under a byte budget, a site downloads no more experts than it may upload.
+    /// that priority. Under a byte budget, a site downloads no more experts than it may upload. Neither does a private
+    /// site that has used any, unless all take a very small part of the round.
     pub fn plan_download(&self, round: &RoundTerms, demand: &DownloadDemand) -> DownloadPlan {
         let (uplink_rate, downlink_rate) = (self.get_uplink_rate(), self.get_downlink_rate());
         let round_share = TRANSFER_ROUND_SHARE * uplink_rate / (uplink_rate + downlink_rate);
@@ -372,9 +393,17 @@ impl Planner {
         let batch_count = count_fitting(experts.iter().map(estimate_seconds), FIRST_BATCH_SHARE * max_seconds);
         let fitting_count = count_fitting(experts.iter().map(estimate_seconds), max_seconds)
             .min(self.count_allowed_experts(round, &experts, self.get_smallest_encoding(round)));
-        if fitting_count < experts.len() {
+        let has_priorities = demand.priorities.values().any(|priority| *priority > 0);
+        let max_private_seconds = MIN_BLOCKING_SECONDS.max(MAX_PRIVATE_ROUND_SHARE * round.duration_seconds);
+        let needs_only_step_experts = self.is_private
+            && has_priorities
+            && experts.iter().map(estimate_seconds).sum::<f64>() > max_private_seconds;
+        if needs_only_step_experts {
+            experts.truncate(self.get_max_step_expert_count());
+        }
+        if needs_only_step_experts || fitting_count < experts.len() {
             experts.truncate(fitting_count);
-            if demand.priorities.values().any(|priority| *priority > 0) {
+            if has_priorities {
                 experts.retain(|expert| demand.priorities[expert] > 0 || round.reserved_experts.contains(expert));
             }
         }

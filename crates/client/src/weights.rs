@@ -198,36 +198,41 @@ impl StripeKey {
         Request::get(build_path(&format!("/v1/weights/{stripe}/{hash}"), parameters)).with_stripe(stripe)
     }
 
-    /// Decodes a response and returns the weights with their verified checksum. A quantized key gets the
-    /// response's precision, or becomes exact if nothing was rounded.
-    pub fn decode_weights(
-        &mut self,
-        layout: &ModelLayout,
-        response: &[u8],
-        held: Option<&[f32]>,
-    ) -> Result<(Vec<f32>, Hash)> {
-        let (stripe, group) = (self.stripe, layout.get_stripe(self.stripe).group);
-        let build_error = |cause: &dyn std::fmt::Display| {
-            ClientError::InvalidResponse(format!("stripe {stripe} of {group}: {cause}"))
-        };
-        let (mut checksum, mut encoded) = (self.hash, response);
-        let build_length_error = |_| build_error(&"the response is truncated");
+    /// Returns the hash of the weights in `response`, and their encoding. A quantized key gets the response's
+    /// precision, or becomes exact if nothing was rounded.
+    pub fn parse_response<'a>(&mut self, layout: &ModelLayout, response: &'a [u8]) -> Result<(Hash, &'a [u8])> {
+        let (key, mut checksum, mut encoded) = (*self, self.hash, response);
+        let build_length_error = |_| key.build_error(layout, "the response is truncated");
         if self.format != WeightsFormat::F32 {
             encoded.try_copy_to_slice(&mut checksum.0).map_err(build_length_error)?;
         }
         if self.format == WeightsFormat::Quantized {
             self.precision = Some(Precision(encoded.try_get_u64_le().map_err(build_length_error)?));
             if checksum == self.hash {
-                *self = Self::for_exact_weights(stripe, checksum);
+                *self = Self::for_exact_weights(self.stripe, checksum);
             }
         }
+        Ok((checksum, encoded))
+    }
+
+    /// Decodes and verifies the result of [`Self::parse_response`].
+    pub fn decode_weights(
+        self,
+        layout: &ModelLayout,
+        (checksum, encoded): (Hash, &[u8]),
+        held: Option<&[f32]>,
+    ) -> Result<Vec<f32>> {
         let mut weights = vec![0.0; layout.get_stripe(self.stripe).parameter_count];
-        let held = held.filter(|_| moefed_codec::requires_base(encoded));
-        moefed_codec::decode_weights(encoded, held, &mut weights).map_err(|error| build_error(&error))?;
+        moefed_codec::decode_weights(encoded, held, &mut weights).map_err(|error| self.build_error(layout, error))?;
         if compute_weights_hash(&weights) != checksum {
-            return Err(build_error(&format_args!("the weights do not have hash {checksum}")));
+            return Err(self.build_error(layout, format_args!("the weights do not have hash {checksum}")));
         }
-        Ok((weights, checksum))
+        Ok(weights)
+    }
+
+    fn build_error(self, layout: &ModelLayout, cause: impl std::fmt::Display) -> ClientError {
+        let (stripe, group) = (self.stripe, layout.get_stripe(self.stripe).group);
+        ClientError::InvalidResponse(format!("stripe {stripe} of {group}: {cause}"))
     }
 
     /// Returns the verified weights and their encoded size.
@@ -238,6 +243,10 @@ impl StripeKey {
         version: Version,
     ) -> Result<(Vec<f32>, u64)> {
         let (encoded, layout) = (self.fetch_encoded(connection, version, None).await?, layout.clone());
-        run_compute(move || Ok((self.decode_weights(&layout, &encoded, None)?.0, encoded.len() as u64))).await
+        run_compute(move || {
+            let response = self.parse_response(&layout, &encoded)?;
+            Ok((self.decode_weights(&layout, response, None)?, encoded.len() as u64))
+        })
+        .await
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use moefed_client::budget::{DownloadDemand, ExpertTokens, Planner, RoundTerms, RoutingHistory, UploadDemand};
+use moefed_client::budget::{
+    DownloadDemand, ExpertTokens, Planner, ReleaseDemand, RoundTerms, RoutingHistory, UploadDemand,
+};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Encoding, ExpertIndex};
 
@@ -116,4 +118,66 @@ fn download_fits_its_share_of_the_round_at_the_rate_of_its_first_batch() {
     let priorities = experts.iter().map(|expert| (*expert, u64::from(expert.0 == 9))).collect();
     let demand = DownloadDemand { priorities, ..DownloadDemand::default() };
     assert_eq!(planner.plan_download(&round, &demand).experts, [ExpertIndex(9)]);
+}
+
+fn create_private_planner() -> Planner {
+    Planner { is_private: true, ..create_planner(None) }
+}
+
+fn create_release_demand(expert_count: u32, window_seconds: f64) -> ReleaseDemand {
+    ReleaseDemand { priorities: create_tokens(expert_count), window_seconds, spare_round_count: 1, encoded_bytes: 0 }
+}
+
+#[test]
+fn release_reserves_little_more_than_the_link_time_and_ignores_measurements_of_the_deltas() {
+    let (planner, demand) = (create_private_planner(), create_release_demand(40, 890.0));
+    let plan = planner.plan_release(&create_round(), &demand);
+    let (link_seconds, reserved_seconds) = (plan.upload.link_seconds, plan.upload.reserved_seconds);
+    assert_eq!((plan.upload.experts.len(), plan.upload.encoding), (40, Encoding::Quantized));
+    assert!((link_seconds + 2.0..=1.1 * link_seconds + 2.0).contains(&reserved_seconds), "{plan:?}");
+    assert_eq!(plan.release_seconds, 890.0 - reserved_seconds);
+    let measured_planner = Planner {
+        encoded_fractions: vec![(Encoding::Quantized, 0.5)],
+        preparation_seconds_per_byte: Some(1e-7),
+        selection_seconds: 30.0,
+        ..planner
+    };
+    assert_eq!(measured_planner.plan_release(&create_round(), &demand), plan);
+    let large_demand = ReleaseDemand { encoded_bytes: 150_000_000, ..demand };
+    assert_eq!(measured_planner.plan_release(&create_round(), &large_demand).release_seconds, 890.0 - 68.0);
+}
+
+#[test]
+fn upload_that_exceeds_its_window_is_released_for_the_first_deadline_that_it_can_meet() {
+    // One raw expert takes 16 s.
+    let planner = Planner { encoding: Some(Encoding::Raw), ..create_private_planner() };
+    let round = RoundTerms { duration_seconds: 10.0, ..create_round() };
+    let plan = planner.plan_release(&round, &create_release_demand(1, 10.0));
+    assert_eq!((plan.release_seconds, plan.can_finish, plan.is_last_period), (2.0, true, true));
+    assert!(!planner.plan_release(&round, &create_release_demand(1, 5.0)).can_finish);
+}
+
+#[test]
+fn private_round_waits_only_for_the_experts_that_its_step_can_send() {
+    let count_experts = |changed_count, used_count| {
+        let priorities = (0..changed_count).map(|it| (ExpertIndex(it), u64::from(it < used_count))).collect();
+        let demand = DownloadDemand { priorities, format: WeightsFormat::Quantized, ..DownloadDemand::default() };
+        create_private_planner().plan_download(&create_round(), &demand).experts.len()
+    };
+    let counts = [(256, 40), (256, 256), (256, 0), (20, 5)].map(|(changed, used)| count_experts(changed, used));
+    assert_eq!(counts, [40, 53, 256, 20]);
+}
+
+#[test]
+fn background_steps_follow_the_blocking_downloads_and_precede_the_largest_upload() {
+    let (planner, round) = (create_private_planner(), create_round());
+    let plan = planner.plan_background_download(&round, 890.0);
+    let release_seconds = planner.plan_release(&round, &create_release_demand(256, 890.0)).release_seconds;
+    for (link_seconds, min_start_seconds) in [(30.0, 125.0), (150.0, 125.0), (650.0, 0.0)] {
+        for phase in [0.0, 1.0] {
+            let times = plan.list_step_times(50, link_seconds, phase);
+            assert!(times[0] >= min_start_seconds && times[49] + link_seconds / 50.0 < release_seconds, "{times:?}");
+            assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= link_seconds / 50.0), "{times:?}");
+        }
+    }
 }

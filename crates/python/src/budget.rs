@@ -18,6 +18,16 @@ pub fn plan_upload(arguments: &str) -> PyResult<String> {
 }
 
 #[pyfunction]
+pub fn plan_release(arguments: &str) -> PyResult<String> {
+    call_with_json(arguments, |(planner, round, demand)| Planner::plan_release(&planner, &round, &demand))
+}
+
+#[pyfunction]
+pub fn plan_background_download(arguments: &str) -> PyResult<String> {
+    call_with_json(arguments, |(planner, round, seconds)| Planner::plan_background_download(&planner, &round, seconds))
+}
+
+#[pyfunction]
 pub fn plan_download(arguments: &str) -> PyResult<String> {
     call_with_json(arguments, |(planner, round, demand)| Planner::plan_download(&planner, &round, &demand))
 }

@@ -23,7 +23,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::budget::{plan_download, plan_upload, record_routing, select_weights_format};
+    use crate::budget::{
+        plan_background_download, plan_download, plan_release, plan_upload, record_routing, select_weights_format,
+    };
     #[pymodule_export]
     use crate::floors::Floors;
     #[pymodule_export]

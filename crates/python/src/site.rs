@@ -230,6 +230,27 @@ impl Site {
         call?.wait(py).map(encode_json)
     }
 
+    fn start_background_download(this: Py<Self>, version: u64, plan: &str) -> PyResult<Task> {
+        let plan = serde_json::from_str(plan).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
+        let download = |site: moefed_client::Site| async move {
+            site.download_in_background(Version(version), plan).await.map(encode_json)
+        };
+        Ok(Task { call: this.get().start_call(download)?, _site: this })
+    }
+
+    fn keep_whole_version(&self) -> PyResult<()> {
+        self.get_client().map(|site| site.keep_whole_version())
+    }
+
+    fn get_whole_version(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        Ok(self.start_call(|site| async move { site.get_whole_version().await })?.wait(py)?.map(|version| version.0))
+    }
+
+    fn identify_stripes(&self, version: Option<u64>, stripes: Vec<u32>) -> PyResult<Option<String>> {
+        let stripes = Vec::from_iter(stripes.into_iter().map(StripeIndex));
+        Ok(self.get_client()?.identify_stripes(version.map(Version), &stripes).map(|hash| hash.to_string()))
+    }
+
     /// Fills `output` with the concatenation of `stripes`. Without `version`, reads the newest weights in the cache, and
     /// returns false if it lacks a stripe.
     fn read_stripes(

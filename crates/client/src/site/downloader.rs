@@ -16,6 +16,7 @@ use super::cache::WeightsCache;
 use super::link_rates::persist_rates;
 use super::round_watcher::RoundWatcher;
 use super::state_directory::StateDirectory;
+use super::stripe_downloads::Decoding;
 use crate::connection::{Connection, Direction};
 use crate::stripe_io::map_stripes;
 use crate::weights::{
@@ -23,8 +24,6 @@ use crate::weights::{
 };
 use crate::{ClientError, Event, Result, StripeSink};
 
-/// A prefetch releases `download_lock` after this many stripes, so that it delays a sync only briefly.
-const PREFETCH_BATCH_SIZE: usize = 8;
 const MAX_CONCURRENT_DECODES: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -38,7 +37,7 @@ pub struct SyncOutcome {
 
 /// What one call has downloaded, across restarts.
 #[derive(Default)]
-struct DownloadTotals(Mutex<(BTreeSet<ExpertIndex>, u64)>);
+pub(super) struct DownloadTotals(Mutex<(BTreeSet<ExpertIndex>, u64)>);
 
 impl DownloadTotals {
     fn add_stripe(&self, group: Group, byte_count: u64) {
@@ -49,7 +48,7 @@ impl DownloadTotals {
         }
     }
 
-    fn into_outcome(self, version: Version) -> SyncOutcome {
+    pub fn into_outcome(self, version: Version) -> SyncOutcome {
         let (experts, downloaded_bytes) = self.0.into_inner();
         SyncOutcome { version, downloaded_experts: experts.into_iter().collect(), downloaded_bytes }
     }
@@ -72,7 +71,7 @@ fn select_format(requested: WeightsFormat, round: &RoundInfo) -> WeightsFormat {
     }
 }
 
-fn list_keys(layout: &ModelLayout, hashes: StripeHashes, format: WeightsFormat) -> Vec<StripeKey> {
+pub(super) fn list_keys(layout: &ModelLayout, hashes: StripeHashes, format: WeightsFormat) -> Vec<StripeKey> {
     hashes.into_iter().map(|(stripe, hash)| StripeKey::new(layout, stripe, hash, format)).collect()
 }
 
@@ -82,7 +81,7 @@ pub(super) struct Downloader {
     study_directory: StateDirectory,
     pub rounds: Arc<RoundWatcher>,
     pub cache: Arc<WeightsCache>,
-    download_lock: tokio::sync::Mutex<()>,
+    pub download_lock: tokio::sync::Mutex<()>,
     /// Bounds the memory of downloaded stripes that are being decoded.
     pub decode_permits: tokio::sync::Semaphore,
 }
@@ -127,9 +126,10 @@ impl Downloader {
                 if version < self.rounds.get_high_water_mark() {
                     return Ok(false);
                 }
-                let fetch = self.fetch_stripes(&layout, version, &keys, &totals);
+                self.announce_download(version, &keys);
+                let fetch = self.fetch_stripes(&layout, version, &keys, Decoding::AtOnce, &totals);
                 tokio::try_join!(biased; fetch, self.rounds.persist_high_water_mark())?;
-                self.switch_version(version, format, keys.clone()).await.map(|()| true)
+                self.switch_version(&layout, version, format, keys.clone()).await.map(|()| true)
             };
             match tokio::join!(biased; download, maintain(manifest.round)).0 {
                 Ok(true) => return Ok(totals.into_outcome(version)),
@@ -161,28 +161,10 @@ impl Downloader {
             };
         let format = self.get_synced_format();
         let keys = list_keys(&layout, hashes, format);
-        self.fetch_stripes(&layout, version, &keys, &totals).await?;
-        self.switch_version(version, format, keys).await?;
+        self.announce_download(version, &keys);
+        self.fetch_stripes(&layout, version, &keys, Decoding::AtOnce, &totals).await?;
+        self.switch_version(&layout, version, format, keys).await?;
         Ok(totals.into_outcome(version))
-    }
-
-    pub async fn prefetch(&self, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
-        let (layout, totals) = (self.prepare_download(Some(experts)).await?, DownloadTotals::default());
-        let manifest = self.poll_manifest(Version(0), Some(experts), |_| async {}).await?;
-        let format = select_format(self.get_synced_format(), &manifest.round);
-        let keys = list_keys(&layout, collect_hashes(&layout, &manifest, Some(experts))?, format);
-        for batch in keys.chunks(PREFETCH_BATCH_SIZE) {
-            let _download_guard = self.download_lock.lock().await;
-            if manifest.version < self.rounds.get_high_water_mark() {
-                break;
-            }
-            self.fetch_stripes(&layout, manifest.version, batch, &totals).await?;
-            if batch.last() == keys.last() {
-                self.cache.record_complete(&keys);
-            }
-        }
-        self.rounds.persist_high_water_mark().await?;
-        Ok(totals.into_outcome(manifest.version))
     }
 
     pub fn get_synced_version(&self) -> Option<Version> {
@@ -199,16 +181,16 @@ impl Downloader {
 
     pub async fn read_stripe(&self, version: Version, stripe: StripeIndex) -> Result<Vec<f32>> {
         let layout = self.rounds.get_layout().await?;
-        if let Some(weights) = self.read_cached(&layout, self.get_synced_key(version, stripe)?).await {
+        if let Some(weights) = self.read_cached(&layout, self.get_readable_key(version, stripe)?).await {
             return Ok(weights);
         }
         let _download_guard = self.download_lock.lock().await;
-        let key = self.get_synced_key(version, stripe)?;
+        let key = self.get_readable_key(version, stripe)?;
         self.download_stripe(&layout, version, key).await
     }
 
     pub fn read_cached_stripe(&self, layout: &ModelLayout, version: Version, stripe: StripeIndex) -> Option<Vec<f32>> {
-        self.cache.read_stripe(layout, self.get_synced_key(version, stripe).ok()?)
+        self.cache.read_stripe(layout, self.get_readable_key(version, stripe).ok()?)
     }
 
     pub async fn export(&self, version: Version, stripes: Vec<StripeIndex>, sink: Arc<dyn StripeSink>) -> Result<()> {
@@ -222,8 +204,8 @@ impl Downloader {
         map_stripes(&*self.rounds.get_layout().await?, stripes, export_stripe).await.map(drop)
     }
 
-    fn get_synced_key(&self, version: Version, stripe: StripeIndex) -> Result<StripeKey> {
-        let key = self.cache.get_synced_key(version, stripe);
+    fn get_readable_key(&self, version: Version, stripe: StripeIndex) -> Result<StripeKey> {
+        let key = self.cache.get_readable_key(version, stripe);
         key.ok_or_else(|| self.build_unsynced_error(version, &format!("stripe {stripe}")))
     }
 
@@ -256,9 +238,15 @@ impl Downloader {
         self.rounds.poll_until(minimum, poll, |manifest| &manifest.round, maintain).await
     }
 
-    async fn switch_version(&self, version: Version, format: WeightsFormat, keys: Vec<StripeKey>) -> Result<()> {
-        let (cache, directory) = (self.cache.clone(), self.study_directory.clone());
-        let obsolete_files = run_blocking(move || cache.switch_version(version, format, &keys)).await?;
+    async fn switch_version(
+        &self,
+        layout: &Arc<ModelLayout>,
+        version: Version,
+        format: WeightsFormat,
+        keys: Vec<StripeKey>,
+    ) -> Result<()> {
+        let (cache, layout, directory) = (self.cache.clone(), layout.clone(), self.study_directory.clone());
+        let obsolete_files = run_blocking(move || cache.switch_version(&layout, version, format, &keys)).await?;
         spawn(run_blocking(move || obsolete_files.iter().for_each(|name| directory.remove_file(name))));
         Ok(())
     }
@@ -268,19 +256,27 @@ impl Downloader {
         run_compute(move || cache.read_stripe(&layout, key)).await
     }
 
+    fn announce_download(&self, version: Version, keys: &[StripeKey]) {
+        let is_missing = |key: &&StripeKey| self.cache.get_verification(self.cache.resolve_key(**key)).is_none();
+        if let stripe_count @ 1.. = keys.iter().filter(is_missing).count() {
+            self.connection.emit_event(Event::DownloadStarted { version, stripe_count });
+        }
+    }
+
     /// Ensures that the cache holds `keys`. Files of an earlier run are verified while the missing stripes arrive.
-    async fn fetch_stripes(
+    pub(super) async fn fetch_stripes(
         &self,
         layout: &Arc<ModelLayout>,
         version: Version,
         keys: &[StripeKey],
+        decoding: Decoding,
         totals: &DownloadTotals,
     ) -> Result<()> {
         let select_keys = |verification: Option<bool>| -> Vec<_> {
             let keys = keys.iter().map(|key| self.cache.resolve_key(*key));
             keys.filter(|key| self.cache.get_verification(*key) == verification).collect()
         };
-        let download_missing = || self.download_stripes(layout, version, select_keys(None), totals);
+        let download_missing = || self.download_stripes(layout, version, select_keys(None), decoding, totals);
         let verify = map_stripes(layout, select_keys(Some(false)), |key| {
             let read = self.read_cached(layout, key);
             async move { Ok(read.await.is_some()) }
@@ -297,6 +293,7 @@ impl Downloader {
         layout: &Arc<ModelLayout>,
         version: Version,
         mut keys: Vec<StripeKey>,
+        decoding: Decoding,
         totals: &DownloadTotals,
     ) -> Result<()> {
         if keys.is_empty() {
@@ -306,10 +303,9 @@ impl Downloader {
         keys.sort_by_cached_key(|key| {
             (layout.get_stripe(key.stripe).group == Group::Gate, self.cache.find_held(*key).is_some())
         });
-        self.connection.emit_event(Event::DownloadStarted { version, stripe_count: keys.len() });
         let items = self.batch_stripes(layout, keys);
         let transfer = |keys: Vec<StripeKey>| async move {
-            let byte_counts = self.download_batch(layout, version, &keys).await?;
+            let byte_counts = self.download_batch(layout, version, &keys, decoding).await?;
             for (key, byte_count) in keys.iter().zip(&byte_counts) {
                 totals.add_stripe(layout.get_stripe(key.stripe).group, *byte_count);
             }

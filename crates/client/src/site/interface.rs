@@ -112,12 +112,6 @@ impl Site {
         self.downloader.fetch_experts(version, experts).await
     }
 
-    /// Fills the cache with `experts` of the latest version without changing the synced version, so that a later sync
-    /// needs only differences. It stops early if this site sees a later version meanwhile.
-    pub async fn prefetch(&self, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {
-        self.downloader.prefetch(experts).await
-    }
-
     pub fn get_synced_version(&self) -> Option<Version> {
         self.downloader.get_synced_version()
     }
@@ -131,7 +125,7 @@ impl Site {
         self.downloader.list_synced_roundings()
     }
 
-    /// Returns one stripe of the synced version, which must be `version`. A damaged stripe is downloaded again.
+    /// Returns one stripe of `version`, which must be the synced or the whole one. A damaged stripe is downloaded again.
     pub async fn read_stripe(&self, version: Version, stripe: StripeIndex) -> Result<Vec<f32>> {
         self.downloader.read_stripe(version, stripe).await
     }
@@ -141,7 +135,7 @@ impl Site {
         self.downloader.read_cached_stripe(layout, version, stripe)
     }
 
-    /// Writes `stripes` of the synced version, which must be `version`, to `sink`. See [`crate::list_model_stripes`].
+    /// Writes `stripes` of `version`, as in [`Self::read_stripe`], to `sink`. See [`crate::list_model_stripes`].
     pub async fn export(&self, version: Version, stripes: Vec<StripeIndex>, sink: Arc<dyn StripeSink>) -> Result<()> {
         self.downloader.export(version, stripes, sink).await
     }

@@ -2,13 +2,15 @@
 //!
 //! [`Site`] has three parts, and [`interface`] passes its calls to them:
 //! - [`round_watcher`] knows the layout, the round, the highest version seen and the [`timelines`]. The other two depend on it.
-//! - [`downloader`] brings a version into the [`cache`].
+//! - [`downloader`] brings a version into the [`cache`], and [`background_download`] completes it during the training.
 //! - [`submitter`] takes deltas through [`prepare`] into the [`spool`], and from there through [`upload`] to the cluster.
 //!   [`early_upload`] and [`backfill`] overlap the last two for a large input, and [`submissions`] remembers each
 //!   input's id and receipt, by which [`repetition`] recognizes a retry.
 
 mod backfill;
+mod background_download;
 mod cache;
+mod cache_files;
 mod check;
 mod downloader;
 mod early_upload;
@@ -124,6 +126,7 @@ impl Site {
             cache: downloader.cache.clone(),
             spool: Arc::new(spool),
             budgets: Arc::new(Mutex::new(budgets)),
+            uploads: Default::default(),
             prepare_lock: Arc::default(),
             maintenance_lock: Arc::default(),
             witness_lock: Arc::default(),

@@ -1,6 +1,7 @@
 //! Fetches stripes into the cache. Small quantized ones that have the same first replica share a request.
 //!
-//! A stripe enters the cache only after its hash has been verified. One that fails is requested again, alone and whole.
+//! A stripe enters the cache only after its hash has been verified, except with [`Decoding::OnUse`]. One that fails is
+//! requested again, alone and whole.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,13 @@ use crate::{ClientError, Result};
 
 /// About one difference of a full-size stripe, so that a batch needs no other window or timeout.
 const MAX_BATCH_BYTES: u64 = 192 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Decoding {
+    AtOnce,
+    /// A quantized stripe is stored as it arrives, unless it must end its chain. Its first read verifies it.
+    OnUse,
+}
 
 impl Downloader {
     /// Divides `keys` into requests, each with its estimated bytes.
@@ -52,13 +60,14 @@ impl Downloader {
         layout: &Arc<ModelLayout>,
         version: Version,
         keys: &[StripeKey],
+        decoding: Decoding,
     ) -> Result<Vec<u64>> {
         let mut requests = Vec::new();
         for key in keys {
             requests.push(self.build_stripe_request(layout, *key).await);
         }
         let responses = fetch_batch(&self.connection, version, &requests).await?;
-        let store = |(request, encoded)| self.store_response(layout, version, request, encoded, drop);
+        let store = |(request, encoded)| self.store_response(layout, version, request, encoded, decoding, drop);
         let results = try_join_all(requests.into_iter().zip(responses).map(store)).await?;
         Ok(results.into_iter().map(|((), byte_count)| byte_count).collect())
     }
@@ -72,7 +81,7 @@ impl Downloader {
     ) -> Result<Vec<f32>> {
         let request = self.build_stripe_request(layout, key).await;
         let encoded = key.fetch_encoded(&self.connection, version, request.held).await?;
-        Ok(self.store_response(layout, version, request, encoded, |weights| weights).await?.0)
+        Ok(self.store_response(layout, version, request, encoded, Decoding::AtOnce, |weights| weights).await?.0)
     }
 
     async fn build_stripe_request(&self, layout: &Arc<ModelLayout>, key: StripeKey) -> StripeRequest {
@@ -87,13 +96,15 @@ impl Downloader {
         StripeRequest { key, held }
     }
 
-    /// Returns the result of `consume` for the stripe's weights, and the bytes that they took.
+    /// Returns the result of `consume` for the stripe's weights, which are empty unless they were decoded, and
+    /// the bytes that they took.
     async fn store_response<T: Send + 'static>(
         &self,
         layout: &Arc<ModelLayout>,
         version: Version,
         StripeRequest { mut key, mut held }: StripeRequest,
         mut encoded: Bytes,
+        decoding: Decoding,
         consume: fn(Vec<f32>) -> T,
     ) -> Result<(T, u64)> {
         let (mut byte_count, size_bytes) = (0, layout.get_stripe(key.stripe).get_f32_bytes());
@@ -101,9 +112,17 @@ impl Downloader {
             byte_count += encoded.len() as u64;
             let (cache, layout) = (self.cache.clone(), layout.clone());
             let store = move || {
+                let (checksum, frame) = key.parse_response(&layout, &encoded)?;
+                let held = held.filter(|_| moefed_codec::requires_base(frame));
+                if decoding == Decoding::OnUse && cache.try_write_encoded(key, checksum, frame, held)? {
+                    return Ok(consume(Vec::new()));
+                }
                 let held_weights = held.and_then(|held| cache.read_stripe(&layout, held));
-                let (weights, checksum) = key.decode_weights(&layout, &encoded, held_weights.as_deref())?;
-                cache.write_stripe(key, checksum, &weights).map(|()| consume(weights))
+                let weights = key.decode_weights(&layout, (checksum, frame), held_weights.as_deref())?;
+                if !cache.try_write_encoded(key, checksum, frame, held)? {
+                    cache.write_stripe(key, checksum, &weights)?;
+                }
+                Ok(consume(weights))
             };
             let decode_permit = self.decode_permits.acquire().await;
             match run_sized_compute(size_bytes, store).await {

@@ -38,6 +38,8 @@ pub(super) struct Submitter {
     pub cache: Arc<WeightsCache>,
     pub spool: Arc<Spool>,
     pub budgets: Arc<Mutex<PatientBudgets>>,
+    /// Has a receiver for each upload whose chunks are in transit.
+    pub uploads: tokio::sync::watch::Sender<()>,
     pub prepare_lock: Arc<tokio::sync::Mutex<()>>,
     pub maintenance_lock: Arc<tokio::sync::Mutex<()>>,
     /// A request that a later charge's has overtaken would be refused as a rollback.

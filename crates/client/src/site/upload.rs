@@ -267,6 +267,7 @@ impl Submitter {
         if stripes.is_empty() {
             return Ok(());
         }
+        let _upload_receiver = self.uploads.subscribe();
         let (id, manifest) = (submission.get_id(), &submission.entry.manifest);
         let find_chunk = |stripe: &StripeIndex| match manifest.chunks.binary_search_by_key(stripe, |chunk| chunk.stripe)
         {

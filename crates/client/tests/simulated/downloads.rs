@@ -134,22 +134,6 @@ fn further_experts_come_from_the_synced_version_until_it_is_released() {
 }
 
 #[test]
-fn prefetch_leaves_the_synced_version_and_saves_the_next_download() {
-    run_with_cluster(async |cluster| {
-        let (north, experts) = (cluster.create_site("north"), select_experts([4, 5]));
-        let site = north.open().await;
-        site.sync(Some(&experts)).await.unwrap();
-        publish_round(&cluster, [4]).await;
-        assert_eq!(site.prefetch(&experts).await.unwrap().downloaded_experts, [ExpertIndex(4)]);
-        north.link.take_requests();
-        cluster.verify_weights(&site, 0, Some(&experts)).await;
-        assert_eq!(site.sync(Some(&experts)).await.unwrap().version, Version(1));
-        cluster.verify_weights(&site, 1, Some(&experts)).await;
-        assert_eq!(north.link.take_request_count("/weights"), 0);
-    });
-}
-
-#[test]
 fn bf16_download_is_the_rounded_weights_with_exact_frozen_tensors() {
     run_with_cluster(async |cluster| {
         let (mut north, experts) = (cluster.create_site("north"), select_experts([4]));

@@ -3,6 +3,7 @@
 
 mod audit;
 mod backfill;
+mod background_download;
 mod charges;
 mod compatibility;
 mod downloads;
