@@ -95,6 +95,8 @@ pub enum Operation {
         node: NodeId,
         is_failed: bool,
     },
+    /// Replaces [`crate::Ledger::get_silent_nodes`].
+    SetSilentNodes(BTreeSet<NodeId>),
     ApplyMovePlan(MovePlan),
     /// Each stripe comes with the epoch that began its move.
     CompleteMoves(Vec<(StripeIndex, u64)>),
@@ -173,6 +175,7 @@ impl RequiredLevel for Operation {
             Self::ArchiveManifests(ids) | Self::EvictSubmissions(ids) => combine_levels!(V2, ids),
             Self::PublishRound { round, placement_epoch, hashes: _ } => combine_levels!(V1, round, placement_epoch),
             Self::ExecuteAction { operator, request } => combine_levels!(V1, operator, request),
+            Self::SetSilentNodes(_) => FeatureLevel::V5,
             Self::SetNodeFailed { node, is_failed } => combine_levels!(V1, node, is_failed),
             Self::ApplyMovePlan(MovePlan { placement_epoch, changes }) => combine_levels!(V1, placement_epoch, changes),
             Self::CompleteMoves(moves) => combine_levels!(V1, moves),

@@ -41,6 +41,7 @@ mod submissions;
 mod timelines;
 mod training_configs;
 mod version_series;
+mod voters;
 
 pub use automatic_reservations::SMALL_SITE_FACTOR;
 pub use command::{Command, Operation, Outcome, Response};

@@ -1,15 +1,12 @@
-//! The cluster's nodes, its voters, and the entries that move replicas between nodes.
+//! The cluster's nodes, and the entries that move replicas between nodes.
 //!
 //! A stripe has at most one move at a time, and every change to a stripe gives it a new epoch. A node leaves the
 //! ledger only when it holds no stripe, and its id is never used again.
-
-use std::collections::BTreeSet;
 
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, NodeSpec, StripeIndex, is_default, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::count_zone_peers;
 use crate::planner::MovePlan;
 use crate::state::create_conflict;
 use crate::{Ledger, NodeStorage, Outcome, Response};
@@ -143,39 +140,6 @@ impl Ledger {
             self.choose_voters();
         }
         Ok(Outcome::Applied)
-    }
-
-    /// Prefers nodes that have not failed, then zones with the fewest voters, then the current voters.
-    ///
-    /// Five voters need five nodes that have not failed: the group cannot promote a failed node, so with one among the
-    /// desired voters it would never finish changing. From feature level 4 on, three voters in distinct zones take
-    /// precedence over five with a majority in one zone.
-    pub(crate) fn choose_voters(&mut self) {
-        let mut candidates: Vec<_> = self.nodes.values().filter(|record| record.state == NodeState::Active).collect();
-        let eligible_count = candidates.iter().filter(|record| record.is_eligible()).count();
-        let voter_count = if eligible_count >= 5 { 5 } else { candidates.len().min(3) };
-        let mut voters = Vec::<&NodeSpec>::new();
-        while voters.len() < voter_count {
-            let ranks = candidates.iter().enumerate().map(|(index, record)| {
-                (record.is_failed, count_zone_peers(&record.spec, voters.iter().copied()), !record.is_voter, index)
-            });
-            let (.., best_index) = ranks.min().expect("voter_count does not exceed the candidates");
-            voters.push(&candidates.remove(best_index).spec);
-        }
-        let has_zone_majority = |voters: &[&NodeSpec]| {
-            voters.iter().any(|spec| 2 * count_zone_peers(spec, voters.iter().copied()) > voters.len())
-        };
-        if self.feature_level >= FeatureLevel::V4
-            && voter_count == 5
-            && has_zone_majority(&voters)
-            && !has_zone_majority(&voters[..3])
-        {
-            voters.truncate(3);
-        }
-        let voter_ids: BTreeSet<_> = voters.iter().map(|spec| spec.id).collect();
-        for (id, record) in &mut self.nodes {
-            record.is_voter = voter_ids.contains(id);
-        }
     }
 
     fn remove_empty_nodes(&mut self) {

@@ -42,6 +42,8 @@ pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) actions: ActionLog,
     pub(crate) nodes: BTreeMap<NodeId, NodeRecord>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) silent_nodes: BTreeSet<NodeId>,
     pub(crate) removed_nodes: BTreeSet<NodeId>,
     /// Those of `removed_nodes` that left from feature level 4 on.
     #[serde(skip_serializing_if = "is_default")]
@@ -192,6 +194,7 @@ impl Ledger {
             Operation::SetStudyReadOnly => self.set_read_only(),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
+            Operation::SetSilentNodes(nodes) => self.set_silent_nodes(nodes),
             Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
             Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),
             Operation::CompleteMoves(moves) => self.complete_moves(&moves),

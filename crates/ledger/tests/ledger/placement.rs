@@ -174,6 +174,23 @@ fn three_voters_are_chosen_if_five_would_give_one_of_three_zones_a_majority() {
 }
 
 #[test]
+fn silent_nodes_are_left_out_of_more_than_three_voters_until_they_return() {
+    let mut harness = create_zoned_harness(&[0, 1, 2, 0, 1, 2], FeatureLevel::LATEST);
+    let steps: [(&[u32], &[u32]); 6] = [
+        (&[2], &[0, 1, 3, 4, 5]),
+        (&[2, 5], &[0, 1, 3, 4]),
+        (&[0, 2, 5], &[1, 3, 4]),
+        (&[0, 2, 4, 5], &[1, 3, 4]),
+        (&[0, 4], &[1, 2, 3]),
+        (&[], &[0, 1, 2, 3, 4]),
+    ];
+    for (silent_nodes, expected_voters) in steps {
+        harness.apply(Operation::SetSilentNodes(silent_nodes.iter().copied().map(NodeId).collect())).unwrap();
+        assert_eq!(list_voters(&harness.ledger), expected_voters, "silent_nodes = {silent_nodes:?}");
+    }
+}
+
+#[test]
 fn upgrade_ends_the_voter_majority_of_one_zone() {
     let mut harness = create_zoned_harness(&[0, 0, 0, 1, 2], FeatureLevel::V3);
     assert_eq!(list_voters(&harness.ledger).len(), 5);

@@ -22,7 +22,7 @@ use crate::probes::PROBE_TIMEOUT;
 /// Completed moves are batched over this time, because each batch makes concurrent commits check again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A leader with broken links must transfer its leadership before it replaces the healthy nodes that it cannot reach.
-const MIN_REPLACEMENT_DELAY: Duration = MAX_SILENCE.saturating_add(Duration::from_secs(2));
+pub(super) const MIN_REPLACEMENT_DELAY: Duration = MAX_SILENCE.saturating_add(Duration::from_secs(2));
 /// A stripe whose majority has been down this long blocks submissions, so it does not wait for `replace_node_after`.
 const MAJORITY_REPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 

@@ -16,6 +16,7 @@ mod node_health;
 mod overload_filter;
 mod rounds;
 mod storage;
+mod voters;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
     spawn_essential(controller.clone().run_heartbeats());
     spawn_essential(controller.clone().run_api_probes());
     spawn_essential(controller.clone().run_leadership());
+    spawn_essential(controller.clone().run_voter_replacement());
     spawn_essential(controller.clone().run_storage_declarations());
     spawn_essential(controller.clone().run_leases());
     spawn_essential(controller.clone().run_holds());

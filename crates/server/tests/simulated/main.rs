@@ -33,3 +33,4 @@ mod releases;
 mod requests;
 mod rounds;
 mod slow_links;
+mod voters;
