@@ -10,12 +10,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import psutil
 import torch
 import transformers
 
 import moefed.torch
-from moefed import _native
 from moefed.testing import LocalCluster
 
 REPETITION_COUNT = 3
@@ -66,7 +66,7 @@ def measure_noise(config_path: Path) -> None:
         for _ in range(REPETITION_COUNT):
             charge, started_at = site._native_site.plan_charge(json.dumps(terms), []), time.process_time()
             assert charge is not None
-            charge.add_noise(_native.BoundedSum(NOISE_PARAMETER_COUNT, 1, 1))
+            charge.start_sum(NOISE_PARAMETER_COUNT, 1).add_values(np.zeros(1, np.int64))
             print(f"noise for {NOISE_PARAMETER_COUNT:,} parameters: {time.process_time() - started_at:.1f} s")
 
 

@@ -11,8 +11,9 @@ import numpy as np
 import torch
 from torch import nn
 
-from moefed import _native
+from moefed.snapshot import decode_group
 from moefed.torch.loop.private import site
+from moefed.torch.loop.private.bounded_sum import BoundedSum
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, MAX_EXPONENT, MIN_EXPONENT
 from moefed.torch.loop.private.estimates import build_length_vector
 from moefed.torch.loop.private.gradient_space import GradientSpace
@@ -24,14 +25,18 @@ from moefed.torch.loop.private.worker_passes import check_callback
 
 class LocalWorker:
     def __init__(self, settings):
-        self.model = WorkerModel(settings, False, None)
+        self.model = WorkerModel(settings, False, None, None)
         self.summary = self.model.summary
 
     def call(self, function, *arguments):
         return None if function is check_callback else function(self.model, *arguments)
 
-    def load_weights(self, weights, changed_groups=None):
-        self.model.binding.load_groups(weights.read_groups())
+    def load_weights(self, weights):
+        layout = self.model.binding.layout
+        for key, source in weights.groups.items():
+            group = layout.gate if key is None else layout.experts[key]
+            source.read_words(words := np.empty(group.word_count, np.float32))
+            self.model.binding.load_arrays(decode_group(group, words))
 
     def set_routing(self, routing):
         self.model.set_routing(routing)
@@ -74,8 +79,8 @@ def compute_vectors(model, measurement, inputs, targets, compute_losses):
         gradients |= {layer.weight: error.T @ values, layer.bias: error.sum(0)}
     space = GradientSpace(binding, measurement.experts)
     gradient = np.zeros(space.length, np.float32)
-    for offset, values in space.list_segments(list(map(gradients.get, space.parameters))):
-        gradient[offset : offset + len(values)] = values
+    for offset, values in space.list_segments({(parameter, None): it for parameter, it in gradients.items()}):
+        gradient[offset : offset + values.numel()] = values.ravel()
     buckets = error_norms.log2().clamp(MIN_EXPONENT, MAX_EXPONENT).round().long() - MIN_EXPONENT
     vectors = {
         "patients": np.array([len(inputs)]),
@@ -95,7 +100,8 @@ def compute_vectors(model, measurement, inputs, targets, compute_losses):
 
 def sum_patients(passes, cost, measurement, specs):
     """Return the sums of the product's own measurement, which runs once for each patient."""
-    sums, callback = {name: _native.BoundedSum(*spec) for name, spec in specs.items()}, passes._callback.decode()
+    sums = {name: BoundedSum(spec, torch.device("cpu")) for name, spec in specs.items()}
+    callback = passes._callback.decode()
     with ExitStack() as stack:
         measure_patient = measurement.observe_model(model := passes.worker.model, stack)
         for records in passes.patients.values():
@@ -106,17 +112,15 @@ def sum_patients(passes, cost, measurement, specs):
 
 
 def replace_passes(compute_losses, compares_sums):
-    def compute_sums(passes, costs, measurement, specs):
-        sums, [cost] = {}, set(costs.values())
+    def compute_sums(passes, costs, measurement, specs, totals):
+        [cost] = set(costs.values())
         vectors = compute_vectors(passes.worker.model, measurement, *passes.patients.batch, compute_losses)
         expected_sums = sum_patients(passes, cost, measurement, specs) if compares_sums else {}
         for name, spec in specs.items():
             values = vectors[name].astype(float) * 2**30 * (spec.cost_share * cost / 2**32) ** 0.5
             if compares_sums:
-                error = np.frombuffer(expected_sums[name].export_values(), np.int64) - values
+                error = expected_sums[name].values.numpy() - values
                 print(f"{name}: relative difference {np.linalg.norm(error) / np.linalg.norm(values):.1e}")
-            sums[name] = _native.BoundedSum(*spec)
-            sums[name].add_values(values.astype(np.int64).tobytes())
-        return sums
+            totals[name].add_values(values.astype(np.int64))
 
     site.Worker, PatientPasses._compute_sums = LocalWorker, compute_sums

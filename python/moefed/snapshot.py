@@ -25,8 +25,8 @@ STORED_DTYPES = {
 class Snapshot:
     """The result of `Site.sync`. It is readable until the site syncs to a later version or in another format.
 
-    Every read returns new, writable arrays. Merged tensors are float32 master weights. Frozen and local tensors keep
-    their dtype, except that bfloat16 is widened to float32.
+    Every read returns new, writable arrays, or views of `output`, which has the group's `word_count`. Merged tensors
+    are float32 master weights. Frozen and local tensors keep their dtype, except that bfloat16 is widened to float32.
     """
 
     def __init__(self, native_site: _native.Site, layout: Layout, outcome_json: str) -> None:
@@ -55,22 +55,24 @@ class Snapshot:
         self.downloaded_experts = sorted({*self.downloaded_experts, *outcome["downloaded_experts"]})
         self.downloaded_bytes += outcome["downloaded_bytes"]
 
-    def read_gate(self) -> dict[str, NDArray[np.float32]]:
+    def read_gate(self, output: NDArray[np.float32] | None = None) -> dict[str, NDArray[np.float32]]:
         """Return the routers and every shared tensor."""
-        return self._read_group(self._layout.gate)
+        return self._read_group(self._layout.gate, output)
 
-    def read_expert(self, expert: int) -> dict[str, NDArray[np.float32]]:
+    def read_expert(self, expert: int, output: NDArray[np.float32] | None = None) -> dict[str, NDArray[np.float32]]:
         """Return the tensors of `expert`, and download them first if the cache lacks them."""
         self.fetch_experts([expert])
-        return self._read_group(self._layout.experts[expert])
+        return self._read_group(self._layout.experts[expert], output)
 
-    def read_cached_expert(self, expert: int) -> dict[str, NDArray[np.float32]]:
+    def read_cached_expert(
+        self, expert: int, output: NDArray[np.float32] | None = None
+    ) -> dict[str, NDArray[np.float32]]:
         """Return the newest complete version of `expert` in the cache. Download it only if there is none."""
         group = self._layout.experts[self._layout.check_expert(expert)]
-        words = np.empty(group.word_count, np.float32)
+        words = np.empty(group.word_count, np.float32) if output is None else output
         if self._native_site.read_stripes(None, list(group.stripes), words.view(np.uint8)):
-            return _decode_group(group, words)
-        return self.read_expert(expert)
+            return decode_group(group, words)
+        return self.read_expert(expert, words)
 
     def read_frozen(self) -> dict[str, NDArray[Any]]:
         """Return the frozen tensors, and the imported values of the local ones."""
@@ -88,19 +90,19 @@ class Snapshot:
         if (synced_format := json.loads(self._native_site.get_synced_format())) != self.weights_format:
             self._other_format = synced_format
 
-    def _read_group(self, group: Group) -> dict[str, NDArray[Any]]:
+    def _read_group(self, group: Group, output: NDArray[np.float32] | None = None) -> dict[str, NDArray[Any]]:
         # Otherwise two reads could differ, and a delta would include the difference between two copies.
         self._observe_synced_format()
         if (other_format := self._other_format) is not None:
             raise InvalidInputError(
                 f"the snapshot has weights_format {self.weights_format!r}, but a later sync selected {other_format!r}"
             )
-        words = np.empty(group.word_count, np.float32)
+        words = np.empty(group.word_count, np.float32) if output is None else output
         self._native_site.read_stripes(self.version, list(group.stripes), words.view(np.uint8))
-        return _decode_group(group, words)
+        return decode_group(group, words)
 
 
-def _decode_group(group: Group, words: NDArray[np.float32]) -> dict[str, NDArray[Any]]:
+def decode_group(group: Group, words: NDArray[np.float32]) -> dict[str, NDArray[Any]]:
     return {part.name: _decode_part(part, words[part.word_offset :][: part.word_count]) for part in group.parts}
 
 

@@ -1,5 +1,7 @@
 """Makes the tests of a module that imports `seed_noise` deterministic."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
@@ -14,11 +16,15 @@ class SeededCharge:
     def __getattr__(self, name):
         return getattr(self.charge, name)
 
-    def add_noise(self, total):
-        scores = np.frombuffer(total.export_values(), np.int64) / 2**30
-        _, deviation = self.charge.add_noise(total)
-        values = deviation * (scores + self.draw_noise(len(scores)))
-        return bytearray(values.astype(np.float32).tobytes()), deviation
+    def start_sum(self, length, cost_share):
+        total, chunks = self.charge.start_sum(length, cost_share), []
+
+        def finish():
+            total.add_values(sums := np.concatenate(chunks))
+            deviation = total.finish()[1]
+            return bytearray((deviation * (sums / 2**30 + self.draw_noise(length))).astype(np.float32)), deviation
+
+        return SimpleNamespace(add_values=lambda values: chunks.append(values.copy()), finish=finish)
 
     def draw_noise(self, length):
         return self.generator.normal(size=length)

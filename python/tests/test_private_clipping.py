@@ -16,9 +16,10 @@ from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector, find_clip_norm
 from moefed.torch.loop.private.estimates import NoisySum
 from moefed.torch.loop.private.output_errors import OutputErrors
+from moefed.torch.loop.private.passes import PatientPasses
 from plain_model import WIDTH, export_tensors
 from private_sites import ClinicModel, create_patients, remove_noise, take_step
-from seeded_noise import SeededCharge, seed_noise  # noqa: F401
+from seeded_noise import seed_noise  # noqa: F401
 
 LABELS = torch.tensor([0, 2])
 
@@ -26,7 +27,9 @@ LABELS = torch.tensor([0, 2])
 def compute_errors(model, compute_loss):
     with ExitStack() as stack:
         output_errors = OutputErrors(model, stack)
-        return output_errors.compute_gradients(compute_loss(), list(model.parameters()))[1]
+        edges = output_errors.take_edges(loss := compute_loss())
+        errors = torch.autograd.grad(loss, edges, allow_unused=True) if edges else ()
+        return [error for error in errors if error is not None]
 
 
 def compute_logit_error(logits, labels):
@@ -213,13 +216,13 @@ class HeadModel(ClinicModel):
 def test_releases_of_a_campaign_have_the_epsilon_of_its_receipt(start_cluster, monkeypatch):
     """Each sum has a sensitivity of 1, so the squares of the inverse deviations add up to that of mu."""
 
-    def record_deviation(charge, total):
-        values, deviation = add_noise(charge, total)
-        precisions.append(deviation**-2)
-        return values, deviation
+    def record_deviations(*arguments):
+        sums = compute_noisy_sums(*arguments)
+        precisions.extend(total.deviation**-2 for total in sums.values())
+        return sums
 
-    precisions, add_noise = [], SeededCharge.add_noise
-    monkeypatch.setattr(SeededCharge, "add_noise", record_deviation)
+    precisions, compute_noisy_sums = [], PatientPasses.compute_noisy_sums
+    monkeypatch.setattr(PatientPasses, "compute_noisy_sums", record_deviations)
     cluster = start_cluster(HeadModel(), "--backbone=shared")
     with moefed.torch.Site(cluster.get_site_config(0), HeadModel) as site:
         for step in range(5):

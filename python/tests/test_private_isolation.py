@@ -3,6 +3,7 @@
 import functools
 import itertools
 import logging
+import os
 import random
 import sys
 import threading
@@ -328,6 +329,26 @@ def change_stem(model, records, original, uses_data):
 def test_parameter_that_a_pass_changes_is_restored(cluster, model, uses_data):
     compute_value = partial(change_stem, original=model.stem.weight.detach(), uses_data=uses_data)
     assert evaluate_mean(remove_noise(cluster), ClinicModel, compute_value) == pytest.approx(1, abs=0.01)
+
+
+def change_large_stem(model, records, original, uses_data):
+    """Only the fourth patient writes. A tracked write must be undone before the next pass, which would exit."""
+    weight = model.stem.weight.data if uses_data else model.stem.weight
+    if records == 3:
+        weight[-1, -1] += 1
+    elif not (uses_data or weight.equal(original)):
+        os._exit(1)
+    return float(records == 3 or weight.equal(original))
+
+
+@pytest.mark.parametrize("uses_data", [False, True])
+def test_write_to_a_parameter_without_a_copy_affects_no_other_patient(start_cluster, caplog, uses_data):
+    cluster = start_cluster(model := ClinicModel(width=256), "--backbone=shared")
+    compute_value = partial(change_large_stem, original=model.stem.weight.detach(), uses_data=uses_data)
+    patients = dict(enumerate(range(50)))
+    mean = evaluate_mean(remove_noise(cluster), partial(ClinicModel, 256), compute_value, patients)
+    assert mean == pytest.approx(1, abs=0.01)
+    assert caplog.text.count("keeps a copy of the model") == 1 and "add nothing" not in caplog.text
 
 
 def create_casting_model():

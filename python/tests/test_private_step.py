@@ -108,12 +108,13 @@ def test_one_patient_moves_the_sums_by_at_most_the_bound(start_cluster, monkeypa
         """Record the gradient's pass in units of the noise's deviation times mu, and end the step uncharged."""
         if "gradient" not in specs:
             return compute_noisy_sums(passes, charge, measurement, specs)
-        spy = Mock(costs=charge.costs, add_noise=Mock(return_value=(b"", 1)))
+        chunks = []
+        total = Mock(add_values=lambda values: chunks.append(values.copy()), finish=lambda: (b"", 1))
+        spy = Mock(costs=charge.costs, start_sum=Mock(return_value=total))
         # The clipping norm follows from the noisy census, which is charged by itself.
         measurements.append(measurement)
         compute_noisy_sums(passes, spy, measurements[0], specs)
-        values = b"".join(call.args[0].export_values() for call in spy.add_noise.mock_calls)
-        exact_sums.append(np.frombuffer(values, np.int64) / 2**30 / (0.228 * charge.costs[0] / 2**32) ** 0.5)
+        exact_sums.append(np.concatenate(chunks) / 2**30 / (0.228 * charge.costs[0] / 2**32) ** 0.5)
         raise KeyboardInterrupt
 
     monkeypatch.setattr(PatientPasses, "compute_noisy_sums", record_sums)

@@ -24,9 +24,9 @@ pub use admin::{
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use privacy::{
-    BoundedSum, Charge, ChargeKind, ChargeTerms, ExpertSummary, Floors, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary,
-    PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release, read_max_epsilon,
-    read_privacy_log,
+    Charge, ChargeKind, ChargeTerms, ExpertSummary, Floors, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
+    PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release,
+    compute_max_norm, read_max_epsilon, read_privacy_log,
 };
 pub use receipts::ListedReceipt;
 pub use site::{

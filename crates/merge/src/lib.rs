@@ -27,6 +27,7 @@ pub use aggregator::Aggregator;
 pub use audit_sum::AuditSum;
 pub use chunk::{Chunk, ChunkSet, PlanChunks, group_chunks};
 pub use deltas::{DeltaError, Deltas};
+pub use kernels::sum_squares;
 pub use policy::{
     BaseGroup, SubmissionWeights, apply_token_cap, count_other_tokens, group_by_base, list_capped_tokens,
 };

@@ -29,7 +29,9 @@ mod _native {
     #[pymodule_export]
     use crate::floors::Floors;
     #[pymodule_export]
-    use crate::private_step::{BoundedSum, Charge, read_private_settings};
+    use crate::private_step::{
+        Charge, NoisySumBuilder, apply_momentum, compute_max_norm, read_private_settings, sum_squares,
+    };
     #[pymodule_export]
     use crate::site::{Site, Submission};
     #[pymodule_export]

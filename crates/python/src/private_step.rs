@@ -1,9 +1,11 @@
-//! The bounded sums and the charge of a private step or evaluation.
+//! The noise and the charge of a private step or evaluation.
+
+use std::ffi::c_int;
 
 use parking_lot::Mutex;
-use pyo3::buffer::PyBuffer;
+use pyo3::buffer::{Element, PyBuffer};
+use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes};
 
 use crate::error::InvalidInputError;
 
@@ -19,52 +21,75 @@ pub fn read_private_settings(config: &str) -> PyResult<String> {
     Ok(serde_json::json!(settings.map_err(|error| InvalidInputError::new_err(error.message))?).to_string())
 }
 
-/// `None` once it has its noise.
+#[pyfunction]
+pub fn compute_max_norm(cost_share: f64, cost: u64) -> f64 {
+    moefed_client::compute_max_norm(cost_share, cost)
+}
+
+/// Returns the address of a contiguous array's elements. `PyBuffer` has checked their type and alignment.
+fn locate_elements<T: Element>(buffer: &PyBuffer<T>) -> *mut [T] {
+    assert!(buffer.is_c_contiguous() && !buffer.readonly(), "the array is not contiguous and writable");
+    let start = std::ptr::NonNull::new(buffer.buf_ptr().cast()).unwrap_or(std::ptr::NonNull::dangling());
+    std::ptr::slice_from_raw_parts_mut(start.as_ptr(), buffer.item_count())
+}
+
+/// The sum has the precision of f64.
+#[pyfunction]
+pub fn sum_squares(py: Python<'_>, values: PyBuffer<f32>) -> f64 {
+    // SAFETY: `values` keeps the array alive, and the step that owns it waits for this call.
+    let values = unsafe { &*locate_elements(&values) };
+    py.detach(|| moefed_merge::sum_squares(values))
+}
+
+/// Adds `steps` to the decayed `velocities`, and replaces them by Nesterov's steps.
+#[pyfunction]
+pub fn apply_momentum(py: Python<'_>, steps: PyBuffer<f32>, velocities: PyBuffer<f32>, momentum: f32) {
+    // SAFETY: as in `sum_squares`. The velocities are arrays of their own.
+    let (steps, velocities) = unsafe { (&mut *locate_elements(&steps), &mut *locate_elements(&velocities)) };
+    assert_eq!(steps.len(), velocities.len());
+    py.detach(|| {
+        for (step, velocity) in steps.iter_mut().zip(velocities) {
+            *velocity = *step + momentum * *velocity;
+            *step += momentum * *velocity;
+        }
+    });
+}
+
+/// Lends its values to NumPy, which may change them.
 #[pyclass(module = "moefed._native")]
-pub struct BoundedSum(Option<moefed_client::BoundedSum>);
+struct FloatBuffer(Vec<f32>);
 
 #[pymethods]
-impl BoundedSum {
-    #[new]
-    fn new(length: usize, cost_share: f64, min_norm: f64) -> Self {
-        Self(Some(moefed_client::BoundedSum::new(length, cost_share, min_norm)))
-    }
-
-    #[pyo3(signature = (cost, segments, weight = 1.0))]
-    fn add_patient(
-        &mut self,
-        py: Python<'_>,
-        cost: u64,
-        segments: Vec<(usize, PyBuffer<f32>)>,
-        weight: f64,
-    ) -> PyResult<()> {
-        let sum = self.0.as_mut().ok_or_else(create_consumed_error)?;
-        let slices = Vec::from_iter(segments.iter().map(|(offset, buffer)| {
-            assert!(buffer.is_c_contiguous(), "a segment is not contiguous");
-            // SAFETY: `PyBuffer` has checked the type and the alignment, and keeps the array alive. The arrays are one
-            // patient's results, which nothing else holds.
-            (*offset, unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast::<f32>(), buffer.item_count()) })
-        }));
-        py.detach(|| sum.add_patient(cost, &slices, weight));
-        Ok(())
-    }
-
-    /// Returns the exact sum, for `add_values` in the process that adds the noise.
-    fn export_values<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, bytemuck::cast_slice(&self.0.as_ref().ok_or_else(create_consumed_error)?.values)))
-    }
-
-    fn add_values(&mut self, buffer: PyBuffer<u8>) -> PyResult<()> {
-        assert!(buffer.is_c_contiguous(), "the values are not contiguous");
-        // SAFETY: `PyBuffer` keeps the bytes alive. They are the worker's reply, which nothing writes any more.
-        let values = unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast::<u8>(), buffer.item_count()) };
-        let sums = &mut self.0.as_mut().ok_or_else(create_consumed_error)?.values;
-        if values.len() != size_of_val(&sums[..]) {
-            return Err(InvalidInputError::new_err("the values have another length than the sum"));
+impl FloatBuffer {
+    unsafe fn __getbuffer__(mut buffer: PyRefMut<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let (data, byte_count) = (buffer.0.as_mut_ptr().cast(), size_of_val(&buffer.0[..]) as isize);
+        // SAFETY: the interpreter passes a valid `view`, which keeps `buffer` alive. No other code accesses the vector.
+        match unsafe { ffi::PyBuffer_FillInfo(view, buffer.as_ptr(), data, byte_count, 0, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(buffer.py())),
         }
-        let pairs = sums.iter_mut().zip(values.as_chunks().0);
-        pairs.for_each(|(sum, bytes)| *sum = sum.wrapping_add(i64::from_ne_bytes(*bytes)));
+    }
+}
+
+/// `None` once it is finished.
+#[pyclass(module = "moefed._native")]
+pub struct NoisySumBuilder(Option<moefed_client::NoisySumBuilder>);
+
+#[pymethods]
+impl NoisySumBuilder {
+    fn add_values(&mut self, py: Python<'_>, values: PyBuffer<i64>) -> PyResult<()> {
+        let builder = self.0.as_mut().ok_or_else(create_consumed_error)?;
+        // SAFETY: `values` keeps the array alive. The worker writes it again only after this call.
+        let sums = unsafe { &*locate_elements(&values) };
+        py.detach(|| builder.add_values(sums));
         Ok(())
+    }
+
+    /// Returns float32 values and the deviation of their noise.
+    fn finish(&mut self, py: Python<'_>) -> PyResult<(FloatBuffer, f64)> {
+        let builder = self.0.take().ok_or_else(create_consumed_error)?;
+        let deviation = builder.get_deviation();
+        Ok((FloatBuffer(py.detach(|| builder.finish())), deviation))
     }
 }
 
@@ -128,10 +153,7 @@ impl Charge {
         self.access_charge(|charge| charge.campaign.end_steps())
     }
 
-    /// Returns float32 values and the deviation of their noise.
-    fn add_noise<'py>(&self, py: Python<'py>, sum: &mut BoundedSum) -> PyResult<(Bound<'py, PyByteArray>, f64)> {
-        let sum = sum.0.take().ok_or_else(create_consumed_error)?;
-        let (values, deviation) = py.detach(|| self.access_charge(|charge| charge.add_noise(sum)))?;
-        Ok((PyByteArray::new(py, bytemuck::cast_slice(&values)), deviation))
+    fn start_sum(&self, length: usize, cost_share: f64) -> PyResult<NoisySumBuilder> {
+        self.access_charge(|charge| NoisySumBuilder(Some(charge.start_sum(length, cost_share))))
     }
 }

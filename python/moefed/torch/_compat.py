@@ -42,6 +42,10 @@ def get_version(tensor: Tensor) -> int:
     return tensor._version
 
 
+def get_base(tensor: Tensor) -> Tensor:
+    return tensor if tensor._base is None else tensor._base
+
+
 def is_view(tensor: Tensor) -> bool:
     return tensor._base is not None
 
@@ -120,8 +124,13 @@ def get_source_shape(node: Any) -> list[int]:
     return list(source._input_metadata[result_index].shape)
 
 
-def read_saved_axis(node: Any) -> int:
-    return int(node._saved_dim)
+def read_saved_integer(node: Any, name: str) -> int:
+    """PyTorch returns a negative one modulo 2^64."""
+    return (int(getattr(node, f"_saved_{name}")) + 2**63) % 2**64 - 2**63
+
+
+def has_gradient_hooks(tensor: Tensor) -> bool:
+    return bool(tensor._backward_hooks)
 
 
 def read_saved_tensors(node: Any, name: str) -> list[Tensor | None]:

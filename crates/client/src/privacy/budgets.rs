@@ -29,8 +29,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::accountant::{Cost, compute_budget, compute_epsilon};
-use super::bounded_sum::BoundedSum;
 use super::campaign::{Campaign, ChargeKind, ChargeTerms, advance_campaign};
+use super::noisy_sum::{NoisySumBuilder, compute_max_norm};
 use crate::site::state_directory::ignore_missing;
 use crate::{ClientError, Result};
 
@@ -146,12 +146,12 @@ impl Charge {
         self.min_cost = (self.min_cost * factor + factor - 1).min(remaining_budget);
     }
 
-    /// Returns `sum` with its noise, and the noise's deviation. A patient who had a whole budget has a norm of 1.
-    pub fn add_noise(&mut self, sum: BoundedSum) -> (Vec<f32>, f64) {
-        self.used_share += sum.cost_share;
+    /// Spends `cost_share` of each patient's cost on a sum. In its result, a patient who had a whole budget has a norm of 1.
+    pub fn start_sum(&mut self, length: usize, cost_share: f64) -> NoisySumBuilder {
+        self.used_share += cost_share;
         // The tolerance of the norms covers that of this sum.
-        assert!(self.used_share <= 1.0 + 1e-9, "the sums use {} of the charge", self.used_share);
-        sum.add_noise(self.max_cost, StdRng::from_os_rng())
+        assert!(cost_share > 0.0 && self.used_share <= 1.0 + 1e-9, "the sums use {} of the charge", self.used_share);
+        NoisySumBuilder::start(length, compute_max_norm(cost_share, self.max_cost))
     }
 }
 

@@ -1,6 +1,6 @@
 //! A private step is charged exactly once, before any of it leaves the site.
 
-use moefed_client::{BoundedSum, Charge, ChargeKind, ChargeTerms, Result, Site, read_max_epsilon, read_privacy_log};
+use moefed_client::{Charge, ChargeKind, ChargeTerms, Result, Site, read_max_epsilon, read_privacy_log};
 use moefed_platform::FileSystem;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::PrivacyConfig;
@@ -192,11 +192,11 @@ fn enlarged_first_step_pays_for_its_noise_and_the_campaign_keeps_its_total() {
                 break;
             };
             let factor = if version == 0 { 3 } else { 1 };
-            precision += charge.add_noise(BoundedSum::new(1, 0.5, 1.0)).1.powi(-2);
+            precision += charge.start_sum(1, 0.5).get_deviation().powi(-2);
             if version == 0 {
                 charge.multiply_costs(factor);
             }
-            precision += charge.add_noise(BoundedSum::new(1, 1.0 - 0.5 / f64::from(factor), 1.0)).1.powi(-2);
+            precision += charge.start_sum(1, 1.0 - 0.5 / f64::from(factor)).get_deviation().powi(-2);
             spent_cost += charge.costs[0];
             assert!((precision - spent_cost as f64 / 2f64.powi(32)).abs() < 1e-6, "version {version}");
             site.charge_absence(charge).await.unwrap();

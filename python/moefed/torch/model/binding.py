@@ -191,7 +191,10 @@ class ModelBinding:
             for conversion, parts in parts_by_conversion.items():
                 saved = fused.get(conversion) or _SavedTensors(conversion, self.tensors)
                 for part in parts:
-                    loaded = saved.get_part(part).copy_(torch.from_numpy(arrays[part.name]))
+                    # A GPU converts the dtype faster than the host would.
+                    loaded = (target := saved.get_part(part)).copy_(
+                        torch.from_numpy(arrays[part.name]).to(target.device)
+                    )
                     self.loaded_dtypes[part.name] = loaded.dtype
                 if self.locations[parts[0].name].row is None:
                     saved.write_to_model()

@@ -15,7 +15,7 @@ import torch
 from torch import Tensor
 from torch.nn import Module
 
-from moefed.torch._compat import get_source_shape, read_saved_axis, read_saved_tensors
+from moefed.torch._compat import get_source_shape, read_saved_integer, read_saved_tensors
 from moefed.torch.observe.batches import Batch, BatchTracker
 from moefed.torch.observe.calls import Arguments, Keywords, list_tensors
 from moefed.torch.observe.hooks import HookSet, copy_to_host
@@ -52,7 +52,7 @@ def find_row_selection(tensor: Tensor) -> RowSelection | None:
     indexes: list[Tensor | None] = []
     if name == "IndexBackward0":
         indexes = read_saved_tensors(node, "indices")
-    elif name in ("IndexSelectBackward0", "GatherBackward0") and read_saved_axis(node) == 0:
+    elif name in ("IndexSelectBackward0", "GatherBackward0") and read_saved_integer(node, "dim") == 0:
         saved = (index for index in read_saved_tensors(node, "index") if index is not None and index.ndim in (1, 2))
         # `RowHashes.find_tokens` checks that the first column of a gather's index selects whole rows.
         indexes = [index if index.ndim == 1 else index[:, 0] for index in saved]

@@ -2,5 +2,5 @@
 
 The script's process has the budgets, the noise, the release time and the network. `passes` forwards each patient's
 records to a worker process, which has the only model (`worker_model`, `worker_passes`, `measurements`) and returns the
-bounded sums of crates/client/src/privacy. Everything else computes with public values and those sums after their noise.
+sums of `bounded_sum`. Everything else computes with public values and those sums after their noise.
 """

@@ -12,9 +12,10 @@ import numpy as np
 from moefed import _native
 from moefed.layout import TensorPart
 from moefed.torch.loop.fit import build_fit_report
+from moefed.torch.loop.private.bounded_sum import SumSpec
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, find_clip_norm
 from moefed.torch.loop.private.estimates import LENGTH_BUCKETS, NoisySum, SiteEstimates
-from moefed.torch.loop.private.measurements import GradientMeasurement, SumSpec
+from moefed.torch.loop.private.measurements import GradientMeasurement
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.scaling import INPUT_EXPONENTS, HeadScaling, Scaling, compute_body_scale, list_heads
 

@@ -10,7 +10,9 @@ from multiprocessing.connection import Connection
 from multiprocessing.reduction import recv_handle, send_handle
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from moefed.errors import MoefedError
 
@@ -70,9 +72,26 @@ def receive_message(connection: Connection) -> Any:
     body, spans = connection.recv()
     if not spans:
         return pickle.loads(body)
-    with os.fdopen(recv_handle(connection), "r+b") as memory:
-        view = memoryview(mmap.mmap(memory.fileno(), 0))
+    view = memoryview(_receive_memory(connection))
     return pickle.loads(body, buffers=[view[span] for span in spans])
+
+
+def create_slots(connection: Connection, slot_bytes: int) -> NDArray[np.uint8]:
+    """Return two buffers that both processes keep mapped, for streams: one is filled while the other is read."""
+    with os.fdopen(os.memfd_create("moefed"), "r+b") as memory, suppress(ConnectionError):
+        memory.truncate(2 * (slot_bytes + -slot_bytes % ALIGNMENT_BYTES))
+        slots = np.frombuffer(mmap.mmap(memory.fileno(), 0), np.uint8).reshape(2, -1)
+        send_handle(connection, memory.fileno(), None)
+    return slots
+
+
+def receive_slots(connection: Connection) -> NDArray[np.uint8]:
+    return np.frombuffer(_receive_memory(connection), np.uint8).reshape(2, -1)
+
+
+def _receive_memory(connection: Connection) -> mmap.mmap:
+    with os.fdopen(recv_handle(connection), "r+b") as memory:
+        return mmap.mmap(memory.fileno(), 0)
 
 
 class EncodedError(NamedTuple):

@@ -9,14 +9,16 @@ from functools import partial
 from typing import TypeAlias
 
 import numpy as np
+import torch
 
 from moefed import _native
 from moefed._state_files import LOGGER, read_record, write_record
 from moefed.errors import InvalidInputError
 from moefed.site import Site
+from moefed.torch.loop.private.bounded_sum import BoundedSum, SumSpec
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.estimates import NoisySum
-from moefed.torch.loop.private.measurements import MetricMeasurement, SumSpec
+from moefed.torch.loop.private.measurements import MetricMeasurement
 from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.release import ReleaseSchedule
 from moefed.torch.loop.private.update import StepSettings
@@ -160,11 +162,12 @@ def compute_means(
 def _find_common_cost(charge: _native.Charge) -> int:
     """Return the lowest level of cost that many patients have. Limited to that cost, they all have the same weight."""
     min_cost, max_cost = charge.get_cost_range()
-    histogram = _native.BoundedSum(len(COST_LEVELS), COST_HISTOGRAM_SHARE, 1)
+    histogram = BoundedSum(SumSpec(len(COST_LEVELS), COST_HISTOGRAM_SHARE), torch.device("cpu"))
     for cost in charge.costs:
         if (level := int((cost < COST_LEVELS * max_cost).sum())) < len(COST_LEVELS):
             histogram.add_patient(cost, [(level, np.ones(1, np.float32))])
-    data, deviation = charge.add_noise(histogram)
+    (total := charge.start_sum(len(COST_LEVELS), COST_HISTOGRAM_SHARE)).add_values(histogram.values.numpy())
+    data, deviation = total.finish()
     levels = COST_LEVELS[np.frombuffer(data, np.float32) > MIN_COUNT_DEVIATIONS * deviation]
     return max(min_cost, math.ceil(levels.min(initial=1) * max_cost))
 

@@ -2,22 +2,37 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
-from typing import TypeAlias
+from collections.abc import Collection, Iterable, Iterator
+from functools import cache
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from moefed.torch import _compat
 from moefed.torch.model.adapters import Adapter
 from moefed.torch.model.binding import ModelBinding
 
 Floats: TypeAlias = NDArray[np.float32]
+Gradients: TypeAlias = dict[tuple[Tensor, int | None], Tensor]
+"""By parameter, and by an expert's row of a fused one."""
 
 
-def compute_norm(values: Tensor) -> float:
-    return float(values.to_dense().float().norm())
+class PartView(NamedTuple):
+    """The location of a part in the vector, in elements."""
+
+    offset: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+
+    def select_values(self, vector: Floats) -> Floats:
+        return np.ndarray(self.shape, np.float32, vector.data, 4 * self.offset, [4 * it for it in self.strides])
+
+
+def compute_norm(tensors: Iterable[Tensor]) -> float:
+    return math.hypot(*(float(values.to_dense().float().norm()) for values in tensors))
 
 
 class GradientSpace:
@@ -29,8 +44,8 @@ class GradientSpace:
         self._factors = factors = defaultdict[Tensor, list[Tensor]](list)
         for matrix, adapter in self._adapters.items():
             factors[adapter.get_weight()].append(matrix)
-        layout, rows = binding.layout, defaultdict[Tensor, set[int | None]](set)
-        self._part_names: set[str] = set()
+        layout, rows, whole_parameters = binding.layout, defaultdict[Tensor, set[int | None]](set), set[Tensor]()
+        self.part_names: set[str] = set()
         self.trainable_experts: set[int] = set()
         """Of the whole model."""
         for expert, group in enumerate((layout.gate, *layout.experts), -1):
@@ -38,71 +53,69 @@ class GradientSpace:
                 location = binding.locations[part.name]
                 weight = binding.get_current_tensor(part.name)
                 for parameter in (it for it in (weight, *factors[weight]) if it.requires_grad):
-                    chosen_rows = rows[parameter]
+                    chosen_rows, row = rows[parameter], location.row if parameter is weight else None
+                    if row is None:
+                        whole_parameters.add(parameter)
                     self.trainable_experts |= {expert} - {-1}
                     if expert < 0 or expert in experts:
-                        chosen_rows.add(location.row if parameter is weight else None)
-                        self._part_names.add(part.name)
-        self.parameters = list(rows)
+                        chosen_rows.add(row)
+                        self.part_names.add(part.name)
+        self.parameters = rows.keys()
         """Also those of the other experts, whose tokens count only if the backward pass reaches them."""
+        self.fused_parameters = self.parameters - whole_parameters
+        self.offsets: dict[tuple[Tensor, int | None], int] = {}
         self.length = 0
-        self._segments: dict[int, list[tuple[int, slice]]] = defaultdict(list)
-        """By index in `parameters`, offsets in the vector with their ranges of the flattened parameter."""
-        for index, (parameter, chosen_rows) in enumerate(rows.items()):
-            is_whole = None in chosen_rows or parameter.shape[:1] == (len(chosen_rows),)
-            for row in [0] if is_whole else sorted(row or 0 for row in chosen_rows):
-                size = parameter.numel() // (1 if is_whole else len(parameter))
-                self._segments[index].append((self.length, slice(row * size, (row + 1) * size)))
-                self.length += size
+        for parameter, chosen_rows in rows.items():
+            is_fused = parameter in self.fused_parameters
+            for row in sorted(it or 0 for it in chosen_rows) if is_fused else [None] * bool(chosen_rows):
+                self.offsets[parameter, row] = self.length
+                self.length += math.prod(parameter.shape[is_fused:])
 
-    def list_segments(self, gradients: Sequence[Tensor | None]) -> list[tuple[int, Floats]]:
-        """Take one patient's gradients of `parameters`, and return the arguments of `BoundedSum.add_patient`."""
-        arrays = []
-        for index, segments in self._segments.items():
-            if (gradient := gradients[index]) is not None:
-                values = self._remove_adapter_scale(index, gradient).ravel()
-                arrays += [(offset, values[span].to("cpu", torch.float32).numpy()) for offset, span in segments]
-        return arrays
+    def list_segments(self, gradients: Gradients) -> list[tuple[int, Tensor]]:
+        segments = [(offset, it) for key, it in gradients.items() if (offset := self.offsets.get(key)) is not None]
+        return sorted(segments, key=lambda segment: (segment[0], segment[1].numel()))
 
-    def compute_gradient_norm(self, gradients: Sequence[Tensor | None]) -> float:
-        """Return the norm over all `parameters`, whichever experts are chosen."""
-        parts = (self._remove_adapter_scale(index, part) for index, part in enumerate(gradients) if part is not None)
-        return math.hypot(*map(compute_norm, parts))
-
-    def _remove_adapter_scale(self, index: int, gradient: Tensor) -> Tensor:
+    def remove_adapter_scale(self, parameter: Tensor, gradient: Tensor) -> Tensor:
         """Otherwise lora_alpha would set B's share of the norm beside the other tensors."""
-        adapter, values = self._adapters.get(self.parameters[index]), gradient.to_dense()
-        return values if adapter is None else values.float() / adapter.layer.scaling[adapter.name]
+        adapter = self._adapters.get(parameter)
+        return gradient if adapter is None else gradient.float() / adapter.layer.scaling[adapter.name]
 
-    def iterate_parts(self, vector: Floats) -> Iterator[tuple[str, Floats]]:
-        """Yield the change of each trainable part that a change of the parameters by `vector` causes."""
-        indexes = defaultdict(list)
-        for index in self._segments:
-            adapter = self._adapters.get(parameter := self.parameters[index])
-            indexes[parameter if adapter is None else adapter.get_weight()].append(index)
+    def locate_parts(self) -> dict[str, PartView]:
+        """Return the parts that are views of the vector. An adapter, or a conversion that copies, needs the model."""
+        get_placeholder, views = cache(lambda weight: torch.empty(weight.shape, device="meta")), {}
+        for name, part in self._binding.convert_to_parts(self.part_names, get_placeholder):
+            weight, row = self._binding.get_current_tensor(name), self._binding.locations[name].row
+            size = math.prod(weight.shape[row is not None :])
+            start = int(part.storage_offset()) - (row or 0) * size
+            last = start + sum((length - 1) * step for length, step in zip(part.shape, part.stride(), strict=True))
+            is_view = _compat.get_base(part) is get_placeholder(weight) and 0 <= start <= last < size
+            if is_view and (weight, row) in self.offsets and not any(it.requires_grad for it in self._factors[weight]):
+                views[name] = PartView(self.offsets[weight, row] + start, tuple(part.shape), part.stride())
+        return views
+
+    def iterate_parts(self, names: Iterable[str], vector: Floats) -> Iterator[tuple[str, Floats]]:
+        """Yield the change of the parts `names` that a change of the parameters by `vector` causes."""
 
         def compute_change(weight: Tensor) -> Tensor:
-            changes = [self._compute_change(index, vector) for index in indexes[weight]]
-            return (
-                sum(changes[1:], changes[0])
-                if changes
-                else torch.zeros(weight.shape, dtype=torch.float32, device="cpu")
-            )
+            change = self._select_change(weight, vector)
+            for matrix in (it for it in self._factors[weight] if (it, None) in self.offsets):
+                change += _multiply_factors(self._adapters[matrix], self._select_change(matrix, vector))
+            return change
 
-        return ((name, part.numpy()) for name, part in self._binding.convert_to_parts(self._part_names, compute_change))
+        return ((name, part.numpy()) for name, part in self._binding.convert_to_parts(names, compute_change))
 
     def get_noise_fraction(self, part_name: str) -> float:
         """Return the variance of a part's noise over that of the vector's. An adapter spreads B's over its weight."""
         weight = self._binding.get_current_tensor(part_name)
         return sum(it.numel() for it in (weight, *self._factors[weight]) if it.requires_grad) / max(1, weight.numel())
 
-    def _compute_change(self, index: int, vector: Floats) -> Tensor:
-        parameter = self.parameters[index]
-        values = np.zeros(parameter.numel(), np.float32)
-        for offset, span in self._segments[index]:
-            values[span] = vector[offset:][: span.stop - span.start]
-        change = torch.from_numpy(values).view(parameter.shape)
-        return change if parameter not in self._adapters else _multiply_factors(self._adapters[parameter], change)
+    def _select_change(self, parameter: Tensor, vector: Floats) -> Tensor:
+        change = np.zeros(parameter.shape, np.float32)
+        for row in range(len(parameter)) if parameter in self.fused_parameters else [None]:
+            if (offset := self.offsets.get((parameter, row))) is not None:
+                target = change if row is None else change[row, ...]
+                target[...] = vector[offset:][: target.size].reshape(target.shape)
+        return torch.from_numpy(change)
 
 
 @torch.no_grad()

@@ -18,15 +18,15 @@ from moefed.errors import InvalidInputError
 from moefed.metrics import convert_metrics
 from moefed.torch import _compat
 from moefed.torch.loop.fit import ErrorCounter
+from moefed.torch.loop.private.bounded_sum import Segments
 from moefed.torch.loop.private.clipping import ERROR_BUCKETS, build_error_vector, compute_clipped_share
 from moefed.torch.loop.private.estimates import build_length_vector
-from moefed.torch.loop.private.gradient_space import Floats, GradientSpace, compute_norm
+from moefed.torch.loop.private.gradient_space import Floats, GradientSpace, PartView, compute_norm
 from moefed.torch.loop.private.output_errors import OutputErrors
+from moefed.torch.loop.private.patient_gradient import compute_gradients
 from moefed.torch.loop.private.scaling import Head, Scaling, build_head_vector, compute_mean_direction
 from moefed.torch.loop.private.worker_model import WorkerModel
 
-Segments: TypeAlias = list[tuple[int, Floats]]
-"""One patient's values with their offsets."""
 Vectors: TypeAlias = dict[str, Segments | tuple[Segments, float]]
 """The segments of each sum, and optionally the weight that multiplies them once their norm is bounded."""
 MeasurePatient: TypeAlias = Callable[[Callable[[], Any]], Vectors]
@@ -35,13 +35,6 @@ ONE = [(0, np.ones(1, np.float32))]
 MIN_ERROR_NORM = 1e-6
 """A lower norm may be only the rounding error of zero."""
 MAX_CLIPPED_SHARE = 0.25
-
-
-class SumSpec(NamedTuple):
-    length: int
-    cost_share: float
-    min_norm: float = 1.0
-    """A patient's vector is divided by the larger of this and its norm."""
 
 
 class Measurement(Protocol):
@@ -76,7 +69,6 @@ class GradientMeasurement:
         stack.enter_context(_compat.avoid_reentrant_checkpoints())
         stack.enter_context(_compat.keep_class_weights())
         output_errors = OutputErrors(model.module, stack)
-        scale_gradients = self.scaling.bind_parameters(binding, space.parameters)
         stack.enter_context(model.module.register_forward_hook((error_counter := ErrorCounter()).observe_outputs))
 
         def record_input(
@@ -103,9 +95,9 @@ class GradientMeasurement:
                 raise InvalidInputError(f"the result of compute_loss has {result}, expected a tensor with one element")
             if not loss.requires_grad:
                 raise InvalidInputError("the result of compute_loss has no gradient; check that it is not detached")
-            gradients, errors = output_errors.compute_gradients(loss, space.parameters)
-            error_norm = math.hypot(*map(compute_norm, errors)) if errors else space.compute_gradient_norm(gradients)
-            scale_gradients(gradients)
+            gradients, errors = compute_gradients(loss, output_errors.take_edges(loss), space)
+            error_norm = compute_norm(errors or gradients.values())
+            self.scaling.scale_gradients(binding, gradients)
             error_counts[:] += (error_vector := build_error_vector(error_norm))
             vectors: Vectors = {"patients": ONE, "errors": [(0, error_vector)]}
             vectors["gradient"] = space.list_segments(gradients), error_norm / self.clip_norm
@@ -193,14 +185,18 @@ class MetricMeasurement:
         return counts
 
 
-def count_parameters(model: WorkerModel, experts: frozenset[int]) -> int:
-    return GradientSpace(model.binding, experts).length
+class VectorLayout(NamedTuple):
+    length: int
+    views: dict[str, PartView]
+    noise_fractions: dict[str, float]
+    """Of every part that the vector changes."""
 
 
-def convert_to_parts(
-    model: WorkerModel, experts: frozenset[int], vector: Floats
-) -> tuple[dict[str, Floats], dict[str, float]]:
-    """Return `GradientSpace.iterate_parts`, and each part's noise fraction."""
+def describe_vector(model: WorkerModel, experts: frozenset[int]) -> VectorLayout:
     space = GradientSpace(model.binding, experts)
-    parts = dict(space.iterate_parts(vector))
-    return parts, {name: space.get_noise_fraction(name) for name in parts}
+    noise_fractions = {name: space.get_noise_fraction(name) for name in space.part_names}
+    return VectorLayout(space.length, space.locate_parts(), noise_fractions)
+
+
+def convert_to_parts(model: WorkerModel, experts: frozenset[int], names: set[str], vector: Floats) -> dict[str, Floats]:
+    return dict(GradientSpace(model.binding, experts).iterate_parts(names, vector))

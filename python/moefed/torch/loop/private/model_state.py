@@ -107,7 +107,8 @@ class ModelGraph:
 class ModelState:
     """The state of `model` and of `callback`, such as a loss with statistics in a global variable."""
 
-    def __init__(self, model: Module, callback: object) -> None:
+    def __init__(self, model: Module, callback: object, copies_parameters: bool) -> None:
+        self._copies_parameters = copies_parameters
         self._values: list[SavedTensor | SavedArray] = []
         self._restorers: list[Callable[[], bool]] = []
         """Each returns whether it found a change."""
@@ -153,7 +154,8 @@ class ModelState:
         if is_service(value):
             return ()
         if has_type(value, Tensor):
-            self._values += [] if value.is_meta or torch.nn.parameter.is_lazy(value) else [SavedTensor(value)]
+            if not (value.is_meta or torch.nn.parameter.is_lazy(value)):
+                self._values.append(SavedTensor(value, self._copies_parameters))
             return [vars(value)] if vars(value) else ()
         if has_type(value, FunctionType):
             if self._graph.is_site_code((namespace := value.__globals__).get("__name__")):

@@ -1,6 +1,7 @@
 """Saves and restores the state that one object holds. Each `restore_` function returns whether it found a change."""
 
 from collections.abc import Mapping
+from functools import cache
 from operator import is_
 from types import CellType, ModuleType
 from typing import Any
@@ -10,19 +11,29 @@ import torch
 from torch import Tensor
 from torch.nn import Parameter
 
+from moefed.errors import MoefedError
 from moefed.torch import _compat
+from moefed.torch.loop.private.bounded_sum import get_chunk_length
 
 MAX_COPIED_BYTES = 2**20
 """A larger tensor or array is copied back only after a change was detected."""
 MAX_COPIED_PARAMETER_LENGTH = 4096
 """The same for a parameter without a gradient, such as a router's balancing bias."""
+MAX_COPIED_PARAMETER_BYTES = 2**16
+"""A larger parameter has no copy until a pass has written to one."""
 MISSING = object()
 HOOKS_INSTALLED_FLAG = "_output_capturing_hooks_installed"
 """transformers sets this attribute once it has installed hooks, which stay."""
 
 
+class ParameterWriteError(MoefedError):
+    """A pass has changed a parameter that has no copy. Only a new worker has the model again."""
+
+
 class SavedTensor:
-    def __init__(self, tensor: Tensor) -> None:
+    """Without `copies_parameters`, it keeps only the fingerprint of a large parameter."""
+
+    def __init__(self, tensor: Tensor, copies_parameters: bool) -> None:
         self._tensor, self._data, self._version = tensor, tensor.data, _get_version(tensor)
         if isinstance(tensor, Parameter):
             self.is_always_copied = not tensor.requires_grad and tensor.numel() <= MAX_COPIED_PARAMETER_LENGTH
@@ -34,7 +45,13 @@ class SavedTensor:
             self._target = self._data[tuple(slice(None if stride else 1) for stride in tensor.stride())]
         # A quantized parameter's class may convert its values when it changes the device.
         stays_on_device = self.is_always_copied or type(self._target) is not Tensor
-        self._values = self._target.clone() if stays_on_device else self._target.to("cpu", copy=True)
+        self._fingerprint = None
+        if stays_on_device:
+            self._values = self._target.clone()
+        elif isinstance(tensor, Parameter) and not copies_parameters and _can_fingerprint(self._target):
+            self._fingerprint = compute_fingerprint(self._target)
+        else:
+            self._values = self._target.to("cpu", copy=True)
 
     def restore_values(self) -> None:
         if self.is_always_copied or _get_version(self._tensor) != self._version:
@@ -46,6 +63,11 @@ class SavedTensor:
             self._tensor.requires_grad, self._tensor.grad = self._requires_grad, None
 
     def write_values(self) -> None:
+        if self._fingerprint is not None:
+            raise ParameterWriteError(
+                f"a patient's pass wrote to a parameter of shape {list(self._data.shape)}. The passes start again, and "
+                "the worker now keeps a copy of the model in host memory"
+            )
         with torch.inference_mode(self._target.is_inference()):
             self._target.copy_(self._values)
         self._tensor.data, self._version = self._data, _get_version(self._tensor)
@@ -53,8 +75,31 @@ class SavedTensor:
     def has_changed(self) -> bool:
         if type(self._target) is not Tensor or self._target.layout != torch.strided:
             return False
-        has_same_values = torch.equal(_view_bytes(self._target.cpu()), _view_bytes(self._values.cpu()))
+        if self._fingerprint is not None:
+            has_same_values = torch.equal(compute_fingerprint(self._target), self._fingerprint)
+        else:
+            has_same_values = torch.equal(_view_bytes(self._target.cpu()), _view_bytes(self._values.cpu()))
         return not has_same_values or self._tensor.data_ptr() != self._data.data_ptr()
+
+
+def _can_fingerprint(tensor: Tensor) -> bool:
+    is_dense = tensor.layout == torch.strided and not tensor.is_quantized
+    return is_dense and tensor.nbytes > MAX_COPIED_PARAMETER_BYTES
+
+
+@cache
+def _draw_keys(device: torch.device, length: int) -> Tensor:
+    return torch.from_numpy(np.random.default_rng().integers(-(2**63), 2**63, length)).to(device)
+
+
+def compute_fingerprint(tensor: Tensor) -> Tensor:
+    """Return each chunk's inner product with random keys, modulo 2^64, on the tensor's device.
+
+    The elements have at most 32 bits, so any change that is independent of the keys is missed with probability 2^-33.
+    """
+    words, keys = _view_bytes(tensor), _draw_keys(tensor.device, min(get_chunk_length(tensor.device), 1 << 22))
+    words = words if (len(words) | int(words.storage_offset())) % 4 else words.view(torch.int32)
+    return torch.stack([chunk.long().mul_(keys[: chunk.numel()]).sum() for chunk in torch.split(words, len(keys))])
 
 
 def _get_version(tensor: Tensor) -> int:

@@ -4,10 +4,9 @@ It has the class weights and the residuals, but not the model's Jacobian, whose 
 """
 
 import dataclasses
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
 
-import torch
 from torch import Tensor
 from torch.autograd.graph import GradientEdge, get_gradient_edge
 from torch.nn import Module
@@ -56,13 +55,11 @@ class OutputErrors:
     def clear_outputs(self) -> None:
         self._edges.clear()
 
-    def compute_gradients(self, loss: Tensor, parameters: Sequence[Tensor]) -> tuple[list[Tensor | None], list[Tensor]]:
-        """Return the gradients in `parameters`, and those in the outputs of the calls since `clear_outputs`.
+    def take_edges(self, loss: Tensor) -> list[GradientEdge]:
+        """Return the outputs of the calls since `clear_outputs`.
 
-        The second list is empty if the model returns only its loss, or if only its submodules were called.
+        There are none if the model returns only its loss, or if only its submodules were called.
         """
-        self._edges.pop(find_logits(loss)[0][:2], None)
-        inputs = [*parameters, *self._edges.values()]
-        self._edges.clear()
-        gradients: list[Tensor | None] = list(torch.autograd.grad(loss, inputs, allow_unused=True))  # type: ignore[arg-type]
-        return gradients[: len(parameters)], [error for error in gradients[len(parameters) :] if error is not None]
+        edges, self._edges = self._edges, {}
+        edges.pop(find_logits(loss)[0][:2], None)
+        return list(edges.values())

@@ -19,10 +19,12 @@ import torch
 from moefed import _native
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
+from moefed.torch.loop.private.bounded_sum import SumSpec
 from moefed.torch.loop.private.channel import EncodedError, encode_error, encode_value
 from moefed.torch.loop.private.estimates import NoisySum
 from moefed.torch.loop.private.isolation import seed_generators
-from moefed.torch.loop.private.measurements import Measurement, SumSpec
+from moefed.torch.loop.private.measurements import Measurement
+from moefed.torch.loop.private.object_state import ParameterWriteError
 from moefed.torch.loop.private.worker import Worker, WorkerExitError, encode_function
 from moefed.torch.loop.private.worker_passes import PassRequest, Patient, check_callback, sum_patients
 from moefed.usage import encode_identifier
@@ -76,12 +78,13 @@ class PatientPasses:
         costs = {key: min(cost, max_cost or cost) for key, cost in zip(self.keys, charge.costs, strict=True) if cost}
         failure_names = self._list_failure_sums(specs)
         specs = {name: spec._replace(length=spec.length + (name in failure_names)) for name, spec in specs.items()}
-        totals = self._compute_sums(costs, measurement, specs)
+        totals = {name: charge.start_sum(spec.length, spec.cost_share) for name, spec in specs.items()}
+        self._compute_sums(costs, measurement, specs, totals)
         first_error = next(iter(self._errors.values()), None)
         if first_error is not None and len(self._errors) == len(costs) and not self._is_differential:
             raise first_error.decode()
         self._log_omissions(len(costs), first_error)
-        results = {name: charge.add_noise(totals.pop(name)) for name in specs}
+        results = {name: total.finish() for name, total in totals.items()}
         sums = {name: NoisySum(np.frombuffer(data, np.float32), noise) for name, (data, noise) in results.items()}
         for name in failure_names:
             (values, deviation), (counts, count_deviation) = sums[name], sums["patients"]
@@ -110,23 +113,38 @@ class PatientPasses:
         return FAILURE_SUM_NAMES.intersection(specs if self._is_differential else ())
 
     def _compute_sums(
-        self, costs: dict[bytes, int], measurement: Measurement, specs: dict[str, SumSpec]
-    ) -> dict[str, _native.BoundedSum]:
+        self,
+        costs: dict[bytes, int],
+        measurement: Measurement,
+        specs: dict[str, SumSpec],
+        totals: Mapping[str, _native.NoisySumBuilder],
+    ) -> None:
+        worker = self.worker
         request = PassRequest(self._callback, measurement, specs, self._list_failure_sums(specs), self._timeout_seconds)
-        queue, salt = deque(costs), os.urandom(16)
-        with self.worker.stop_on_error(), _preserve_generators():
-            self.worker.call(sum_patients, request)
-            while True:
-                if (exit_index := self._send_patients(queue, costs, salt)) is not None:
-                    # The sums are lost. With the untried patients first, no pass runs more than twice.
-                    queue.rotate(-exit_index - 1)
-                    self.worker.call(sum_patients, request)
-                elif (values := self.worker.exchange(None)) is not None:
-                    break
-        sums = {name: _native.BoundedSum(*spec) for name, spec in specs.items()}
-        for name, total in sums.items():
-            total.add_values(values.pop(name))
-        return sums
+        queue, salt, chunk = deque(costs), os.urandom(16), None
+        with worker.stop_on_error(), _preserve_generators():
+            while chunk is None:
+                worker.call(sum_patients, request, worker.copies_parameters)
+                try:
+                    chunk = self._run_passes(queue, costs, salt)
+                except ParameterWriteError as error:
+                    LOGGER.warning("%s", error)
+                    worker.stop()
+                    worker.copies_parameters = True
+            while chunk is not None:
+                worker.send(None)  # The worker fills the other slot meanwhile.
+                name, slot_index, length = chunk
+                totals[name].add_values(worker.slots[slot_index].view(np.int64)[:length])
+                chunk = worker.receive()
+
+    def _run_passes(self, queue: deque[bytes], costs: dict[bytes, int], salt: bytes) -> Any:
+        """Return the first chunk of the sums, or None if a pass has ended the worker."""
+        while (exit_index := self._send_patients(queue, costs, salt)) is None:
+            if (chunk := self.worker.exchange(None)) is not None:
+                return chunk
+        # The sums are lost. With the untried patients first, no pass runs more than twice.
+        queue.rotate(-exit_index - 1)
+        return None
 
     def _send_patients(self, queue: deque[bytes], costs: dict[bytes, int], salt: bytes) -> int | None:
         """Return the index of a patient whose pass has ended the worker. The next patient loads during each pass."""

@@ -24,7 +24,7 @@ from moefed.torch.loop.upload_planner import UploadPlan
 
 LOSSLESS_NOISE_FRACTION = 0.85
 MAX_PARAMETER_COUNT = 1 << 29
-"""The experts of one step. Each parameter takes 20 bytes of host memory."""
+"""The experts of one step. Each parameter takes 9 bytes of host memory, and 8 more on the gradient's device."""
 CLOSE_CHECK_SECONDS = 0.5
 MIN_UPLOAD_TIME_FACTOR = 1.05
 MIN_RESTART_SECONDS = 1

@@ -5,7 +5,7 @@ standardized. Invariant: a `Scaling` follows from the model and from earlier noi
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +13,7 @@ import torch
 from torch import Tensor, nn
 
 from moefed.torch.loop.private.estimates import NoisySum, remove_noise_buckets
-from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
+from moefed.torch.loop.private.gradient_space import Floats, Gradients, GradientSpace
 from moefed.torch.loop.private.worker_model import WorkerModel
 from moefed.torch.model.binding import ModelBinding
 
@@ -120,34 +120,26 @@ class Scaling(NamedTuple):
     body_scale: float = 1.0
     heads: tuple[HeadScaling, ...] = ()
 
-    def bind_parameters(self, binding: ModelBinding, parameters: list[Tensor]) -> Callable[[list[Tensor | None]], None]:
-        """Return the function that converts a patient's gradients in `parameters`, up to a common factor."""
-        indexes = {parameter: index for index, parameter in enumerate(parameters)}
-
-        def scale_gradients(gradients: list[Tensor | None]) -> None:
-            for scaling in self.heads:
-                weight_index = indexes[binding.get_current_tensor(scaling.head.weight_name)]
-                if (weight := gradients[weight_index]) is None:
-                    continue
-                weight = weight.to_dense().float()
-                if scaling.head.bias_name is None:
-                    bias = weight @ weight.new_tensor(scaling.compute_bias_direction())
-                else:
-                    bias_index = indexes[binding.get_current_tensor(scaling.head.bias_name)]
-                    bias = (
-                        weight.new_zeros(len(weight)) if (values := gradients[bias_index]) is None else values.float()
-                    )
-                    gradients[bias_index] = bias / self.body_scale
-                centered = weight - torch.outer(bias, weight.new_tensor(scaling.center))
-                gradients[weight_index] = centered * (scaling.scale / self.body_scale)
-
-        return scale_gradients
+    def scale_gradients(self, binding: ModelBinding, gradients: Gradients) -> None:
+        """Convert a patient's gradients, up to a common factor."""
+        for scaling in self.heads:
+            if (weight_key := (binding.get_current_tensor(scaling.head.weight_name), None)) not in gradients:
+                continue
+            weight = gradients[weight_key].float()
+            if scaling.head.bias_name is None:
+                bias = weight @ weight.new_tensor(scaling.compute_bias_direction())
+            else:
+                bias_key = binding.get_current_tensor(scaling.head.bias_name), None
+                bias = gradients[bias_key].float() if bias_key in gradients else weight.new_zeros(len(weight))
+                gradients[bias_key] = bias / self.body_scale
+            centered = weight - torch.outer(bias, weight.new_tensor(scaling.center))
+            gradients[weight_key] = centered * (scaling.scale / self.body_scale)
 
     def restore_body(self, gradient: dict[str, Floats], variances: dict[str, float]) -> None:
         """Convert the noisy gradient of the tensors outside the heads, and the variances of its noise."""
         head_names = {name for head, _, _ in self.heads for name in (head.weight_name, head.bias_name)}
         for name in gradient.keys() - head_names:
-            gradient[name] = gradient[name] * np.float32(self.body_scale)
+            gradient[name] *= np.float32(self.body_scale)
             variances[name] *= self.body_scale**2
 
     def restore_heads(self, gradient: dict[str, Floats]) -> None:

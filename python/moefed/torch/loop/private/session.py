@@ -1,8 +1,9 @@
 """Writes versions to the worker, and repeats a round whose charges a restart has left unsent."""
 
 import math
-from collections.abc import Collection, Iterable
-from typing import Literal
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Any, Literal
 
 from moefed._arguments import WeightsFormat
 from moefed.receipts import Receipt
@@ -10,7 +11,7 @@ from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.private.update import UpdateRule
-from moefed.torch.loop.private.worker import Weights, Worker
+from moefed.torch.loop.private.worker import GroupSource, Weights, Worker
 from moefed.torch.loop.release_plan import ReleasePlan, read_release_plan
 from moefed.torch.loop.session import MIN_REMAINING_SHARE, ClusterSession
 from moefed.torch.loop.upload_planner import UploadPlanner
@@ -92,10 +93,16 @@ class PrivateSession(ClusterSession):
         self.worker.load_weights(self._describe_weights(snapshot, working_set))
 
     def _describe_weights(self, snapshot: Snapshot, working_set: Collection[int]) -> Weights:
-        return Weights(snapshot.read_frozen, lambda: (arrays for _, arrays in self.read_groups(snapshot, working_set)))
+        readers: dict[int | None, Callable[[Any], object]] = {None: snapshot.read_gate}
+        for expert in self._all_experts:
+            readers[expert] = partial(
+                snapshot.read_expert if expert in working_set else snapshot.read_cached_expert, expert
+            )
+        tags = {key: (snapshot, key is None or key in working_set) for key in readers}
+        return Weights(snapshot.read_frozen, {key: GroupSource(tags[key], read) for key, read in readers.items()})
 
     def extend_working_set(self, snapshot: Snapshot, experts: list[int]) -> None:
         snapshot.fetch_experts(experts)
         working_set = self.working_set.union(experts)
-        self.worker.load_weights(self._describe_weights(snapshot, working_set), map(snapshot.read_expert, experts))
+        self.worker.load_weights(self._describe_weights(snapshot, working_set))
         self.working_set = working_set

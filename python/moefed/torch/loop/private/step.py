@@ -11,10 +11,11 @@ from moefed._arguments import InputArgument, convert_delta
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError, ModelMismatchError
 from moefed.receipts import Receipt, Status
+from moefed.torch.loop.private.bounded_sum import SumSpec
 from moefed.torch.loop.private.census import Census
 from moefed.torch.loop.private.charges import RoundCharges
 from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
-from moefed.torch.loop.private.measurements import SumSpec, convert_to_parts, count_parameters
+from moefed.torch.loop.private.measurements import VectorLayout, convert_to_parts, describe_vector
 from moefed.torch.loop.private.momentum import Momentum, read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, PatientPasses
 from moefed.torch.loop.private.release import MIN_RESTART_SECONDS, ReleaseSchedule
@@ -128,9 +129,9 @@ class PrivateStep:
         self._check_reserved_routing(charge, estimates)
         plan = self._plan_upload(self._count_tokens(estimates))
         experts = frozenset(plan.tokens)
-        length = session.worker.call(count_parameters, experts)
+        vector_layout = session.worker.call(describe_vector, experts)
         specs, gradient_share = census.divide_step(self._round_info.routing.needs_fit_report)
-        specs["gradient"] = SumSpec(length, gradient_share, MIN_GRADIENT_NORM)
+        specs["gradient"] = SumSpec(vector_layout.length, gradient_share, MIN_GRADIENT_NORM)
         sums = passes.compute_noisy_sums(charge, measurement := census.create_measurement(experts), specs)
         gradient, fit = sums.pop("gradient"), sums.pop("fit", None)
         estimates.add_measurements(sums)
@@ -145,7 +146,7 @@ class PrivateStep:
                 charge if census.has_run else None,
             )
         try:
-            self._spool_step(charge, plan, census, settings, measurement.scaling, gradient)
+            self._spool_step(charge, plan, census, settings, measurement.scaling, gradient, vector_layout)
         except BaseException:
             # The gradient may be uncharged, and must not leave in a later step's momentum.
             session.update_rule = UpdateRule(layout)
@@ -219,13 +220,16 @@ class PrivateStep:
         settings: StepSettings,
         scaling: Scaling,
         gradient_sum: NoisySum,
+        vector_layout: VectorLayout,
     ) -> None:
         estimates = census.estimates
         session, noise, patient_count = self._session, self._charges.merged_noise or {}, estimates.count_patients()
         mean_gradient = np.divide(gradient_sum.values, patient_count, out=gradient_sum.values)
-        gradient, noise_fractions = session.worker.call(convert_to_parts, frozenset(plan.tokens), mean_gradient)
+        gradient = {name: view.select_values(mean_gradient) for name, view in vector_layout.views.items()}
+        if other_names := vector_layout.noise_fractions.keys() - gradient.keys():
+            gradient |= session.worker.call(convert_to_parts, frozenset(plan.tokens), other_names, mean_gradient)
         deviation, rule = gradient_sum.deviation / patient_count, session.update_rule
-        variances = {name: deviation**2 * noise_fractions[name] for name in gradient}
+        variances = {name: deviation**2 * fraction for name, fraction in vector_layout.noise_fractions.items()}
         scaling.restore_body(gradient, variances)
         series = self._round_info.first_version, settings.campaign, self._round_info.republished_version
         if charge.step_number == 1:

@@ -94,7 +94,7 @@ class UpdateRule:
             max_variance = max(variances.get(part.name, 0) for part in group.parts) if group.parts else 0
             for part in (it for it in group.parts if it.name in gradient):
                 values, variance = gradient[part.name], variances[part.name]
-                total += float(np.square(values).sum(dtype=float)) - values.size * variance
+                total += _native.sum_squares(values.ravel("K")) - values.size * variance
                 total_variance += 2 * values.size * variance * max_variance
             return total, total_variance
 
@@ -130,7 +130,7 @@ class UpdateRule:
     ) -> dict[str, Floats]:
         """Return the deltas of the gate and of the experts in `rates`. Those of a part that cannot train are zero.
 
-        It empties `gradient`, whose noise has `deviation`.
+        They replace the values of `gradient`, whose noise has `deviation`.
         """
         series, previous, variance = self.momentum
         layout, velocities, deltas = self._layout, dict[str, Floats](), {}
@@ -147,9 +147,13 @@ class UpdateRule:
                 if part.role == "router":
                     row_rates = [rates.get(expert, 0) for expert in list_router_experts(part)]
                     scale = np.array(row_rates, np.float32).reshape(-1, *[1] * (len(part.shape) - 1))
-                step = -scale * gradient.pop(part.name)
-                velocities[part.name] = step + MOMENTUM * previous.pop(part.name, 0)
-                deltas[part.name] = np.asarray(step + MOMENTUM * velocities[part.name])
+                step = deltas[part.name] = np.asarray(gradient.pop(part.name), order="C")
+                step *= -scale
+                velocity = (
+                    np.asarray(previous.pop(part.name), order="C") if part.name in previous else np.zeros_like(step)
+                )
+                _native.apply_momentum(step.reshape(-1), velocity.reshape(-1), MOMENTUM)
+                velocities[part.name] = velocity
         for router in self.routers:
             if mean_input := estimates.find_mean_input(router.name):
                 experts = (layout.experts[expert] for expert in list_router_experts(router) if expert in rates)

@@ -6,20 +6,23 @@ Invariant: a restarted worker holds the same model, weights and routing, which i
 import multiprocessing
 import os
 import secrets
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from multiprocessing.connection import Connection, wait
 from multiprocessing.context import ForkServerContext
 from multiprocessing.process import BaseProcess
+from types import MappingProxyType
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
+import numpy as np
 import torch
 
 from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError, ModelMismatchError, MoefedError
 from moefed.torch.loop.private import worker_model
-from moefed.torch.loop.private.channel import Encoded, encode_value, receive_message, send_message
+from moefed.torch.loop.private.channel import Encoded, create_slots, encode_value, receive_message, send_message
+from moefed.torch.loop.private.gradient_space import Floats
 from moefed.torch.loop.private.worker_model import (
     IMPORT_RULE,
     ModelSettings,
@@ -31,17 +34,26 @@ from moefed.torch.loop.session import Arrays
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
+MIN_SLOT_BYTES, MAX_SLOT_BYTES = 1 << 24, 1 << 29
 
 
 class WorkerExitError(MoefedError):
     """The worker has ended, or was ended after a timeout. The next call starts another."""
 
 
+class GroupSource(NamedTuple):
+    tag: object
+    """Equal tags stand for equal values."""
+    read_words: Callable[[Floats], object]
+    """Fills an array of the group's `word_count`. It sends no request, and has the same values until the next load."""
+
+
 class Weights(NamedTuple):
     """Reads a version from the site's cache, again after each restart."""
 
     read_frozen: Callable[[], Arrays] = dict
-    read_groups: Callable[[], Iterable[Arrays]] = tuple
+    groups: Mapping[int | None, GroupSource] = MappingProxyType({})
+    """The gate, as None, and every expert."""
 
 
 def encode_function(name: str, function: object) -> Encoded:
@@ -77,6 +89,8 @@ class Worker:
         self._process: BaseProcess | None = None
         self._connection: Connection
         self._weights, self._routing = Weights(), RoutingSettings()
+        self.copies_parameters = False
+        """Set once a pass has written to a large parameter."""
         self.summary = self._start_process(fills_empty_tensors=True)
         if self.summary.unpublished_digests:
             self.stop()
@@ -89,8 +103,10 @@ class Worker:
         process = context.Process(target=worker_model.serve_requests, args=arguments, name="moefed-worker", daemon=True)
         with child_connection, _permit_child_process():
             process.start()
-        self._process, self._has_frozen_tensors = process, False
+        self._process, self._has_frozen_tensors, self._loaded_tags = process, False, dict[int | None, object]()
         with self.stop_on_error():
+            expert_bytes = 4 * max(group.word_count for group in self._settings.layout.experts)
+            self.slots = create_slots(self._connection, min(max(MIN_SLOT_BYTES, expert_bytes), MAX_SLOT_BYTES))
             try:
                 self.receive()
             except WorkerExitError as error:
@@ -111,7 +127,7 @@ class Worker:
                     "create_model: it is uninitialized, as after to_empty, or random. The site would train another "
                     "function than the published one. Give it fixed values, or import it as a persistent buffer"
                 )
-            self._send_weights(self._weights.read_groups())
+            self._send_weights()
             self.set_routing(self._routing)
 
     def stop(self) -> None:
@@ -170,22 +186,32 @@ class Worker:
             result: Result = self.exchange((function, arguments, keywords))
         return result
 
-    def load_weights(self, weights: Weights, changed_groups: Iterable[Arrays] | None = None) -> None:
-        """`changed_groups` are those in which `weights` differ from the last ones. By default that is all."""
+    def load_weights(self, weights: Weights) -> None:
+        """Send the groups whose tags differ from those that the worker holds."""
         self._weights = weights
         if self._process is None or not self._process.is_alive():
             return self._restore_process()
         with self.stop_on_error():
-            self._send_weights(weights.read_groups() if changed_groups is None else changed_groups)
+            self._send_weights()
 
-    def _send_weights(self, groups: Iterable[Arrays]) -> None:
-        self.call(WorkerModel.load_groups)
+    def _send_weights(self) -> None:
+        """The worker's reply to a group follows the read of the next, into the other slot."""
+        layout, tags = self._settings.layout, {key: source.tag for key, source in self._weights.groups.items()}
+        keys = [key for key, tag in tags.items() if key not in self._loaded_tags or self._loaded_tags[key] != tag]
+        self.send((WorkerModel.load_groups, (), {}))
         if not self._has_frozen_tensors and (arrays := self._weights.read_frozen()):
-            self.exchange(arrays)
-            self._has_frozen_tensors = True
-        for arrays in groups:
-            self.exchange(arrays)
+            self.receive()
+            self.send(arrays)
+            self._has_frozen_tensors, arrays = True, {}
+        for index, key in enumerate(keys):
+            word_count = (layout.gate if key is None else layout.experts[key]).word_count
+            fits_slot = word_count <= len(slot := self.slots[index % 2].view(np.float32))
+            self._weights.groups[key].read_words(words := slot[:word_count] if fits_slot else np.empty(word_count, "f"))
+            self.receive()
+            self.send((key, index % 2 if fits_slot else words))
+        self.receive()
         self.exchange(None)
+        self._loaded_tags = tags
 
     def set_routing(self, routing: RoutingSettings) -> None:
         self._routing = routing

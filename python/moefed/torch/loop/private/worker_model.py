@@ -14,7 +14,9 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import Module
 
@@ -22,8 +24,16 @@ from moefed._state_files import LOGGER
 from moefed.errors import InvalidInputError
 from moefed.layout import Layout
 from moefed.rounds import NO_INSTRUCTIONS, RoutingInstructions
-from moefed.torch.loop.private.channel import Encoded, EncodedError, encode_error, receive_message, send_message
-from moefed.torch.loop.private.gradient_space import GradientSpace
+from moefed.snapshot import decode_group
+from moefed.torch.loop.private.channel import (
+    Encoded,
+    EncodedError,
+    encode_error,
+    receive_message,
+    receive_slots,
+    send_message,
+)
+from moefed.torch.loop.private.gradient_space import Floats, GradientSpace
 from moefed.torch.loop.private.isolation import initialize_adapters, seed_generators
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.model.binding import ModelBinding
@@ -105,8 +115,10 @@ def _fill_empty_tensors(is_enabled: bool) -> Iterator[None]:
 class WorkerModel:
     manual_counter: TokenCounter | None = None
 
-    def __init__(self, settings: ModelSettings, fills_empty_tensors: bool, exchange: Callable[..., Any]) -> None:
-        self.exchange = exchange
+    def __init__(
+        self, settings: ModelSettings, fills_empty_tensors: bool, slots: NDArray[np.uint8], exchange: Callable[..., Any]
+    ) -> None:
+        self.slots, self.exchange = slots, exchange
         """Sends an intermediate result of a call, and returns the site's next message."""
         create_model = decode_function("create_model", settings.create_model)
         seed_generators(secrets.randbits(64))
@@ -139,7 +151,15 @@ class WorkerModel:
         return digests
 
     def load_groups(self) -> None:
-        self.binding.load_groups(iter(self.exchange, None))
+        self.binding.load_groups(map(self._decode_group, iter(self.exchange, None)))
+
+    def _decode_group(self, message: dict[str, Any] | tuple[int | None, int | Floats]) -> dict[str, Any]:
+        """`message` has the frozen tensors, or a group's key and its words or their slot."""
+        if isinstance(message, dict):
+            return message
+        (key, words), layout = message, self.binding.layout
+        group = layout.gate if key is None else layout.experts[key]
+        return decode_group(group, self.slots[words].view(np.float32) if isinstance(words, int) else words)
 
     def set_routing(self, settings: RoutingSettings) -> None:
         self.routing.set_loss_weight(settings.loss_weight)
@@ -173,8 +193,8 @@ def serve_requests(connection: Connection, environment: dict[str, str], thread_c
     LOGGER.setLevel(logging.INFO)
     with suppress(EOFError, ConnectionError):
         try:
-            settings, fills_empty_tensors = server.exchange()
-            model = WorkerModel(settings, fills_empty_tensors, server.exchange)
+            slots, (settings, fills_empty_tensors) = receive_slots(connection), server.exchange()
+            model = WorkerModel(settings, fills_empty_tensors, slots, server.exchange)
             function, arguments, keywords = server.exchange(model.summary)
             while True:
                 results, arguments = [function(model, *arguments, **keywords)], ()  # Both may be gigabytes.

@@ -9,17 +9,18 @@ import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import cache, partial
-from pickle import PickleBuffer
+from itertools import cycle
 from typing import Any, NamedTuple
 
 import torch
 
-from moefed import _native
 from moefed._state_files import LOGGER
+from moefed.torch.loop.private.bounded_sum import BoundedSum, SumSpec
 from moefed.torch.loop.private.channel import Encoded, EncodedError, encode_error
 from moefed.torch.loop.private.isolation import hold_evaluation_mode, list_statistic_modules, seed_generators
-from moefed.torch.loop.private.measurements import ONE, Measurement, MeasurePatient, SumSpec, Vectors
+from moefed.torch.loop.private.measurements import ONE, Measurement, MeasurePatient, Vectors
 from moefed.torch.loop.private.model_state import ModelState
+from moefed.torch.loop.private.object_state import ParameterWriteError
 from moefed.torch.loop.private.worker_model import WorkerModel, decode_function
 
 
@@ -43,15 +44,15 @@ def check_callback(model: WorkerModel, name: str, callback: Encoded) -> None:
     decode_function(name, callback, "model", "records")
 
 
-def sum_patients(model: WorkerModel, request: PassRequest) -> dict[str, PickleBuffer]:
-    """Answer each `Patient` with its error or None. Answer None with the sums, or with None to repeat the passes."""
+def sum_patients(model: WorkerModel, request: PassRequest, copies_parameters: bool) -> None:
+    """Answer each `Patient` with its error or None. Answer None with chunks of the sums, or None for a repetition."""
     callback, module = request.callback.decode(), model.module
     with hold_evaluation_mode(
         list_statistic_modules(module, model.binding) if request.measurement.is_training else [module]
     ):
-        state = ModelState(module, callback)
+        state = ModelState(module, callback, copies_parameters)
+        sums, error = {name: _create_sum(model, name, spec) for name, spec in request.specs.items()}, None
         while True:
-            sums, error = {name: _native.BoundedSum(*spec) for name, spec in request.specs.items()}, None
             with ExitStack() as stack:
                 measure_patient = _observe_buffers(model, request.measurement.observe_model(model, stack))
                 while (patient := model.exchange(error)) is not None:
@@ -59,11 +60,30 @@ def sum_patients(model: WorkerModel, request: PassRequest) -> dict[str, PickleBu
                         error = _add_patient(sums, request, patient, measure_patient, partial(callback, module))
                         state.restore_model()
             if not state.detect_untracked_writes():
-                return {name: PickleBuffer(sums.pop(name).export_values()) for name in request.specs}
+                break
+            error = None
+            for total in sums.values():
+                total.values.zero_()
+    slots = cycle(enumerate(torch.from_numpy(model.slots).view(torch.int64)))
+    for name, total in sums.items():
+        for chunk, (index, slot) in zip(torch.split(total.values, model.slots.shape[1] // 8), slots, strict=False):
+            slot[: len(chunk)].copy_(chunk)
+            model.exchange((name, index, len(chunk)))
+
+
+def _create_sum(model: WorkerModel, name: str, spec: SumSpec) -> BoundedSum:
+    """The other sums' vectors are short, and are computed on the host."""
+    parameters = (it for it in model.module.parameters() if it.requires_grad and it.is_cuda)
+    if name == "gradient" and (parameter := next(parameters, None)) is not None:
+        try:
+            return BoundedSum(spec, parameter.device)
+        except torch.OutOfMemoryError:
+            LOGGER.warning("%s lacks %d bytes for the sum, so the host adds it", parameter.device, 8 * spec.length)
+    return BoundedSum(spec, torch.device("cpu"))
 
 
 def _add_patient(
-    sums: Mapping[str, _native.BoundedSum],
+    sums: Mapping[str, BoundedSum],
     request: PassRequest,
     patient: Patient,
     measure_patient: MeasurePatient,
@@ -94,6 +114,8 @@ def _exit_on_error() -> Iterator[None]:
     """After a pass that left a device or the model unusable, the site starts another worker without that patient."""
     try:
         yield
+    except ParameterWriteError:
+        raise
     except Exception:
         traceback.print_exc()
         os._exit(1)
